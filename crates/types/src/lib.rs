@@ -1,0 +1,30 @@
+//! Identifiers, blocks, values and the [`Runtime`] trait that every other Kiroa crate shares.
+
+mod block;
+mod block_file;
+mod hash;
+mod hash_many;
+mod ids;
+pub mod limits;
+mod packed;
+mod runtime;
+mod value;
+
+pub use block::{
+    Block, BlockContext, BlockError, Transactions, compute_block_hash, encode_batch, split_batch,
+};
+pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
+pub use hash::{Hash, Key, ParseHashError};
+pub use hash_many::{HashInput, hash_many};
+pub use ids::{
+    AttemptId, Header, NodeId, ParseNodeIdError, Partitioning, SessionId, StateVersion,
+    SubtreeRoot, Topology,
+};
+pub use packed::{
+    KeyList, PackedError, Update, UpdateList, UpdateListBuilder, ValueList, ValueListBuilder,
+};
+pub use runtime::{
+    Access, AccessMode, AccessSets, Cell, GenesisSource, RecordSink, Runtime,
+    STATUS_UNDECLARED_ACCESS, TransactionState,
+};
+pub use value::Value;

@@ -1,0 +1,20 @@
+//! Limits that are checked before allocation.
+
+/// Maximum number of batches in a block.
+pub const MAX_BLOCK_BATCHES: usize = 65_536;
+/// Maximum number of transactions in a block.
+pub const MAX_BLOCK_TRANSACTIONS: usize = 500_000;
+/// Maximum encoded size of a block.
+pub const MAX_BLOCK_BYTES: usize = 64 << 20;
+/// Maximum size of a state value: one BLAKE3 block.
+pub const MAX_VALUE_BYTES: usize = 64;
+/// Maximum number of key-prefix partitions.
+pub const MAX_PARTITIONS: usize = 256;
+/// Maximum number of shards.
+pub const MAX_SHARDS: usize = 256;
+/// Maximum number of slices in one attempt.
+pub const MAX_SLICES: usize = 256;
+/// Maximum number of uncommitted blocks, final and speculative together.
+pub const MAX_LIVE_SESSIONS: usize = 32;
+/// Maximum number of keys in one query.
+pub const MAX_QUERY_KEYS: usize = 1024;

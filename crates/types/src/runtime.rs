@@ -1,0 +1,229 @@
+//! The interface between transaction logic and the executor.
+
+use crate::{BlockContext, Key, Partitioning, Value};
+
+/// Status of a transaction that used a key or mode it did not declare, or wrote an oversized
+/// value. Such a transaction changes nothing.
+pub const STATUS_UNDECLARED_ACCESS: u8 = 255;
+
+/// Deterministic transaction logic. No method may panic, whatever the transaction bytes.
+pub trait Runtime: Send + Sync + 'static {
+    /// Appends one access set to `sets` for each of `transactions`, in order.
+    fn declare_accesses(
+        &self,
+        context: &BlockContext,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    );
+
+    /// Returns the verdict of the stateless checks for each of `transactions`. A verdict must
+    /// not depend on the other transactions.
+    fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool>;
+
+    /// Executes `transaction` and returns its status byte; 0 means success.
+    fn execute_transaction(
+        &self,
+        context: &BlockContext,
+        transaction: &[u8],
+        is_verified: bool,
+        state: &mut TransactionState<'_>,
+    ) -> u8;
+}
+
+/// Receives batches of records from any thread.
+pub type RecordSink<'a> = dyn Fn(&[(Key, Value)]) + Sync + 'a;
+
+/// The records of height 0.
+pub trait GenesisSource: Send + Sync + 'static {
+    /// Returns the approximate number of records in the whole key space.
+    fn estimate_record_count(&self) -> u64;
+
+    /// Passes every record of `partition` to `sink` exactly once, in batches, in any order and
+    /// from any number of threads. No value is absent.
+    fn emit_records(&self, partitioning: Partitioning, partition: u16, sink: &RecordSink<'_>);
+}
+
+/// What a transaction may do with a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccessMode {
+    /// Read only.
+    Read,
+    /// Read, write and credit.
+    Write,
+    /// Credit only. Credits to one key do not conflict with each other.
+    Credit,
+}
+
+/// One declared key. A transaction may declare a key more than once, in any modes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Access {
+    /// The key.
+    pub key: Key,
+    /// The permitted operations.
+    pub mode: AccessMode,
+}
+
+/// The access sets of consecutive transactions, in one buffer.
+#[derive(Clone, Debug, Default)]
+pub struct AccessSets {
+    /// All accesses, transaction after transaction.
+    pub accesses: Vec<Access>,
+    /// For each transaction, the index in `accesses` at which its set ends.
+    pub ends: Vec<u32>,
+}
+
+impl AccessSets {
+    /// Adds an access to the current transaction. Its position in the set is its *slot*.
+    #[inline]
+    pub fn push_access(&mut self, key: Key, mode: AccessMode) {
+        self.accesses.push(Access { key, mode });
+    }
+
+    /// Completes the current transaction's set.
+    #[inline]
+    pub fn end_transaction(&mut self) {
+        self.ends.push(self.accesses.len() as u32);
+    }
+
+    /// Returns the range of `accesses` that belongs to transaction `index`.
+    #[inline]
+    pub fn get_range(&self, index: usize) -> std::ops::Range<usize> {
+        let start = index
+            .checked_sub(1)
+            .map_or(0, |previous| self.ends[previous]);
+        start as usize..self.ends[index] as usize
+    }
+}
+
+/// The working state of one key during execution.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cell {
+    /// The last written value, or the base value if `is_written` is false.
+    pub value: Value,
+    /// The sum of the credits that apply on top of `value`.
+    pub credit: u64,
+    /// Whether `value` replaces the base value.
+    pub is_written: bool,
+}
+
+impl Cell {
+    /// Returns `value` with `credit` applied.
+    #[inline]
+    pub fn resolve_value(&self) -> Value {
+        self.value.apply_credit(self.credit)
+    }
+}
+
+/// A transaction's access to its declared keys, by slot.
+#[derive(Debug)]
+pub struct TransactionState<'a> {
+    accesses: &'a [Access],
+    cell_indexes: &'a [u32],
+    cells: &'a mut [Cell],
+    undo_log: &'a mut Vec<(u32, Cell)>,
+    is_violated: bool,
+}
+
+impl<'a> TransactionState<'a> {
+    /// Binds slot `index` to `accesses[index]` and `cells[cell_indexes[index]]`. Equal keys must
+    /// share a cell. `undo_log` is scratch space.
+    #[inline]
+    pub fn new(
+        accesses: &'a [Access],
+        cell_indexes: &'a [u32],
+        cells: &'a mut [Cell],
+        undo_log: &'a mut Vec<(u32, Cell)>,
+    ) -> Self {
+        undo_log.clear();
+        Self {
+            accesses,
+            cell_indexes,
+            cells,
+            undo_log,
+            is_violated: false,
+        }
+    }
+
+    /// Executes `transaction`. After an undeclared access, reverts its changes and returns
+    /// [`STATUS_UNDECLARED_ACCESS`].
+    #[inline]
+    pub fn execute(
+        mut self,
+        runtime: &dyn Runtime,
+        context: &BlockContext,
+        transaction: &[u8],
+        is_verified: bool,
+    ) -> u8 {
+        let status = runtime.execute_transaction(context, transaction, is_verified, &mut self);
+        if !self.is_violated {
+            return status;
+        }
+        for (index, cell) in self.undo_log.drain(..).rev() {
+            self.cells[index as usize] = cell;
+        }
+        STATUS_UNDECLARED_ACCESS
+    }
+
+    /// Returns the slot that permits `mode` on `key`. If there is none, any use of the result
+    /// fails the transaction.
+    pub fn find_slot(&self, key: &Key, mode: AccessMode) -> usize {
+        let is_match = |access: &Access| {
+            access.key == *key && (access.mode == mode || access.mode == AccessMode::Write)
+        };
+        self.accesses
+            .iter()
+            .position(is_match)
+            .unwrap_or(usize::MAX)
+    }
+
+    /// Returns the current value of `slot`.
+    #[inline]
+    pub fn read_value(&mut self, slot: usize) -> Value {
+        self.authorize_access(slot, AccessMode::Read)
+            .map_or(Value::ABSENT, |index| {
+                self.cells[index as usize].resolve_value()
+            })
+    }
+
+    /// Replaces the value of `slot`; empty `bytes` delete the record.
+    #[inline]
+    pub fn write_value(&mut self, slot: usize, bytes: &[u8]) {
+        let Some(value) = Value::new(bytes) else {
+            self.is_violated = true;
+            return;
+        };
+        if let Some(cell) = self.modify_cell(slot, AccessMode::Write) {
+            *cell = Cell {
+                value,
+                credit: 0,
+                is_written: true,
+            };
+        }
+    }
+
+    /// Adds `amount` to the counter in `slot`, as [`Value::apply_credit`] defines.
+    #[inline]
+    pub fn add_credit(&mut self, slot: usize, amount: u64) {
+        if let Some(cell) = self.modify_cell(slot, AccessMode::Credit) {
+            cell.credit = cell.credit.wrapping_add(amount);
+        }
+    }
+
+    #[inline]
+    fn authorize_access(&mut self, slot: usize, mode: AccessMode) -> Option<u32> {
+        let is_declared = self
+            .accesses
+            .get(slot)
+            .is_some_and(|access| access.mode == mode || access.mode == AccessMode::Write);
+        self.is_violated |= !is_declared;
+        is_declared.then(|| self.cell_indexes[slot])
+    }
+
+    #[inline]
+    fn modify_cell(&mut self, slot: usize, mode: AccessMode) -> Option<&mut Cell> {
+        let index = self.authorize_access(slot, mode)?;
+        let cell = &mut self.cells[index as usize];
+        self.undo_log.push((index, *cell));
+        Some(cell)
+    }
+}
