@@ -1,0 +1,21 @@
+//! The payment rules of Kiroa Ledger: transactions, state records and the genesis file.
+//!
+//! [`Ledger`] is the [`kiroa_types::Runtime`] and [`Genesis`] the [`kiroa_types::GenesisSource`].
+//! `docs/ledger.md` specifies the formats.
+
+mod execution;
+mod genesis;
+mod records;
+mod runtime;
+mod signing;
+mod status;
+mod synthetic;
+mod transaction;
+
+pub use genesis::{Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile};
+pub use records::{Address, AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen};
+pub use runtime::Ledger;
+pub use signing::{SIGNATURE_DOMAIN, SigningKey, list_signatures};
+pub use status::Status;
+pub use synthetic::SyntheticAccounts;
+pub use transaction::{MAX_OUTPUTS, Operation, Output, Transaction, TransactionBody};

@@ -1,0 +1,116 @@
+//! Keys and values of the state records.
+
+use kiroa_types::{Hash, HashInput, Key, Value, hash_many};
+
+/// An Ed25519 public key.
+pub type Address = [u8; 32];
+
+/// The value of a frozen flag that is set.
+pub(crate) const FROZEN_VALUE: &[u8] = &[1];
+
+/// Names a state record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordId<'a> {
+    /// The [`ChainConfig`].
+    Config,
+    /// The nonce of an address.
+    Nonce(&'a Address),
+    /// The balance of an address in an asset.
+    Balance(u32, &'a Address),
+    /// The frozen flag of an address for an asset.
+    Frozen(u32, &'a Address),
+    /// The [`AssetRecord`] of an asset.
+    Asset(u32),
+}
+
+impl RecordId<'_> {
+    /// Returns the preimage of the key, for [`hash_many`].
+    #[inline]
+    pub fn to_hash_input(self) -> HashInput {
+        match self {
+            Self::Config => HashInput::from_parts(&[&[0]]),
+            Self::Nonce(address) => HashInput::from_parts(&[&[1], address]),
+            Self::Balance(asset, address) => {
+                HashInput::from_parts(&[&[2], &asset.to_le_bytes(), address])
+            }
+            Self::Frozen(asset, address) => {
+                HashInput::from_parts(&[&[3], &asset.to_le_bytes(), address])
+            }
+            Self::Asset(asset) => HashInput::from_parts(&[&[4], &asset.to_le_bytes()]),
+        }
+    }
+
+    /// Derives the record's key.
+    pub fn derive_key(self) -> Key {
+        let mut keys = [Hash::ZERO];
+        hash_many(&[self.to_hash_input()], &mut keys);
+        keys[0]
+    }
+}
+
+/// Decodes a balance or nonce; empty `bytes` are 0. Returns `None` for any other length than 8.
+pub fn decode_counter(bytes: &[u8]) -> Option<u64> {
+    Value::new(bytes)?.to_counter()
+}
+
+/// Decodes a frozen flag; empty `bytes` are `false`. Returns `None` for an invalid value.
+pub fn decode_frozen(bytes: &[u8]) -> Option<bool> {
+    (bytes.is_empty() || bytes == FROZEN_VALUE).then_some(!bytes.is_empty())
+}
+
+/// The value of the config record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainConfig {
+    /// The identifier that every transaction must carry.
+    pub chain_id: u32,
+    /// The minimum fee of a transaction, or of each output of a transfer.
+    pub min_fee: u64,
+}
+
+impl ChainConfig {
+    /// Returns `None` if `bytes` has the wrong length.
+    #[inline]
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (chain_id, min_fee) = bytes.split_first_chunk()?;
+        Some(Self {
+            chain_id: u32::from_le_bytes(*chain_id),
+            min_fee: u64::from_le_bytes(min_fee.try_into().ok()?),
+        })
+    }
+
+    /// Returns the stored value.
+    pub fn encode(&self) -> [u8; 12] {
+        let mut bytes = [0; 12];
+        bytes[..4].copy_from_slice(&self.chain_id.to_le_bytes());
+        bytes[4..].copy_from_slice(&self.min_fee.to_le_bytes());
+        bytes
+    }
+}
+
+/// The value of an asset record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AssetRecord {
+    /// The only address that may mint, burn and freeze.
+    pub issuer: Address,
+    /// The sum of all balances in the asset.
+    pub supply: u64,
+}
+
+impl AssetRecord {
+    /// Returns `None` if the asset is absent or `bytes` has the wrong length.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (issuer, supply) = bytes.split_first_chunk()?;
+        Some(Self {
+            issuer: *issuer,
+            supply: u64::from_le_bytes(supply.try_into().ok()?),
+        })
+    }
+
+    /// Returns the stored value.
+    pub fn encode(&self) -> [u8; 40] {
+        let mut bytes = [0; 40];
+        bytes[..32].copy_from_slice(&self.issuer);
+        bytes[32..].copy_from_slice(&self.supply.to_le_bytes());
+        bytes
+    }
+}

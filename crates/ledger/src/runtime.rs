@@ -1,0 +1,148 @@
+//! Access sets and signature checks of the ledger.
+
+use kiroa_types::{
+    AccessMode, AccessSets, BlockContext, Hash, HashInput, Key, Runtime, TransactionState,
+    hash_many,
+};
+
+use crate::{
+    Operation, RecordId, Status, Transaction, TransactionBody, execution::execute_body,
+    list_signatures,
+};
+
+/// The number of keys that are hashed together; their inputs fit the L1 data cache.
+const KEY_BATCH_SIZE: usize = 256;
+
+/// The payment rules. All parameters are in the state, so the runtime has no fields.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ledger;
+
+/// Appends accesses to `sets` and fills in their keys in batches.
+struct AccessWriter<'a> {
+    sets: &'a mut AccessSets,
+    pending_inputs: Vec<HashInput>,
+    pending_indexes: Vec<usize>,
+}
+
+impl AccessWriter<'_> {
+    #[inline]
+    fn push_record(&mut self, record: RecordId<'_>, mode: AccessMode) {
+        self.pending_inputs.push(record.to_hash_input());
+        self.pending_indexes.push(self.sets.accesses.len());
+        self.sets.push_access(Hash::ZERO, mode);
+        if self.pending_inputs.len() == KEY_BATCH_SIZE {
+            self.flush_keys();
+        }
+    }
+
+    fn flush_keys(&mut self) {
+        let keys = &mut [Hash::ZERO; KEY_BATCH_SIZE][..self.pending_inputs.len()];
+        hash_many(&self.pending_inputs, keys);
+        for (index, key) in self.pending_indexes.drain(..).zip(keys) {
+            self.sets.accesses[index].key = *key;
+        }
+        self.pending_inputs.clear();
+    }
+
+    /// Declares the slots in the order that `execution` expects.
+    #[inline]
+    fn push_body(&mut self, body: &TransactionBody<'_>, config_key: Key, fee_key: Key) {
+        use AccessMode::{Credit, Read, Write};
+        let asset = body.asset;
+        self.sets.push_access(config_key, Read);
+        self.sets.push_access(fee_key, Credit);
+        self.push_record(RecordId::Nonce(body.sender), Write);
+        self.push_record(RecordId::Frozen(asset, body.sender), Read);
+        self.push_record(RecordId::Balance(asset, body.sender), Write);
+        if let Some(fee_payer) = body.fee_payer {
+            self.push_record(RecordId::Frozen(asset, fee_payer), Read);
+            self.push_record(RecordId::Balance(asset, fee_payer), Write);
+        }
+        match body.operation {
+            Operation::Transfer(outputs) => {
+                for output in outputs {
+                    self.push_record(RecordId::Balance(asset, &output.recipient), Credit);
+                }
+            }
+            Operation::Sweep(recipient) => {
+                self.push_record(RecordId::Balance(asset, recipient), Credit)
+            }
+            Operation::Mint(output) => {
+                self.push_record(RecordId::Asset(asset), Write);
+                self.push_record(RecordId::Balance(asset, &output.recipient), Credit);
+            }
+            Operation::Burn(_) => self.push_record(RecordId::Asset(asset), Write),
+            Operation::SetFrozen(address, _) => {
+                self.push_record(RecordId::Asset(asset), Read);
+                self.push_record(RecordId::Frozen(asset, address), Write);
+            }
+        }
+    }
+}
+
+impl Runtime for Ledger {
+    fn declare_accesses(
+        &self,
+        context: &BlockContext,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    ) {
+        let config_key = RecordId::Config.derive_key();
+        // The fee recipient's balance key, direct-mapped by asset.
+        let mut fee_keys: [Option<(u32, Key)>; 16] = [None; 16];
+        sets.accesses.reserve(transactions.len() * 6);
+        sets.ends.reserve(transactions.len());
+        let mut writer = AccessWriter {
+            sets,
+            pending_inputs: Vec::with_capacity(KEY_BATCH_SIZE),
+            pending_indexes: Vec::with_capacity(KEY_BATCH_SIZE),
+        };
+        for bytes in transactions {
+            if let Some(Transaction { body, .. }) = Transaction::parse(bytes) {
+                let entry = &mut fee_keys[body.asset as usize % 16];
+                entry.take_if(|(asset, _)| *asset != body.asset);
+                let (_, fee_key) = entry.get_or_insert_with(|| {
+                    (
+                        body.asset,
+                        RecordId::Balance(body.asset, &context.fee_recipient).derive_key(),
+                    )
+                });
+                writer.push_body(&body, config_key, *fee_key);
+            }
+            writer.sets.end_transaction();
+        }
+        writer.flush_keys();
+    }
+
+    fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {
+        let mut signatures = Vec::with_capacity(transactions.len());
+        let mut ranges = Vec::with_capacity(transactions.len());
+        for bytes in transactions {
+            let start = signatures.len();
+            if let Some(transaction) = Transaction::parse(bytes) {
+                signatures.extend(list_signatures(&transaction));
+            }
+            ranges.push(start..signatures.len());
+        }
+        let verdicts = kiroa_ed25519::verify_signatures(&signatures);
+        ranges
+            .into_iter()
+            .map(|range| !range.is_empty() && !verdicts[range].contains(&false))
+            .collect()
+    }
+
+    fn execute_transaction(
+        &self,
+        context: &BlockContext,
+        transaction: &[u8],
+        is_verified: bool,
+        state: &mut TransactionState<'_>,
+    ) -> u8 {
+        let result = Transaction::parse(transaction)
+            .ok_or(Status::Malformed)
+            .and_then(|transaction| {
+                execute_body(&transaction.body, context.height, is_verified, state)
+            });
+        result.err().unwrap_or(Status::Success) as u8
+    }
+}

@@ -1,0 +1,131 @@
+//! Sequential execution of one block.
+
+use foldhash::{HashMap, HashMapExt};
+use kiroa_types::{AccessSets, Block, Cell, Key, Runtime, TransactionState, Value};
+use rayon::prelude::*;
+
+/// The number of transactions in one parallel verification task.
+const VERIFICATION_CHUNK_SIZE: usize = 512;
+/// The minimum number of keys in one parallel lookup task.
+const LOOKUP_CHUNK_SIZE: usize = 1024;
+
+/// The block does not directly follow the executor's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("block height {block_height} does not follow state height {state_height}")]
+pub struct HeightError {
+    /// Height of the last executed block.
+    pub state_height: u64,
+    /// Height of the refused block.
+    pub block_height: u64,
+}
+
+/// Checks that `block` is the next one after `state_height`.
+pub(crate) fn check_height(state_height: u64, block: &Block) -> Result<(), HeightError> {
+    let block_height = block.context().height;
+    (state_height.checked_add(1) == Some(block_height))
+        .then_some(())
+        .ok_or(HeightError {
+            state_height,
+            block_height,
+        })
+}
+
+/// A block with its access sets.
+pub(crate) struct DeclaredBlock<'a> {
+    runtime: &'a dyn Runtime,
+    block: &'a Block,
+    transactions: Vec<&'a [u8]>,
+    sets: AccessSets,
+    /// The distinct keys that the block accesses.
+    pub(crate) keys: Vec<Key>,
+    /// For each access, the index of its key in `keys`.
+    key_indexes: Vec<u32>,
+}
+
+impl<'a> DeclaredBlock<'a> {
+    pub(crate) fn new(runtime: &'a dyn Runtime, block: &'a Block) -> Self {
+        let transactions: Vec<_> = block.iter_transactions().collect();
+        let mut sets = AccessSets::default();
+        runtime.declare_accesses(block.context(), &transactions, &mut sets);
+        let mut keys = Vec::with_capacity(sets.accesses.len());
+        let mut indexes_by_key = HashMap::with_capacity(sets.accesses.len());
+        let mut key_indexes = Vec::with_capacity(sets.accesses.len());
+        for access in &sets.accesses {
+            key_indexes.push(*indexes_by_key.entry(&access.key).or_insert_with(|| {
+                keys.push(access.key);
+                keys.len() as u32 - 1
+            }));
+        }
+        Self {
+            runtime,
+            block,
+            transactions,
+            sets,
+            keys,
+            key_indexes,
+        }
+    }
+
+    /// Executes the transactions in order on the state that `get_value` reads. Returns their
+    /// statuses and the final value of each key that was written or credited.
+    pub(crate) fn execute(
+        &self,
+        get_value: impl Fn(&Key) -> Value + Sync,
+    ) -> (Vec<u8>, Vec<(Key, Value)>) {
+        let verdicts: Vec<_> = self
+            .transactions
+            .par_chunks(VERIFICATION_CHUNK_SIZE)
+            .map(|chunk| self.runtime.verify_transactions(chunk))
+            .collect();
+        let mut cells: Vec<_> = self
+            .keys
+            .par_iter()
+            .with_min_len(LOOKUP_CHUNK_SIZE)
+            .map(|key| Cell {
+                value: get_value(key),
+                ..Cell::default()
+            })
+            .collect();
+        let mut undo_log = Vec::new();
+        let mut statuses = Vec::with_capacity(self.transactions.len());
+        for (index, (transaction, is_verified)) in
+            self.transactions.iter().zip(verdicts.concat()).enumerate()
+        {
+            let slots = self.sets.get_range(index);
+            let state = TransactionState::new(
+                &self.sets.accesses[slots.clone()],
+                &self.key_indexes[slots],
+                &mut cells,
+                &mut undo_log,
+            );
+            statuses.push(state.execute(
+                self.runtime,
+                self.block.context(),
+                transaction,
+                is_verified,
+            ));
+        }
+        let changes = self
+            .keys
+            .iter()
+            .zip(&cells)
+            .filter(|(_, cell)| cell.is_written || cell.credit != 0);
+        (
+            statuses,
+            changes
+                .map(|(key, cell)| (*key, cell.resolve_value()))
+                .collect(),
+        )
+    }
+}
+
+/// Borrows `entries` as records in key order.
+pub(crate) fn sort_updates<'a>(
+    entries: impl Iterator<Item = (&'a Key, &'a Value)>,
+) -> Vec<crate::root::Record<'a>> {
+    let mut updates: Vec<_> = entries
+        .map(|(key, value)| (key.get_prefix(), (key, value.as_bytes())))
+        .collect();
+    updates.par_sort_unstable();
+    updates.into_iter().map(|(_, record)| record).collect()
+}

@@ -1,0 +1,17 @@
+//! The sequential reference executor.
+//!
+//! It shares only the [`kiroa_types::Runtime`] with the cluster. Transactions execute one after
+//! another, and roots come from this crate's own trie code and scalar BLAKE3. [`Reference`] holds
+//! the whole state and yields a root for each block. [`StreamingReference`] holds only the keys
+//! that the blocks access, for states that exceed memory.
+
+mod bins;
+mod execution;
+mod in_memory;
+mod root;
+mod streaming;
+mod tree;
+
+pub use execution::HeightError;
+pub use in_memory::{BlockResult, Reference};
+pub use streaming::{AccessedKeys, StreamingError, StreamingReference, compute_genesis_root};
