@@ -1,0 +1,306 @@
+//! Messages that are fenced by epoch instead of by attempt.
+//!
+//! Directives and statuses are cumulative: each replaces all earlier ones from its sender, so the
+//! loss of one costs at most a heartbeat interval.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiroa_types::{
+    AttemptId, Hash, Header, KeyList, NodeId, SessionId, StateVersion, SubtreeRoot, ValueList,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Envelope, ReadRefusal, Tag};
+
+/// The partition that stores receipts.
+pub const RECEIPT_PARTITION: u16 = 0;
+
+/// Number of committed headers that replicas and coordinators keep in memory. A replica's log is
+/// never more than `MAX_LIVE_SESSIONS` blocks ahead of its own committed header, so this many
+/// headers bridge the watermarks of any two current replicas.
+pub const RECENT_HEADER_COUNT: usize = 64;
+
+/// A replica reports its coordinator as silent after this long without a directive.
+pub const LEADER_LEASE: Duration = Duration::from_millis(400);
+
+/// Everything that one node sends to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// A message of one attempt.
+    Session(Envelope),
+    /// Coordinator to shard, before each assignment and as a heartbeat.
+    ShardDirective {
+        /// The live attempts.
+        view: View,
+        /// Whether the shard must answer with a [`ShardStatus`].
+        is_status_requested: bool,
+    },
+    /// Shard to coordinator.
+    ShardStatus(ShardStatus),
+    /// Coordinator to replica, on every change and as a heartbeat.
+    ReplicaDirective(ReplicaDirective),
+    /// Replica to coordinator.
+    ReplicaStatus(Box<ReplicaStatus>),
+    /// Coordinator to replica: a query about committed data.
+    Query {
+        /// Unique across coordinator restarts.
+        id: DirectiveId,
+        /// The question.
+        query: Query,
+    },
+    /// Replica to coordinator.
+    QueryReply {
+        /// The query's identifier.
+        id: DirectiveId,
+        /// The answer, or the reason for refusal.
+        answer: Result<QueryAnswer, ReadRefusal>,
+    },
+    /// Between replicas of one partition, in the state service's encoding.
+    CatchUp(Bytes),
+}
+
+impl From<Envelope> for Message {
+    fn from(envelope: Envelope) -> Self {
+        Self::Session(envelope)
+    }
+}
+
+impl Message {
+    /// Returns the approximate encoded size.
+    pub fn estimate_bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 256;
+        FIXED_BYTES
+            + match self {
+                Self::Session(envelope) => envelope.estimate_bytes(),
+                Self::CatchUp(bytes) => bytes.len(),
+                Self::ReplicaStatus(status) => status
+                    .versions
+                    .iter()
+                    .flat_map(|report| &report.outcome)
+                    .map(|outcome| outcome.receipts.len())
+                    .sum(),
+                Self::QueryReply {
+                    answer: Ok(QueryAnswer::Records { proofs, .. }),
+                    ..
+                } => proofs.len(),
+                Self::QueryReply {
+                    answer:
+                        Ok(QueryAnswer::Result {
+                            receipts: Some(receipts),
+                            ..
+                        }),
+                    ..
+                } => receipts.len(),
+                _ => 0,
+            }
+    }
+}
+
+/// The attempts that the active coordinator currently runs. It is the only input of the fence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// The coordinator's epoch. It belongs to coordinator `epoch % coordinator_count`.
+    pub epoch: u64,
+    /// Orders the views of one epoch.
+    pub revision: u64,
+    /// The commit watermark.
+    pub committed_height: u64,
+    /// Every attempt of this epoch with a lower sequence is listed in `attempts` or is retired.
+    pub next_sequence: u64,
+    /// At most one attempt for each session, parents before children.
+    pub attempts: Vec<LiveAttempt>,
+}
+
+/// An attempt that is neither retired nor committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveAttempt {
+    /// The block and its base version.
+    pub session: SessionId,
+    /// The plan.
+    pub attempt: AttemptId,
+    /// Number of slices, and thus of contributions that each replica awaits.
+    pub slice_count: u16,
+    /// Number of transactions in the block.
+    pub transaction_count: u32,
+    /// Whether consensus finalized the block. Only then may it be logged. A later view can set it
+    /// for the same attempt.
+    pub is_final: bool,
+}
+
+impl LiveAttempt {
+    /// Returns the label of this attempt's messages and jobs.
+    pub fn get_tag(&self) -> Tag {
+        Tag {
+            session: self.session,
+            attempt: self.attempt,
+        }
+    }
+}
+
+/// A shard's evidence about failures. It sends one when `unreachable` changes, in answer to a
+/// directive while `unreachable` is not empty, and on request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// Epoch of the shard's view.
+    pub epoch: u64,
+    /// Revision of the shard's view.
+    pub revision: u64,
+    /// Peers that do not acknowledge this shard's frames.
+    pub unreachable: Vec<NodeId>,
+    /// Sequences of the attempts for which a job of this shard is queued or running.
+    pub busy_attempts: Vec<u64>,
+}
+
+/// Identifies a directive or query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DirectiveId {
+    /// Random for each start of a coordinator.
+    pub incarnation: u64,
+    /// Increases within the incarnation.
+    pub sequence: u64,
+}
+
+/// What a coordinator asks of a replica. The replica answers with a [`ReplicaStatus`], also when it
+/// rejects the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDirective {
+    /// Echoed in the status.
+    pub id: DirectiveId,
+    /// The request.
+    pub phase: Phase,
+}
+
+/// The step that a coordinator has reached.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Report only; change nothing.
+    Probe,
+    /// Durably promise to reject lower epochs, finish pending log writes, then report.
+    Elect {
+        /// The epoch to promise.
+        epoch: u64,
+    },
+    /// Follow the epoch of the view, promising it first if necessary.
+    Lead(Leadership),
+}
+
+/// The state of an elected coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leadership {
+    /// The last version that this epoch adopted from earlier ones. A replica whose `log_epoch` is
+    /// lower makes its log end at `start` (or at a later committed version), and only then records
+    /// the new `log_epoch`. It removes only records that conflict with that lineage or lie above `start`.
+    pub start: StateVersion,
+    /// Consecutive committed headers that end at the watermark; never empty. They begin after the
+    /// replica's reported watermark if that is recent.
+    pub headers: Vec<Header>,
+    /// The incarnation that may become [`Standing::Voting`] once it follows this epoch and durably
+    /// holds both `start` and the last of `headers`.
+    pub admitted_incarnation: Option<u64>,
+    /// Whether the replica must answer at once. Otherwise it answers when it has progress to report.
+    pub is_status_requested: bool,
+    /// The live attempts.
+    pub view: View,
+}
+
+/// Whether a replica's disk can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is reading its disk or the genesis. The other fields of its status mean nothing.
+    Loading,
+    /// It has no state, and needs a snapshot from a peer.
+    Empty,
+    /// It has state, but the disk may be an old copy. It neither votes nor answers reads.
+    Unverified,
+    /// It has forgotten nothing that a commit relies on.
+    Voting,
+}
+
+/// A replica's state. All durable fields are read at one moment, after their fsync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The latest directive that the replica received from the addressed coordinator.
+    pub directive: DirectiveId,
+    /// Random for each start of the replica.
+    pub incarnation: u64,
+    /// Orders the statuses of one incarnation.
+    pub sequence: u64,
+    /// Whether the replica counts in a majority.
+    pub standing: Standing,
+    /// The highest durably promised epoch.
+    pub promised_epoch: u64,
+    /// The epoch whose `start` the log was last durably aligned with.
+    pub log_epoch: u64,
+    /// Whether the owner of `promised_epoch` has been silent for [`LEADER_LEASE`].
+    pub is_leader_silent: bool,
+    /// Consecutive committed headers that end at the replica's watermark, all of whose blocks it
+    /// holds durably. Up to [`RECENT_HEADER_COUNT`] in answer to `Probe` and `Elect`, or if the
+    /// watermark is above the coordinator's; otherwise only the last. Empty without state.
+    pub headers: Vec<Header>,
+    /// The partition's root at the replica's watermark.
+    pub committed_root: SubtreeRoot,
+    /// Every staged version above the replica's watermark, parents before children.
+    pub versions: Vec<VersionReport>,
+}
+
+/// A replica's progress on one uncommitted version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionReport {
+    /// The session that produced the version.
+    pub session: SessionId,
+    /// Whether the version and all its ancestors are synced to the log.
+    pub is_durable: bool,
+    /// Present once the version is hashed.
+    pub outcome: Option<Outcome>,
+}
+
+/// The result of a block in one partition. Every attempt and replica must produce the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The partition's root.
+    pub root: SubtreeRoot,
+    /// Digest of the canonical write set.
+    pub write_set_digest: Hash,
+    /// The block's status bytes from [`RECEIPT_PARTITION`]; empty from the others.
+    pub receipts: Bytes,
+}
+
+/// A question about committed data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Values and proofs at a version that the coordinator knows to be committed.
+    Records {
+        /// The version.
+        version: StateVersion,
+        /// Keys of the partition; empty to get only its root.
+        keys: KeyList,
+    },
+    /// The header and receipts of a height at or below the replica's watermark.
+    Result {
+        /// The height.
+        height: u64,
+    },
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueryAnswer {
+    /// Answers [`Query::Records`].
+    Records {
+        /// The partition's root at the version.
+        root: SubtreeRoot,
+        /// The values, in request order.
+        values: ValueList,
+        /// The trie's partition-level proofs, in request order, as a postcard-encoded `Vec`.
+        proofs: Bytes,
+    },
+    /// Answers [`Query::Result`].
+    Result {
+        /// The header.
+        header: Header,
+        /// The status bytes, if the replica still stores them.
+        receipts: Option<Bytes>,
+    },
+}

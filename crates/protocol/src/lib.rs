@@ -1,0 +1,30 @@
+//! Messages, the fence and the link layer. Nothing here uses a socket, a clock or a thread.
+//!
+//! Each role implements [`Machine`]. A driver wraps it in an [`Endpoint`], feeds it frames, job
+//! completions, client requests and time, and performs the [`Effect`]s that it returns.
+
+pub mod api;
+mod control;
+mod endpoint;
+mod fence;
+mod frame;
+mod link;
+mod machine;
+mod metrics;
+mod session;
+
+pub use control::{
+    DirectiveId, LEADER_LEASE, Leadership, LiveAttempt, Message, Outcome, Phase, Query,
+    QueryAnswer, RECEIPT_PARTITION, RECENT_HEADER_COUNT, ReplicaDirective, ReplicaStatus,
+    ShardStatus, Standing, VersionReport, View,
+};
+pub use endpoint::{Effect, Endpoint};
+pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
+pub use frame::{Frame, FrameError, LANE_COUNT, MAX_FRAME_BYTES, PROTOCOL_VERSION};
+pub use link::LinkOptions;
+pub use machine::{Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};
+pub use metrics::{MetricKind, Metrics, Sample};
+pub use session::{
+    Assignment, Body, Contribution, ReadId, ReadRefusal, SliceFailure, SliceInput, SlicePlacement,
+    SliceSource,
+};

@@ -1,0 +1,206 @@
+//! Messages that belong to one attempt. They are reachable only through the [`Fence`](crate::Fence).
+
+use bytes::Bytes;
+use kiroa_types::{BlockContext, Hash, KeyList, Transactions, UpdateList, ValueList};
+use serde::{Deserialize, Serialize};
+
+/// The content of an [`Envelope`](crate::Envelope).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Coordinator to shard: the shard's part of the attempt.
+    Assign(Assignment),
+    /// Shard to coordinator: the access summary of a slice, in the planner's encoding.
+    Summary {
+        /// Index of the slice.
+        slice: u16,
+        /// The encoded summary.
+        summary: Bytes,
+    },
+    /// Coordinator to shard: the execution program of a slice, in the planner's encoding.
+    Program {
+        /// Index of the slice.
+        slice: u16,
+        /// The encoded program.
+        program: Bytes,
+    },
+    /// Shard to coordinator: the shard cannot finish a slice in this attempt.
+    Failed {
+        /// Index of the slice.
+        slice: u16,
+        /// The cause.
+        failure: SliceFailure,
+    },
+    /// Shard to replica: a read at the session's base version.
+    ReadRequest {
+        /// Identifies the request within the attempt.
+        id: ReadId,
+        /// Keys of the replica's partition.
+        keys: KeyList,
+    },
+    /// Replica to shard: the values at the session's base version, in request order.
+    ReadReply {
+        /// The request's identifier.
+        id: ReadId,
+        /// The values, or the reason for refusal.
+        values: Result<ValueList, ReadRefusal>,
+    },
+    /// Shard to shard: all that one round of `source` passes to `destination`.
+    Dependency {
+        /// Index of the producing slice.
+        source: u16,
+        /// Index of the consuming slice.
+        destination: u16,
+        /// The producing round.
+        round: u8,
+        /// Values, credits and relocated transactions, in the shard's encoding.
+        payload: Bytes,
+    },
+    /// Shard to every replica of a partition: a slice's output, even if it is empty.
+    Output(Contribution),
+}
+
+/// A shard's part of an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The block's height and fee recipient.
+    pub context: BlockContext,
+    /// Every slice of the block, in block order.
+    pub placements: Vec<SlicePlacement>,
+    /// The transactions of the slices that this shard executes.
+    pub inputs: Vec<SliceInput>,
+    /// For each partition, the replicas that the coordinator considers current. It is advice: any
+    /// replica either answers at the base version or refuses.
+    pub read_replicas: Vec<Vec<u16>>,
+}
+
+/// A contiguous range of a block's transactions and the shard that executes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlicePlacement {
+    /// Index of the shard. A shard may have several slices.
+    pub shard: u16,
+    /// Block index of the first transaction.
+    pub first_transaction: u32,
+    /// Number of transactions; 0 for the one slice of an empty block.
+    pub transaction_count: u32,
+}
+
+/// The transactions of one slice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceInput {
+    /// Index of the slice.
+    pub slice: u16,
+    /// Where the shard finds the transactions.
+    pub source: SliceSource,
+}
+
+/// Where a shard finds a slice's transactions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SliceSource {
+    /// In this message. The block hash and the transaction range identify them across attempts.
+    Inline(Transactions),
+    /// In the batch with this digest, which consensus gave to the shard ahead of ordering.
+    Preloaded(Hash),
+}
+
+/// The reason that a shard gives up a slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SliceFailure {
+    /// The shard does not hold the preloaded batch, or its transaction count differs.
+    BatchMissing,
+    /// An assignment, program, read reply or dependency message is inconsistent with the slice.
+    InvalidInput,
+}
+
+/// Identifies a read within an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadId {
+    /// Index of the reading slice.
+    pub slice: u16,
+    /// Distinguishes a repeated request to the same replica from a duplicate of the first.
+    pub retry: u8,
+}
+
+/// The reason that a replica does not answer a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReadRefusal {
+    /// The replica is loading or catching up.
+    #[error("the replica is not caught up")]
+    NotCaughtUp,
+    /// The version was pruned or is on another lineage.
+    #[error("the version is not retained")]
+    VersionUnavailable,
+    /// Too many reads are parked or running.
+    #[error("too many reads are pending")]
+    Overloaded,
+    /// A key belongs to another partition.
+    #[error("a key belongs to another partition")]
+    ForeignKey,
+}
+
+/// One slice's output for one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contribution {
+    /// Index of the slice.
+    pub slice: u16,
+    /// Final values and unconsumed credits for keys of the partition.
+    pub updates: UpdateList,
+    /// Runs of status bytes, each with the block index of its first transaction. The runs of all
+    /// slices cover the block exactly once. Empty except for [`RECEIPT_PARTITION`](crate::RECEIPT_PARTITION).
+    pub receipts: Vec<(u32, Bytes)>,
+}
+
+impl Body {
+    /// Returns the metric label of the message kind.
+    pub fn get_kind(&self) -> &'static str {
+        self.describe_identity().0
+    }
+
+    /// Returns the kind and the indexes that two messages of one sender and attempt share only if
+    /// one repeats the other.
+    pub(crate) fn describe_identity(&self) -> (&'static str, [u16; 3]) {
+        match self {
+            Self::Assign(_) => ("assign", [0; 3]),
+            Self::Summary { slice, .. } => ("summary", [*slice, 0, 0]),
+            Self::Program { slice, .. } => ("program", [*slice, 0, 0]),
+            Self::Failed { slice, .. } => ("failed", [*slice, 0, 0]),
+            Self::ReadRequest { id, .. } => ("read_request", [id.slice, 0, id.retry.into()]),
+            Self::ReadReply { id, .. } => ("read_reply", [id.slice, 0, id.retry.into()]),
+            Self::Dependency {
+                source,
+                destination,
+                round,
+                ..
+            } => ("dependency", [*source, *destination, (*round).into()]),
+            Self::Output(contribution) => ("output", [contribution.slice, 0, 0]),
+        }
+    }
+
+    /// Returns the approximate encoded size.
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::Assign(assignment) => {
+                let count_bytes = |input: &SliceInput| match &input.source {
+                    SliceSource::Inline(transactions) => transactions.count_bytes(),
+                    SliceSource::Preloaded(digest) => digest.0.len(),
+                };
+                assignment.inputs.iter().map(count_bytes).sum()
+            }
+            Self::Summary { summary: bytes, .. }
+            | Self::Program { program: bytes, .. }
+            | Self::Dependency { payload: bytes, .. } => bytes.len(),
+            Self::Failed { .. } => 0,
+            Self::ReadRequest { keys, .. } => keys.as_bytes().len(),
+            Self::ReadReply { values, .. } => {
+                values.as_ref().map_or(0, |values| values.as_bytes().len())
+            }
+            Self::Output(output) => {
+                output.updates.as_bytes().len()
+                    + output
+                        .receipts
+                        .iter()
+                        .map(|(_, run)| run.len() + 4)
+                        .sum::<usize>()
+            }
+        }
+    }
+}
