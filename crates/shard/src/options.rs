@@ -1,0 +1,27 @@
+//! Tuning parameters of a shard.
+
+use std::time::Duration;
+
+/// Tuning parameters of a [`Shard`](crate::Shard). None of them affects results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardOptions {
+    /// Maximum number of transactions in one verification job. A slice is divided evenly.
+    pub verification_chunk_transactions: usize,
+    /// Lower bound of the adaptive delay before a read is repeated on another replica.
+    pub min_hedge_delay: Duration,
+    /// Upper bound of that delay after backoff.
+    pub max_hedge_delay: Duration,
+    /// Bound on the bytes of preloaded batches. The oldest batch is evicted first.
+    pub max_preloaded_bytes: usize,
+}
+
+impl Default for ShardOptions {
+    fn default() -> Self {
+        Self {
+            verification_chunk_transactions: 640,
+            min_hedge_delay: Duration::from_millis(10),
+            max_hedge_delay: Duration::from_secs(1),
+            max_preloaded_bytes: 256 << 20,
+        }
+    }
+}
