@@ -1,0 +1,357 @@
+//! Conversions between messages and domain types.
+
+use bytes::Bytes;
+use kiroa_protocol::{
+    Standing,
+    api::{
+        ApiError, BatchReference, BlockContent, BlockResult, ClusterStatus, HashedBlock, Record,
+        ReplicaSummary, Request, Response,
+    },
+};
+use kiroa_trie::{Proof, ProofLeaf};
+use kiroa_types::{
+    Block, BlockContext, Hash, Header, StateVersion, SubtreeRoot,
+    limits::{MAX_QUERY_KEYS, MAX_SLICES},
+};
+
+use crate::proto::{self, block::Content, subtree_root::Node};
+
+fn encode_hash(hash: Hash) -> Bytes {
+    Bytes::copy_from_slice(&hash.0)
+}
+
+/// Checks that the field named `field` has 32 bytes.
+pub fn parse_hash(field: &str, bytes: &[u8]) -> Result<Hash, ApiError> {
+    bytes.try_into().map(Hash).map_err(|_| {
+        ApiError::InvalidRequest(format!("{field} has {} bytes, expected 32", bytes.len()))
+    })
+}
+
+/// Converts the message in the field named `field`, which must be set.
+pub fn parse_required<M, T: TryFrom<M, Error = ApiError>>(
+    field: &str,
+    message: Option<M>,
+) -> Result<T, ApiError> {
+    message
+        .ok_or_else(|| ApiError::InvalidRequest(format!("{field} is not set")))?
+        .try_into()
+}
+
+fn parse_all<M, T: TryFrom<M, Error = ApiError>>(messages: Vec<M>) -> Result<Vec<T>, ApiError> {
+    messages.into_iter().map(T::try_from).collect()
+}
+
+fn parse_hashes(field: &str, hashes: &[Bytes]) -> Result<Vec<Hash>, ApiError> {
+    hashes.iter().map(|hash| parse_hash(field, hash)).collect()
+}
+
+fn parse_shard(index: u32) -> Result<u16, ApiError> {
+    u16::try_from(index)
+        .map_err(|_| ApiError::InvalidRequest(format!("shard index {index} is out of range")))
+}
+
+fn check_count(field: &str, count: usize, limit: usize) -> Result<(), ApiError> {
+    if count > limit {
+        let message = format!("{field} has {count} entries, above the limit of {limit}");
+        return Err(ApiError::InvalidRequest(message));
+    }
+    Ok(())
+}
+
+fn describe_invalid(cause: impl ToString) -> ApiError {
+    ApiError::InvalidRequest(cause.to_string())
+}
+
+/// Implements `From<$domain> for $message` and `TryFrom<$message> for $domain`.
+macro_rules! define_conversions {
+    ($domain:ty, $message:ty, |$value:ident| $encode:expr, |$input:ident| $decode:expr) => {
+        impl From<$domain> for $message {
+            fn from($value: $domain) -> Self {
+                $encode
+            }
+        }
+
+        impl TryFrom<$message> for $domain {
+            type Error = ApiError;
+
+            fn try_from($input: $message) -> Result<Self, ApiError> {
+                Ok($decode)
+            }
+        }
+    };
+}
+
+define_conversions!(
+    StateVersion,
+    proto::StateVersion,
+    |version| Self {
+        height: version.height,
+        lineage: encode_hash(version.lineage),
+    },
+    |message| Self {
+        height: message.height,
+        lineage: parse_hash("lineage", &message.lineage)?,
+    }
+);
+
+define_conversions!(
+    Header,
+    proto::Header,
+    |header| Self {
+        version: Some(header.version.into()),
+        block_hash: encode_hash(header.block_hash),
+        state_root: encode_hash(header.state_root),
+        receipts_root: encode_hash(header.receipts_root),
+    },
+    |message| Self {
+        version: parse_required("version", message.version)?,
+        block_hash: parse_hash("block_hash", &message.block_hash)?,
+        state_root: parse_hash("state_root", &message.state_root)?,
+        receipts_root: parse_hash("receipts_root", &message.receipts_root)?,
+    }
+);
+
+define_conversions!(
+    BlockResult,
+    proto::BlockResult,
+    |result| Self {
+        header: Some(result.header.into()),
+        receipts: result.receipts,
+    },
+    |message| Self {
+        header: parse_required("header", message.header)?,
+        receipts: message.receipts,
+    }
+);
+
+define_conversions!(
+    BatchReference,
+    proto::BatchReference,
+    |batch| Self {
+        digest: encode_hash(batch.digest),
+        transaction_count: batch.transaction_count,
+        shard: batch.shard.into(),
+    },
+    |message| Self {
+        digest: parse_hash("digest", &message.digest)?,
+        transaction_count: message.transaction_count,
+        shard: parse_shard(message.shard)?,
+    }
+);
+
+define_conversions!(
+    BlockContent,
+    proto::Block,
+    |content| Self {
+        content: Some(match content {
+            BlockContent::Full(block) => Content::Encoded(block.as_bytes().clone()),
+            BlockContent::Preloaded { context, batches } => {
+                Content::Preloaded(proto::PreloadedBlock {
+                    height: context.height,
+                    fee_recipient: encode_hash(Hash(context.fee_recipient)),
+                    batches: batches.into_iter().map(Into::into).collect(),
+                })
+            }
+        }),
+    },
+    |message| match message.content {
+        None => return Err(describe_invalid("block content is not set")),
+        Some(Content::Encoded(bytes)) => Self::Full(Block::parse(bytes).map_err(describe_invalid)?),
+        Some(Content::Preloaded(block)) => {
+            check_count("batches", block.batches.len(), MAX_SLICES)?;
+            Self::Preloaded {
+                context: BlockContext {
+                    height: block.height,
+                    fee_recipient: parse_hash("fee_recipient", &block.fee_recipient)?.0,
+                },
+                batches: parse_all(block.batches)?,
+            }
+        }
+    }
+);
+
+define_conversions!(
+    ProofLeaf,
+    proto::Leaf,
+    |leaf| Self {
+        key: encode_hash(leaf.key),
+        value_hash: encode_hash(leaf.value_hash),
+    },
+    |message| Self {
+        key: parse_hash("key", &message.key)?,
+        value_hash: parse_hash("value_hash", &message.value_hash)?,
+    }
+);
+
+define_conversions!(
+    Proof,
+    proto::Proof,
+    |proof| Self {
+        siblings: proof.siblings.into_iter().map(encode_hash).collect(),
+        leaf: proof.leaf.map(Into::into),
+    },
+    |message| Self {
+        siblings: parse_hashes("sibling", &message.siblings)?,
+        leaf: message.leaf.map(TryInto::try_into).transpose()?,
+    }
+);
+
+define_conversions!(
+    Record,
+    proto::Record,
+    |record| Self {
+        key: encode_hash(record.key),
+        value: record.value,
+        proof: Some(record.proof.into()),
+    },
+    |message| Self {
+        key: parse_hash("key", &message.key)?,
+        value: message.value,
+        proof: parse_required("proof", message.proof)?,
+    }
+);
+
+define_conversions!(
+    SubtreeRoot,
+    proto::SubtreeRoot,
+    |root| Self {
+        node: match root {
+            SubtreeRoot::Empty => None,
+            SubtreeRoot::Leaf { key, value_hash } => {
+                Some(Node::Leaf(ProofLeaf { key, value_hash }.into()))
+            }
+            SubtreeRoot::Internal(hash) => Some(Node::Internal(encode_hash(hash))),
+        },
+    },
+    |message| match message.node {
+        None => Self::Empty,
+        Some(Node::Leaf(leaf)) => {
+            let ProofLeaf { key, value_hash } = leaf.try_into()?;
+            Self::Leaf { key, value_hash }
+        }
+        Some(Node::Internal(hash)) => Self::Internal(parse_hash("internal", &hash)?),
+    }
+);
+
+define_conversions!(
+    ReplicaSummary,
+    proto::ReplicaSummary,
+    |replica| Self {
+        node: replica.node.to_string(),
+        standing: match replica.standing {
+            None => proto::Standing::Unreachable,
+            Some(Standing::Loading) => proto::Standing::Loading,
+            Some(Standing::Empty) => proto::Standing::Empty,
+            Some(Standing::Unverified) => proto::Standing::Unverified,
+            Some(Standing::Voting) => proto::Standing::Voting,
+        }
+        .into(),
+        durable_height: replica.durable_height,
+    },
+    |message| Self {
+        node: message.node.parse().map_err(describe_invalid)?,
+        standing: match message.standing() {
+            proto::Standing::Unreachable => None,
+            proto::Standing::Loading => Some(Standing::Loading),
+            proto::Standing::Empty => Some(Standing::Empty),
+            proto::Standing::Unverified => Some(Standing::Unverified),
+            proto::Standing::Voting => Some(Standing::Voting),
+        },
+        durable_height: message.durable_height,
+    }
+);
+
+define_conversions!(
+    ClusterStatus,
+    proto::ClusterStatus,
+    |status| Self {
+        is_active: status.is_active,
+        epoch: status.epoch,
+        committed: Some(status.committed.into()),
+        problem: status.problem.as_ref().map(Into::into),
+        usable_shards: status.usable_shards.into_iter().map(Into::into).collect(),
+        replicas: status.replicas.into_iter().map(Into::into).collect(),
+    },
+    |message| Self {
+        is_active: message.is_active,
+        epoch: message.epoch,
+        committed: parse_required("committed", message.committed)?,
+        problem: message.problem.map(TryInto::try_into).transpose()?,
+        usable_shards: (message.usable_shards.into_iter().map(parse_shard))
+            .collect::<Result<_, _>>()?,
+        replicas: parse_all(message.replicas)?,
+    }
+);
+
+/// Implements `TryFrom<$message> for Request`. Conversions that hold a block parse and hash it,
+/// which takes about a millisecond for each 3 MB.
+macro_rules! define_request {
+    ($message:ty, |$input:pat_param| $request:expr) => {
+        impl TryFrom<$message> for Request {
+            type Error = ApiError;
+
+            fn try_from($input: $message) -> Result<Self, ApiError> {
+                Ok($request)
+            }
+        }
+    };
+}
+
+define_request!(proto::SubmitRequest, |message| Self::Submit {
+    block: HashedBlock::new(parse_required("block", message.block)?),
+    acknowledged_height: message.acknowledged_height,
+});
+define_request!(proto::SpeculateRequest, |message| Self::Speculate {
+    block: HashedBlock::new(parse_required("block", message.block)?),
+    parent_lineage: (message.parent_lineage)
+        .map(|lineage| parse_hash("parent_lineage", &lineage))
+        .transpose()?,
+});
+define_request!(proto::FinalizeRequest, |message| Self::Finalize {
+    version: parse_required("version", message.version)?,
+    acknowledged_height: message.acknowledged_height,
+});
+define_request!(proto::AbandonRequest, |message| Self::Abandon {
+    height: message.height
+});
+define_request!(proto::GetStatusRequest, |_| Self::GetStatus);
+define_request!(proto::GetResultRequest, |message| Self::GetResult {
+    height: message.height,
+    is_waiting: message.is_waiting,
+});
+define_request!(proto::GetRecordsRequest, |message| {
+    check_count("keys", message.keys.len(), MAX_QUERY_KEYS)?;
+    Self::GetRecords {
+        keys: parse_hashes("key", &message.keys)?,
+        height: message.height,
+    }
+});
+
+/// Implements `TryFrom<Response> for $message`, which fails for every other variant.
+macro_rules! define_response {
+    ($message:ty, $variant:pat => $encode:expr) => {
+        impl TryFrom<Response> for $message {
+            type Error = ApiError;
+
+            fn try_from(response: Response) -> Result<Self, ApiError> {
+                match response {
+                    $variant => Ok($encode),
+                    _ => Err(describe_invalid(concat!(
+                        "the response is not a ",
+                        stringify!($message)
+                    ))),
+                }
+            }
+        }
+    };
+}
+
+define_response!(proto::BlockResult, Response::Result(result) => result.into());
+define_response!(proto::ClusterStatus, Response::Status(status) => status.into());
+define_response!(proto::AbandonResponse, Response::Abandoned(count) => Self {
+    abandoned_count: count as u64,
+});
+define_response!(proto::GetRecordsResponse, Response::Records { header, records } => Self {
+    header: Some(header.into()),
+    records: records.into_iter().map(Into::into).collect(),
+});

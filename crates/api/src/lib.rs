@@ -1,0 +1,29 @@
+//! The gRPC API: generated messages, clients and servers, and conversions to and from
+//! [`kiroa_protocol::api`].
+//!
+//! Domain types convert to messages with `From`. Messages convert back with `TryFrom`, which
+//! validates them and fails with [`ApiError::InvalidRequest`](kiroa_protocol::api::ApiError).
+
+mod convert;
+mod diagnostics;
+mod error;
+
+pub use convert::{parse_hash, parse_required};
+pub use diagnostics::{format_stage, parse_stage};
+pub use error::{ERROR_TRAILER, RETRYABLE_TRAILER, decode_status, encode_status};
+
+/// The code generated from `proto/kiroa/v1/kiroa.proto`.
+#[allow(missing_docs, reason = "self-explanatory fields have no comment")]
+pub mod proto {
+    tonic::include_proto!("kiroa.v1");
+}
+
+/// The encoded `FileDescriptorSet`, for gRPC reflection.
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// Maximum size of one gRPC message: the largest block with its envelope.
+pub const MAX_MESSAGE_BYTES: usize = kiroa_types::limits::MAX_BLOCK_BYTES + (1 << 20);
+/// HTTP/2 stream and connection window, large enough that a usual block never waits for credit.
+pub const HTTP2_WINDOW_BYTES: u32 = 32 << 20;
+/// Maximum HTTP/2 frame size.
+pub const HTTP2_FRAME_BYTES: u32 = 1 << 20;

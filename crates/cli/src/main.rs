@@ -1,0 +1,49 @@
+//! The `kiroa` command.
+
+mod commands;
+
+use std::{
+    io::{self, IsTerminal},
+    process::ExitCode,
+};
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// A version-fenced sharded block executor.
+///
+/// Results go to standard output, logs and progress to standard error.
+#[derive(Debug, Parser)]
+#[command(name = "kiroa", version)]
+struct Cli {
+    /// Write logs as JSON lines. KIROA_LOG sets the level, such as `debug`.
+    #[arg(long, global = true, env = "KIROA_LOG_JSON")]
+    log_json: bool,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn initialize_logging(is_json: bool) {
+    let filter = EnvFilter::try_from_env("KIROA_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let subscriber = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr);
+    if is_json {
+        subscriber.json().init();
+    } else {
+        subscriber.init();
+    }
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    initialize_logging(cli.log_json);
+    match cli.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
