@@ -1,0 +1,150 @@
+//! A [`Disk`] whose errors name the operation and the file.
+
+use std::{fmt::Display, io, sync::Arc};
+
+use crate::{Disk, DiskFile, StorageError, error::Result};
+
+#[derive(Clone)]
+pub(crate) struct Directory {
+    disk: Arc<dyn Disk>,
+}
+
+pub(crate) struct NamedFile {
+    path: String,
+    file: Arc<dyn DiskFile>,
+}
+
+/// A file or a range that should exist and does not is damage; other errors are the system's.
+fn convert_error(operation: &'static str, path: String, source: io::Error) -> StorageError {
+    match (operation, source.kind()) {
+        ("open", io::ErrorKind::NotFound) => report_damage(path, "the file is missing"),
+        ("read", io::ErrorKind::UnexpectedEof) => report_damage(path, "the file is truncated"),
+        _ => StorageError::Io {
+            operation,
+            path,
+            source,
+        },
+    }
+}
+
+fn report_damage(path: String, reason: impl Display) -> StorageError {
+    StorageError::Damaged {
+        path,
+        reason: reason.to_string(),
+    }
+}
+
+impl Directory {
+    pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk }
+    }
+
+    pub(crate) fn get_path(&self) -> String {
+        self.disk.describe_location()
+    }
+
+    pub(crate) fn format_path(&self, name: &str) -> String {
+        format!("{}/{name}", self.get_path())
+    }
+
+    pub(crate) fn report_damage(&self, reason: impl Display) -> StorageError {
+        report_damage(self.get_path(), reason)
+    }
+
+    pub(crate) fn list_files(&self) -> Result<Vec<String>> {
+        let result = self.disk.list_files();
+        result.map_err(|source| convert_error("list", self.get_path(), source))
+    }
+
+    pub(crate) fn contains_file(&self, name: &str) -> Result<bool> {
+        Ok(self.list_files()?.iter().any(|other| other == name))
+    }
+
+    pub(crate) fn open_file(&self, name: &str) -> Result<NamedFile> {
+        self.open_or_create(name, false)
+    }
+
+    /// Opens `name`, creating it if necessary. Existing contents are kept.
+    pub(crate) fn create_file(&self, name: &str) -> Result<NamedFile> {
+        self.open_or_create(name, true)
+    }
+
+    fn open_or_create(&self, name: &str, should_create: bool) -> Result<NamedFile> {
+        let path = self.format_path(name);
+        let operation = if should_create { "create" } else { "open" };
+        match self.disk.open_file(name, should_create) {
+            Ok(file) => Ok(NamedFile { path, file }),
+            Err(source) => Err(convert_error(operation, path, source)),
+        }
+    }
+
+    pub(crate) fn rename_file(&self, from: &str, to: &str) -> Result<()> {
+        let result = self.disk.rename_file(from, to);
+        result.map_err(|source| convert_error("rename", self.format_path(from), source))
+    }
+
+    pub(crate) fn remove_file(&self, name: &str) -> Result<()> {
+        let result = self.disk.remove_file(name);
+        result.map_err(|source| convert_error("remove", self.format_path(name), source))
+    }
+
+    /// Durably removes the files whose name `is_selected` accepts.
+    pub(crate) fn remove_files(&self, is_selected: impl Fn(&str) -> bool) -> Result<()> {
+        for name in self.list_files()?.iter().filter(|name| is_selected(name)) {
+            self.remove_file(name)?;
+        }
+        self.sync_entries()
+    }
+
+    pub(crate) fn sync_entries(&self) -> Result<()> {
+        let result = self.disk.sync_directory();
+        result.map_err(|source| convert_error("sync", self.get_path(), source))
+    }
+}
+
+impl NamedFile {
+    pub(crate) fn report_damage(&self, reason: impl Display) -> StorageError {
+        report_damage(self.path.clone(), reason)
+    }
+
+    fn convert<T>(&self, operation: &'static str, result: io::Result<T>) -> Result<T> {
+        result.map_err(|source| convert_error(operation, self.path.clone(), source))
+    }
+
+    pub(crate) fn get_length(&self) -> Result<u64> {
+        self.convert("inspect", self.file.get_length())
+    }
+
+    /// Reads `length` bytes at `offset`. The file's length bounds the allocation.
+    pub(crate) fn read_range(&self, offset: u64, length: u64) -> Result<Vec<u8>> {
+        let file_length = self.get_length()?;
+        if offset.saturating_add(length) > file_length {
+            return Err(self.report_damage(format!(
+                "expected {length} bytes at offset {offset}, but the file has {file_length}"
+            )));
+        }
+        let mut buffer = vec![0; length as usize];
+        self.convert("read", self.file.read_at(offset, &mut buffer))?;
+        Ok(buffer)
+    }
+
+    pub(crate) fn read_all(&self) -> Result<Vec<u8>> {
+        self.read_range(0, self.get_length()?)
+    }
+
+    pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.convert("write", self.file.write_at(offset, bytes))
+    }
+
+    pub(crate) fn set_length(&self, length: u64) -> Result<()> {
+        self.convert("resize", self.file.set_length(length))
+    }
+
+    pub(crate) fn allocate_space(&self, length: u64) -> Result<()> {
+        self.convert("allocate", self.file.allocate_space(length))
+    }
+
+    pub(crate) fn sync_data(&self) -> Result<()> {
+        self.convert("sync", self.file.sync_data())
+    }
+}

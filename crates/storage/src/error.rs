@@ -1,0 +1,88 @@
+//! The error type of the crate.
+
+use std::io;
+
+use kiroa_trie::StoreError;
+
+/// The reason that a storage call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The operating system refused an operation. The node must stop.
+    #[error("cannot {operation} {path}: {source}")]
+    Io {
+        /// The failed operation.
+        operation: &'static str,
+        /// The file or directory.
+        path: String,
+        /// The operating system's error.
+        source: io::Error,
+    },
+    /// Another process uses the directory.
+    #[error("data directory {path} is locked by another process")]
+    Locked {
+        /// The directory.
+        path: String,
+    },
+    /// The directory belongs to another cluster, node, configuration or genesis. It is unchanged.
+    #[error("data directory {path} has {field} {found}, but the configuration has {expected}")]
+    Foreign {
+        /// The directory.
+        path: String,
+        /// The first field of the identity that differs.
+        field: &'static str,
+        /// The configured value.
+        expected: String,
+        /// The stored value.
+        found: String,
+    },
+    /// A file is intact, but has a format version that this build cannot read.
+    #[error("{path} has format version {found}, but this build reads version {expected}")]
+    UnsupportedVersion {
+        /// The file.
+        path: String,
+        /// The version that this build reads.
+        expected: u32,
+        /// The stored version.
+        found: u32,
+    },
+    /// Stored data is missing or corrupt. See [`quarantine_damaged_files`](crate::quarantine_damaged_files).
+    #[error("{path} is damaged: {reason}")]
+    Damaged {
+        /// The file or directory.
+        path: String,
+        /// The failed check.
+        reason: String,
+    },
+    /// The directory cannot be marked for bootstrap, or its genesis cannot be loaded.
+    #[error("cannot bootstrap {path}: {reason}")]
+    Bootstrap {
+        /// The directory.
+        path: String,
+        /// The cause.
+        reason: String,
+    },
+    /// An entry does not continue the log. Nothing of its batch was written.
+    #[error("invalid log entry: {0}")]
+    InvalidEntry(String),
+    /// Transferred state failed verification. The receiver has restarted the transfer.
+    #[error("transferred state is invalid: {0}")]
+    InvalidTransfer(String),
+    /// An earlier write or fsync failed, or a transfer replaced the handle's files.
+    #[error("storage in {path} is closed after a failed write or the start of a transfer")]
+    Closed {
+        /// The directory.
+        path: String,
+    },
+    /// The in-memory store refused an operation.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl StorageError {
+    /// Returns whether the replica can continue by quarantining its files and copying a peer's state.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. })
+    }
+}
+
+pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;

@@ -1,0 +1,35 @@
+//! Everything that a state replica keeps on disk: its log, headers and checkpoints.
+//!
+//! [`open`] turns a [`Disk`] into either a recovered [`Storage`] with its in-memory store, or a
+//! [`TransferReceiver`] that fetches the state from a peer. Calls block unless documented
+//! otherwise. The crate has no clock and no thread of its own; recovery uses the ambient rayon
+//! pool. `docs/storage.md` describes the formats.
+
+mod checkpoint;
+mod directory;
+mod disk;
+mod error;
+mod headers;
+mod identity;
+mod log;
+mod manifest;
+mod options;
+mod recovery;
+mod sealed;
+mod startup;
+mod storage;
+mod transfer;
+
+pub use checkpoint::{CheckpointProgress, SegmentData};
+pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
+pub use error::StorageError;
+pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
+pub use identity::Identity;
+pub use log::{BlockRecord, LogEntry};
+pub use options::Options;
+pub use recovery::{RECOVERED_HEADER_COUNT, Recovered, UncommittedBlock};
+pub use startup::{
+    Opened, has_bootstrap_marker, open, quarantine_damaged_files, write_bootstrap_marker,
+};
+pub use storage::Storage;
+pub use transfer::{AcceptOutcome, TransferPiece, TransferReceiver, TransferRequest};

@@ -1,0 +1,47 @@
+//! The write-ahead log: one stream of frames, cut into segment files.
+//!
+//! A *position* is a byte offset in the stream. A segment is named after its first position.
+
+mod entry;
+mod frame;
+mod index;
+mod scan;
+mod writer;
+
+pub use entry::{BlockRecord, LogEntry};
+pub(crate) use index::{BlockLocation, LogIndex};
+pub(crate) use scan::scan_log;
+pub(crate) use writer::LogWriter;
+
+use crate::{directory::Directory, error::Result};
+
+const SEGMENT_PREFIX: &str = "log-";
+
+fn format_segment_name(position: u64) -> String {
+    format!("{SEGMENT_PREFIX}{position:016x}")
+}
+
+/// Returns the first position of the segment `name`, or `None` for another kind of file.
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
+    let position = u64::from_str_radix(name.strip_prefix(SEGMENT_PREFIX)?, 16).ok()?;
+    (format_segment_name(position) == name && position <= i64::MAX as u64).then_some(position)
+}
+
+/// Reads the block record at `location`.
+pub(crate) fn read_block(directory: &Directory, location: &BlockLocation) -> Result<BlockRecord> {
+    let file = directory.open_file(&format_segment_name(location.segment))?;
+    let (sectors, skipped_bytes) = frame::find_sectors(location.frame, &location.range);
+    let bytes = file.read_range(
+        sectors.start - location.segment,
+        sectors.end - sectors.start,
+    )?;
+    let entry = frame::extract_contents(&bytes, sectors.start)
+        .and_then(|contents| postcard::from_bytes(contents.get(skipped_bytes..)?).ok());
+    match entry {
+        Some(LogEntry::Block(record)) if record.version == location.version => Ok(record),
+        _ => Err(file.report_damage(format!(
+            "the record of version {} is invalid",
+            location.version
+        ))),
+    }
+}

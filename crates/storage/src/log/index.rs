@@ -1,0 +1,223 @@
+//! The in-memory summary of the retained log.
+
+use std::{collections::VecDeque, ops::Range};
+
+use kiroa_types::StateVersion;
+
+use crate::{CommittedHeader, LogEntry, Options};
+
+/// The position of a block record.
+#[derive(Clone, Debug)]
+pub(crate) struct BlockLocation {
+    pub(crate) version: StateVersion,
+    pub(super) base_version: StateVersion,
+    pub(super) segment: u64,
+    pub(super) frame: u64,
+    /// The entry's range in the frame's contents.
+    pub(super) range: Range<usize>,
+}
+
+/// A [`LogEntry`] with a block's location in place of its data.
+pub(crate) enum IndexEntry {
+    Block(BlockLocation),
+    Other(LogEntry),
+}
+
+impl IndexEntry {
+    pub(super) fn new(entry: &LogEntry, segment: u64, frame: u64, range: Range<usize>) -> Self {
+        match entry {
+            LogEntry::Block(record) => Self::Block(BlockLocation {
+                version: record.version,
+                base_version: record.base_version,
+                segment,
+                frame,
+                range,
+            }),
+            _ => Self::Other(entry.clone()),
+        }
+    }
+}
+
+pub(crate) struct LogIndex {
+    /// A chain of consecutive blocks.
+    blocks: VecDeque<BlockLocation>,
+    /// The last header in the header file, then those that are only in the log.
+    headers: VecDeque<CommittedHeader>,
+    pub(crate) promised_epoch: u64,
+    pub(crate) log_epoch: u64,
+    /// The position after the last indexed frame.
+    pub(crate) end: u64,
+}
+
+impl LogIndex {
+    pub(crate) fn new(last_filed_header: CommittedHeader) -> Self {
+        Self {
+            blocks: VecDeque::new(),
+            headers: [last_filed_header].into(),
+            promised_epoch: 0,
+            log_epoch: 0,
+            end: 0,
+        }
+    }
+
+    pub(crate) fn get_committed(&self) -> CommittedHeader {
+        self.headers[self.headers.len() - 1]
+    }
+
+    /// Returns the last header in the header file, then all later ones.
+    pub(crate) fn get_headers(&self) -> &VecDeque<CommittedHeader> {
+        &self.headers
+    }
+
+    /// Returns the heights of the retained blocks, the uncommitted ones included.
+    pub(crate) fn get_block_heights(&self) -> Range<u64> {
+        let next_height = self.get_committed().get_height().saturating_add(1);
+        let first_block = self.blocks.front();
+        let start = first_block.map_or(next_height, |block| block.version.height);
+        start..start.saturating_add(self.blocks.len() as u64)
+    }
+
+    fn find_block(&self, height: u64) -> Option<&BlockLocation> {
+        let index = height.checked_sub(self.get_block_heights().start)?;
+        self.blocks.get(index as usize)
+    }
+
+    /// Lists the retained blocks from `heights.start` on, up to the one that reaches `max_bytes`.
+    pub(crate) fn select_blocks(
+        &self,
+        heights: Range<u64>,
+        max_bytes: usize,
+    ) -> Vec<BlockLocation> {
+        let mut byte_count = 0;
+        heights
+            .map_while(|height| self.find_block(height))
+            .take_while(|block| {
+                let is_included = byte_count < max_bytes.max(1);
+                byte_count += block.range.len();
+                is_included
+            })
+            .cloned()
+            .collect()
+    }
+
+    /// Checks that `entries` continue the log.
+    pub(crate) fn check_entries(&self, entries: &[LogEntry]) -> Result<(), String> {
+        let mut committed = self.get_committed().header.version;
+        let mut uncommitted: VecDeque<_> = (committed.height.saturating_add(1)..u64::MAX)
+            .map_while(|height| Some(self.find_block(height)?.version))
+            .collect();
+        for entry in entries {
+            match entry {
+                LogEntry::Block(record) => {
+                    let last = *uncommitted.back().unwrap_or(&committed);
+                    let expected = (last, last.derive_child(&record.block_hash));
+                    if (record.base_version, record.version) != expected {
+                        return Err(format!(
+                            "block {} with base {} is not a child of the last logged version {last}",
+                            record.version, record.base_version
+                        ));
+                    }
+                    uncommitted.push_back(record.version);
+                }
+                LogEntry::Commit(CommittedHeader { header, .. }) => {
+                    if uncommitted.pop_front() != Some(header.version)
+                        || committed.derive_child(&header.block_hash) != header.version
+                    {
+                        return Err(format!(
+                            "header {} is not that of the logged block after committed version {committed}",
+                            header.version
+                        ));
+                    }
+                    committed = header.version;
+                }
+                LogEntry::TruncateAbove(height) if *height < committed.height => {
+                    return Err(format!(
+                        "truncation above height {height} would remove committed version {committed}"
+                    ));
+                }
+                LogEntry::TruncateAbove(height) => {
+                    uncommitted.retain(|version| version.height <= *height);
+                }
+                LogEntry::PromisedEpoch(_) | LogEntry::LogEpoch(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the next entry. The retained log may begin at any frame, so this accepts a first
+    /// block of any height and ignores headers that are already filed.
+    pub(crate) fn apply_entry(&mut self, entry: IndexEntry) -> Result<(), String> {
+        match entry {
+            IndexEntry::Block(block) => {
+                let last = self.blocks.back().map(|last| last.version);
+                if last.is_some_and(|last| last != block.base_version)
+                    || block.base_version.height.checked_add(1) != Some(block.version.height)
+                {
+                    return Err(format!("block {} breaks the chain", block.version));
+                }
+                self.blocks.push_back(block);
+            }
+            IndexEntry::Other(LogEntry::Commit(header))
+                if header.get_height() > self.headers[0].get_height() =>
+            {
+                if !header.is_child_of(&self.get_committed()) {
+                    return Err(format!("header {} breaks the chain", header.header.version));
+                }
+                self.headers.push_back(header);
+            }
+            IndexEntry::Other(LogEntry::PromisedEpoch(epoch)) => {
+                self.promised_epoch = self.promised_epoch.max(epoch);
+            }
+            IndexEntry::Other(LogEntry::LogEpoch(epoch)) => self.log_epoch = epoch,
+            IndexEntry::Other(LogEntry::TruncateAbove(height)) => {
+                let blocks = &mut self.blocks;
+                blocks.truncate(blocks.partition_point(|block| block.version.height <= height));
+            }
+            IndexEntry::Other(LogEntry::Block(_) | LogEntry::Commit(_)) => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that the blocks lead from `checkpoint_height` to the committed version.
+    pub(crate) fn check_coverage(&self, checkpoint_height: u64) -> Result<(), String> {
+        let committed = self.get_committed().header.version;
+        let heights = self.get_block_heights();
+        let committed_block = self.find_block(committed.height);
+        if heights.start > checkpoint_height.saturating_add(1)
+            || heights.end <= committed.height
+            || committed_block.is_some_and(|block| block.version != committed)
+        {
+            return Err(format!(
+                "the logged heights {heights:?} do not lead from checkpoint height \
+                 {checkpoint_height} to committed version {committed}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the first segment that a replay from `checkpoint_height` or the retention policy
+    /// needs; `None` if they need no block.
+    pub(crate) fn find_first_needed_segment(
+        &self,
+        checkpoint_height: u64,
+        options: &Options,
+    ) -> Option<u64> {
+        let committed_height = self.get_committed().get_height();
+        let expired_height = committed_height.saturating_sub(options.retained_block_count);
+        let is_obsolete = |block: &BlockLocation| {
+            let is_expired = block.version.height <= expired_height
+                || self.end - block.frame > options.max_retained_bytes;
+            is_expired && block.version.height <= checkpoint_height
+        };
+        let first_needed = self.blocks.get(self.blocks.partition_point(is_obsolete));
+        first_needed.map(|block| block.segment)
+    }
+
+    /// Forgets the blocks before position `log_start` and the headers below `filed_height`.
+    pub(crate) fn remove_prefix(&mut self, log_start: u64, filed_height: u64) {
+        let block_count = self.blocks.partition_point(|block| block.frame < log_start);
+        self.blocks.drain(..block_count);
+        let header_count = filed_height - self.headers[0].get_height();
+        self.headers.drain(..header_count as usize);
+    }
+}

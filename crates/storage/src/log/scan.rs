@@ -1,0 +1,168 @@
+//! Reading the log after a restart, and telling a torn tail from damage.
+
+use rayon::prelude::*;
+
+use super::{
+    LogIndex, LogWriter, format_segment_name,
+    frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
+    index::IndexEntry,
+    parse_segment_name,
+};
+use crate::{
+    CommittedHeader, Options, directory::Directory, disk::SECTOR_BYTES, error::Result,
+    manifest::Manifest,
+};
+
+/// Number of segments that are in memory at once.
+const PARALLEL_SEGMENT_COUNT: usize = 8;
+
+/// The end of a scanned log, which is not yet known to be durable.
+pub(crate) struct LogTail {
+    sealed_segments: Vec<u64>,
+    segment: u64,
+    synced_end: u64,
+    end: u64,
+}
+
+/// The complete frames at the start of one segment.
+struct ScannedSegment {
+    entries: Vec<IndexEntry>,
+    /// The `synced_end` of the last frame.
+    synced_end: u64,
+    end: u64,
+}
+
+/// Reads and checks the whole retained log, without changing it.
+pub(crate) fn scan_log(
+    directory: &Directory,
+    manifest: &Manifest,
+    last_filed_header: CommittedHeader,
+) -> Result<(LogIndex, LogTail)> {
+    let names = directory.list_files()?;
+    let positions = names.iter().filter_map(|name| parse_segment_name(name));
+    let mut segments: Vec<_> = positions
+        .filter(|&position| position >= manifest.log_start)
+        .collect();
+    let report_gap = |position| {
+        directory.report_damage(format!("synced log data at position {position} is missing"))
+    };
+
+    let mut index = LogIndex::new(last_filed_header);
+    (index.promised_epoch, index.log_epoch) = (manifest.promised_epoch, manifest.log_epoch);
+    index.end = manifest.log_start;
+    let mut synced_end = 0;
+    for chunk in segments.chunks(PARALLEL_SEGMENT_COUNT) {
+        let scan = |&segment: &u64| scan_segment(directory, segment);
+        let results: Vec<_> = chunk.par_iter().map(scan).collect();
+        for (&segment, result) in chunk.iter().zip(results) {
+            if segment != index.end {
+                return Err(report_gap(index.end));
+            }
+            let scanned = result?;
+            for entry in scanned.entries {
+                let result = index.apply_entry(entry);
+                result.map_err(|reason| directory.report_damage(reason))?;
+            }
+            (index.end, synced_end) = (scanned.end, scanned.synced_end);
+        }
+    }
+    let segment = segments
+        .pop()
+        .filter(|_| index.end >= manifest.log_synced_end)
+        .ok_or_else(|| report_gap(index.end))?;
+    let tail = LogTail {
+        sealed_segments: segments,
+        segment,
+        synced_end: synced_end.clamp(segment, index.end),
+        end: index.end,
+    };
+    Ok((index, tail))
+}
+
+fn scan_segment(directory: &Directory, segment: u64) -> Result<ScannedSegment> {
+    let file = directory.open_file(&format_segment_name(segment))?;
+    let bytes = file.read_all()?;
+    let mut scanned = ScannedSegment {
+        entries: Vec::new(),
+        synced_end: segment,
+        end: segment,
+    };
+    let mut rest = &bytes[..];
+    while let Some((header, contents)) = read_frame(rest, scanned.end) {
+        let mut offset = FRAME_HEADER_BYTES;
+        while offset < contents.len() {
+            let (entry, remainder) = postcard::take_from_bytes(&contents[offset..])
+                .map_err(|error| format!("invalid entry at position {}: {error}", scanned.end))
+                .map_err(|reason| file.report_damage(reason))?;
+            let range = offset..contents.len() - remainder.len();
+            offset = range.end;
+            let entry = IndexEntry::new(&entry, segment, scanned.end, range);
+            scanned.entries.push(entry);
+        }
+        rest = &rest[header.compute_frame_bytes()..];
+        scanned.end += header.compute_frame_bytes() as u64;
+        scanned.synced_end = header.synced_end;
+    }
+    check_torn_tail(rest, scanned.end).map_err(|reason| file.report_damage(reason))?;
+    Ok(scanned)
+}
+
+/// Returns the frame at the start of `bytes`, which were read at `position`, if it is complete.
+fn read_frame(bytes: &[u8], position: u64) -> Option<(FrameHeader, Vec<u8>)> {
+    let header = FrameHeader::decode(&extract_contents(bytes.get(..SECTOR_BYTES)?, position)?)?;
+    let mut contents = extract_contents(bytes.get(..header.compute_frame_bytes())?, position)?;
+    contents.truncate(header.content_length);
+    Some((header, contents))
+}
+
+/// Checks that a crash explains the `bytes` after the last complete frame, which ends at `end`.
+fn check_torn_tail(bytes: &[u8], end: u64) -> Result<(), String> {
+    let positions = (end..).step_by(SECTOR_BYTES);
+    for (sector, position) in bytes.chunks_exact(SECTOR_BYTES).zip(positions) {
+        match classify_sector(sector, position) {
+            Sector::Corrupt => {
+                return Err(format!(
+                    "the sector at position {position} has a wrong checksum"
+                ));
+            }
+            Sector::Written { contents, is_first } if is_first => {
+                let header = FrameHeader::decode(contents);
+                if header.is_none_or(|header| header.synced_end > end) {
+                    return Err(format!(
+                        "the frame at position {end} is incomplete, but was synced before the \
+                         frame at position {position} was written"
+                    ));
+                }
+            }
+            Sector::Written { .. } | Sector::Unwritten => {}
+        }
+    }
+    Ok(())
+}
+
+impl LogTail {
+    /// Removes torn frames and unused segments, makes the rest durable and returns its writer.
+    pub(crate) fn repair(self, directory: &Directory, options: &Options) -> Result<LogWriter> {
+        let file = directory.open_file(&format_segment_name(self.segment))?;
+        // After a failed fsync the page cache holds data that no later fsync writes, so frames
+        // that are not known to be synced are written again.
+        let offset = self.synced_end - self.segment;
+        file.write_at(
+            offset,
+            &file.read_range(offset, self.end - self.synced_end)?,
+        )?;
+        file.set_length(self.end - self.segment)?;
+        file.sync_data()?;
+        let log_start = *self.sealed_segments.first().unwrap_or(&self.segment);
+        directory.remove_files(|name| {
+            parse_segment_name(name).is_some_and(|position| position < log_start)
+        })?;
+        LogWriter::open(
+            directory,
+            options,
+            self.sealed_segments,
+            self.segment,
+            self.end,
+        )
+    }
+}

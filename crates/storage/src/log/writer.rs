@@ -1,0 +1,125 @@
+//! Appending, rotation and recycling of log segments.
+
+use super::{
+    format_segment_name,
+    frame::{FRAME_HEADER_BYTES, encode_frame},
+    index::IndexEntry,
+};
+use crate::{
+    LogEntry, Options,
+    directory::{Directory, NamedFile},
+    error::Result,
+    sealed::append_encoding,
+};
+
+/// Must be dropped after any error.
+pub(crate) struct LogWriter {
+    directory: Directory,
+    options: Options,
+    /// The first position of each retained segment before the current one.
+    sealed_segments: Vec<u64>,
+    /// Unused segments. Overwriting one is faster than extending a file, because its fsync needs
+    /// no file system journal commit. See `journal/log-format.md`.
+    spare_segments: Vec<u64>,
+    segment: u64,
+    file: NamedFile,
+    end: u64,
+    synced_end: u64,
+}
+
+impl LogWriter {
+    /// Creates an empty log in a `directory` without segments.
+    pub(crate) fn create(directory: &Directory, options: &Options) -> Result<Self> {
+        directory
+            .create_file(&format_segment_name(0))?
+            .sync_data()?;
+        directory.sync_entries()?;
+        Self::open(directory, options, Vec::new(), 0, 0)
+    }
+
+    /// Continues `segment`, which is durable up to position `end`.
+    pub(super) fn open(
+        directory: &Directory,
+        options: &Options,
+        sealed_segments: Vec<u64>,
+        segment: u64,
+        end: u64,
+    ) -> Result<Self> {
+        Ok(Self {
+            directory: directory.clone(),
+            options: *options,
+            sealed_segments,
+            spare_segments: Vec::new(),
+            segment,
+            file: directory.open_file(&format_segment_name(segment))?,
+            end,
+            synced_end: end,
+        })
+    }
+
+    pub(crate) fn get_end(&self) -> u64 {
+        self.end
+    }
+
+    pub(crate) fn get_current_segment(&self) -> u64 {
+        self.segment
+    }
+
+    /// Writes `entries` as one frame, without syncing it.
+    pub(crate) fn write_frame(&mut self, entries: &[LogEntry]) -> Result<Vec<IndexEntry>> {
+        if entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        if self.end - self.segment >= self.options.log_segment_bytes.max(1) {
+            self.rotate_segment()?;
+        }
+        let mut contents = vec![0; FRAME_HEADER_BYTES];
+        let encode_entry = |entry| {
+            let start = contents.len();
+            append_encoding(entry, &mut contents);
+            IndexEntry::new(entry, self.segment, self.end, start..contents.len())
+        };
+        let index_entries = entries.iter().map(encode_entry).collect();
+        let frame = encode_frame(&mut contents, self.end, self.synced_end);
+        self.file.write_at(self.end - self.segment, &frame)?;
+        self.end += frame.len() as u64;
+        Ok(index_entries)
+    }
+
+    pub(crate) fn sync_frames(&mut self) -> Result<()> {
+        if self.synced_end < self.end {
+            self.file.sync_data()?;
+            self.synced_end = self.end;
+        }
+        Ok(())
+    }
+
+    /// The next segment appears only after this one is durable, so only the last can be torn.
+    fn rotate_segment(&mut self) -> Result<()> {
+        self.sync_frames()?;
+        let name = format_segment_name(self.end);
+        if let Some(spare) = self.spare_segments.pop() {
+            self.directory
+                .rename_file(&format_segment_name(spare), &name)?;
+            self.file = self.directory.open_file(&name)?;
+        } else {
+            self.file = self.directory.create_file(&name)?;
+            self.file.allocate_space(self.options.log_segment_bytes)?;
+        }
+        self.directory.sync_entries()?;
+        self.sealed_segments.push(self.segment);
+        self.segment = self.end;
+        Ok(())
+    }
+
+    /// Makes the segments before `log_start` spare. Returns the names of the earlier spares that
+    /// are in excess, for the caller to remove without blocking appends.
+    pub(crate) fn release_segments(&mut self, log_start: u64) -> Vec<String> {
+        let segments = &mut self.sealed_segments;
+        let released_count = segments.partition_point(|&segment| segment < log_start);
+        self.spare_segments.extend(segments.drain(..released_count));
+        let kept_count = self.spare_segments.len().min(released_count + 2);
+        let excess = self.spare_segments.drain(kept_count..);
+        excess.map(format_segment_name).collect()
+    }
+}

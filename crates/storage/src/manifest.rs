@@ -1,0 +1,27 @@
+//! The file whose replacement completes a checkpoint or records the progress of a transfer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{checkpoint::Checkpoint, sealed::SealedFile};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    /// False during a transfer: the log is void and `checkpoint` may lack segments.
+    pub(crate) is_complete: bool,
+    pub(crate) checkpoint: Checkpoint,
+    /// Number of checkpoints completed since genesis or the last transfer.
+    pub(crate) completed_count: u64,
+    /// Number of synced entries in the header file.
+    pub(crate) header_count: u64,
+    /// Position of the first log segment. Earlier ones are unused.
+    pub(crate) log_start: u64,
+    /// The log was synced up to this position.
+    pub(crate) log_synced_end: u64,
+    pub(crate) promised_epoch: u64,
+    pub(crate) log_epoch: u64,
+}
+
+impl SealedFile for Manifest {
+    const NAME: &'static str = "manifest";
+    const MAGIC: &'static [u8; 8] = b"KIROAMAN";
+}

@@ -1,0 +1,58 @@
+//! Tuning parameters.
+
+/// Sizes and policies. None of them affects the formats, so they may change between runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// A log segment that has reached this size is followed by a new one.
+    pub log_segment_bytes: u64,
+    /// Number of committed blocks, with their receipts, that log truncation retains.
+    pub retained_block_count: u64,
+    /// Overrides `retained_block_count`: at most this much log is retained only for its sake.
+    pub max_retained_bytes: u64,
+    /// A checkpoint is not due before this much log has been written since the last one began.
+    pub min_checkpoint_log_bytes: u64,
+    /// Nor before that log amounts to this percentage of the last checkpoint's size.
+    pub checkpoint_log_percent: u64,
+    /// A checkpoint step or transfer piece ends with the segment or block that reaches this size.
+    pub step_bytes: usize,
+    /// A checkpoint step syncs after this many bytes, which bounds the delay of a log fsync.
+    pub checkpoint_sync_bytes: usize,
+    /// Number of segments of a partition that is loaded from genesis; `None` derives it from the
+    /// number of records.
+    pub segment_count: Option<usize>,
+    /// Recovery divides the segments of a state that has grown until their mean is at most this size.
+    pub max_segment_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            log_segment_bytes: 32 << 20,
+            retained_block_count: 1024,
+            max_retained_bytes: 1 << 30,
+            min_checkpoint_log_bytes: 64 << 20,
+            checkpoint_log_percent: 100,
+            step_bytes: 2 << 20,
+            checkpoint_sync_bytes: 512 << 10,
+            segment_count: None,
+            max_segment_bytes: 8 << 20,
+        }
+    }
+}
+
+impl Options {
+    /// Returns sizes with which a few small blocks cause rotation, checkpoints and truncation.
+    pub fn for_tests() -> Self {
+        Self {
+            log_segment_bytes: 16 << 10,
+            retained_block_count: 4,
+            max_retained_bytes: 64 << 10,
+            min_checkpoint_log_bytes: 32 << 10,
+            checkpoint_log_percent: 0,
+            step_bytes: 256,
+            checkpoint_sync_bytes: 16 << 10,
+            segment_count: Some(4),
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Rebuilding the in-memory store from a checkpoint and the log.
+
+use std::{ops::Range, sync::Arc};
+
+use kiroa_trie::{Store, StoreError};
+use kiroa_types::{Header, SubtreeRoot};
+
+use crate::{
+    BlockRecord, CommittedHeader, Storage,
+    checkpoint::Checkpoint,
+    error::Result,
+    headers::HeaderFile,
+    log::{self, LogIndex, scan_log},
+    manifest::Manifest,
+    storage::Context,
+};
+
+/// Maximum length of [`Recovered::recent_headers`].
+pub const RECOVERED_HEADER_COUNT: u64 = 64;
+
+/// A replica's state after [`open`](crate::open) or a transfer. All of it is durable.
+#[derive(Debug)]
+pub struct Recovered {
+    /// The handle for all further disk access.
+    pub storage: Arc<Storage>,
+    /// Its oldest version is the committed one; the uncommitted blocks are staged and hashed.
+    pub store: Arc<Store>,
+    /// The highest promised epoch.
+    pub promised_epoch: u64,
+    /// The epoch with which the log was last aligned; 0 after a transfer.
+    pub log_epoch: u64,
+    /// The commit watermark, whose `subtree_root` the store reproduces.
+    pub committed: CommittedHeader,
+    /// Consecutive headers that end with the committed one.
+    pub recent_headers: Vec<Header>,
+    /// The logged blocks above the watermark, in height order.
+    pub uncommitted: Vec<UncommittedBlock>,
+}
+
+/// A durable block above the commit watermark.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UncommittedBlock {
+    /// The log record.
+    pub record: BlockRecord,
+    /// The partition's root after the block.
+    pub subtree_root: SubtreeRoot,
+}
+
+/// Recovers the state that the complete `manifest` describes. `loaded_store` saves loading a
+/// checkpoint that was just written. Nothing is changed until everything is verified.
+pub(crate) fn recover(
+    context: &Context,
+    manifest: Manifest,
+    loaded_store: Option<Store>,
+) -> Result<Recovered> {
+    let Context {
+        directory, options, ..
+    } = context;
+    let base_height = context.get_base_height();
+    let header_end = base_height.checked_add(manifest.header_count);
+    let header_end = header_end
+        .filter(|&end| end > base_height && manifest.checkpoint.has_all_segments())
+        .ok_or_else(|| directory.report_damage("the manifest lacks headers or segments"))?;
+    let header_file = HeaderFile::open(directory, base_height)?;
+    let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
+    let (index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+
+    let committed = index.get_committed();
+    let store = match loaded_store {
+        Some(store) => store,
+        None => load_store(context, &manifest.checkpoint, &index)?,
+    };
+    let root = store.compute_root(committed.header.version)?;
+    if root != committed.subtree_root {
+        return Err(directory.report_damage(format!(
+            "the recovered root at version {} is {root:?}, expected {:?}",
+            committed.header.version, committed.subtree_root
+        )));
+    }
+    let next_height = committed.get_height().saturating_add(1);
+    let uncommitted = read_blocks(context, &index, next_height..u64::MAX)
+        .map(|record| stage_block(context, &store, record?))
+        .collect::<Result<_>>()?;
+
+    let writer = tail.repair(directory, options)?;
+    let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
+    let storage = Storage::new(context.clone(), manifest, header_file, writer, index);
+    let first_height = next_height.saturating_sub(RECOVERED_HEADER_COUNT);
+    let recent_headers = storage.read_headers(first_height.max(base_height)..next_height)?;
+    Ok(Recovered {
+        storage: storage.into(),
+        store: store.into(),
+        promised_epoch,
+        log_epoch,
+        committed,
+        recent_headers: recent_headers.iter().map(|entry| entry.header).collect(),
+        uncommitted,
+    })
+}
+
+fn read_blocks<'a>(
+    context: &'a Context,
+    index: &LogIndex,
+    heights: Range<u64>,
+) -> impl Iterator<Item = Result<BlockRecord>> + use<'a> {
+    let locations = index.select_blocks(heights, usize::MAX).into_iter();
+    locations.map(|location| log::read_block(&context.directory, &location))
+}
+
+/// Loads `checkpoint` and advances each segment from its own height to the committed one.
+fn load_store(context: &Context, checkpoint: &Checkpoint, index: &LogIndex) -> Result<Store> {
+    let directory = &context.directory;
+    let convert_error = |error: StoreError| directory.report_damage(error);
+    let committed = index.get_committed().header.version;
+    let (lowest_height, _) = checkpoint.get_height_bounds();
+    let coverage = index.check_coverage(lowest_height);
+    coverage.map_err(|reason| directory.report_damage(reason))?;
+
+    context
+        .identity
+        .create_layout(checkpoint.segment_count)
+        .map_err(convert_error)?;
+    let segment_count = checkpoint.choose_segment_count(context.options.max_segment_bytes);
+    let split_count = segment_count / checkpoint.segment_count;
+    let layout = context.identity.create_layout(segment_count)?;
+    let builder = checkpoint.load_segments(directory, layout)?;
+    let heights = lowest_height.saturating_add(1)..committed.height.saturating_add(1);
+    for record in read_blocks(context, index, heights) {
+        let BlockRecord {
+            version, write_set, ..
+        } = record?;
+        let is_behind =
+            |index: usize| checkpoint.segments[index / split_count].height < version.height;
+        let result = builder.apply_write_set(&write_set, is_behind);
+        result.map_err(|error| directory.report_damage(format!("block {version}: {error}")))?;
+    }
+    builder.finish(committed).map_err(convert_error)
+}
+
+fn stage_block(context: &Context, store: &Store, record: BlockRecord) -> Result<UncommittedBlock> {
+    let report_damage = |reason: &dyn std::fmt::Display| {
+        let reason = format!("block {}: {reason}", record.version);
+        context.directory.report_damage(reason)
+    };
+    let write_set = store.decode_write_set(record.base_version, &record.write_set);
+    let write_set = write_set.map_err(|error| report_damage(&error))?;
+    if write_set.digest() != record.write_set_digest {
+        return Err(report_damage(&"the write set does not match its digest"));
+    }
+    store.stage(record.base_version, record.version, write_set)?;
+    Ok(UncommittedBlock {
+        subtree_root: store.compute_root(record.version)?,
+        record,
+    })
+}

@@ -1,0 +1,65 @@
+//! Small files that are replaced atomically: `magic, version u32, postcard body, CRC-32`.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{StorageError, directory::Directory, error::Result};
+
+/// The version of every file in a data directory.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+/// Appends the CRC-32 of `bytes` to them.
+pub(crate) fn append_checksum(bytes: &mut Vec<u8>) {
+    bytes.extend(crc32fast::hash(bytes).to_le_bytes());
+}
+
+/// Returns `bytes` without their last four, if those are the CRC-32 of the rest.
+pub(crate) fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(body)
+}
+
+/// Appends the postcard encoding of `value` to `bytes`.
+pub(crate) fn append_encoding(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("stored types have a postcard encoding");
+}
+
+pub(crate) trait SealedFile: Serialize + DeserializeOwned {
+    const NAME: &'static str;
+    const MAGIC: &'static [u8; 8];
+
+    /// Durably replaces the file. After a crash it is either the old or the new one.
+    fn write_to(&self, directory: &Directory) -> Result<()> {
+        let mut bytes = [&Self::MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+        append_encoding(self, &mut bytes);
+        append_checksum(&mut bytes);
+        let temporary_name = format!("{}.tmp", Self::NAME);
+        let file = directory.create_file(&temporary_name)?;
+        file.write_at(0, &bytes)?;
+        file.set_length(bytes.len() as u64)?;
+        file.sync_data()?;
+        directory.rename_file(&temporary_name, Self::NAME)?;
+        directory.sync_entries()
+    }
+
+    /// Returns `None` if the file does not exist.
+    fn read_from(directory: &Directory) -> Result<Option<Self>> {
+        if !directory.contains_file(Self::NAME)? {
+            return Ok(None);
+        }
+        let file = directory.open_file(Self::NAME)?;
+        let bytes = file.read_all()?;
+        let (version, body) = strip_checksum(&bytes)
+            .and_then(|rest| rest.strip_prefix(Self::MAGIC)?.split_first_chunk())
+            .ok_or_else(|| file.report_damage("wrong checksum or magic number"))?;
+        match u32::from_le_bytes(*version) {
+            FORMAT_VERSION => postcard::from_bytes(body)
+                .map(Some)
+                .map_err(|error| file.report_damage(error)),
+            found => Err(StorageError::UnsupportedVersion {
+                path: directory.format_path(Self::NAME),
+                expected: FORMAT_VERSION,
+                found,
+            }),
+        }
+    }
+}

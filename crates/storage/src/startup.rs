@@ -1,0 +1,215 @@
+//! Deciding what a directory holds, loading genesis, and quarantining damaged files.
+
+use std::sync::Arc;
+
+use kiroa_trie::{Layout, Store, StoreBuilder};
+use kiroa_types::GenesisSource;
+
+use crate::{
+    CommittedHeader, Disk, Identity, Options, Recovered, StorageError, TransferReceiver,
+    checkpoint::{CHECKPOINT_FILE_NAMES, Checkpoint, export_segments},
+    directory::Directory,
+    error::Result,
+    headers::{HEADER_FILE_NAME, HeaderFile},
+    log::{LogWriter, parse_segment_name},
+    manifest::Manifest,
+    recovery::recover,
+    sealed::SealedFile,
+    storage::Context,
+};
+
+/// An empty file that permits one load of the base state.
+const MARKER_NAME: &str = "bootstrap";
+const QUARANTINE_PREFIX: &str = "damaged.";
+/// No log shares the disk during a bootstrap, so its writes are large.
+const BOOTSTRAP_STEP_BYTES: usize = 64 << 20;
+
+/// The result of [`open`].
+#[derive(Debug)]
+pub enum Opened {
+    /// The directory holds a state.
+    Recovered(Box<Recovered>),
+    /// The directory holds no state, or part of a transfer. The state must come from a peer.
+    Empty(Box<TransferReceiver>),
+}
+
+pub(crate) fn is_data_file(name: &str) -> bool {
+    name == HEADER_FILE_NAME
+        || CHECKPOINT_FILE_NAMES.contains(&name)
+        || parse_segment_name(name).is_some()
+}
+
+fn is_state_file(name: &str) -> bool {
+    name == Manifest::NAME || is_data_file(name)
+}
+
+fn report_bootstrap_error(directory: &Directory, reason: impl ToString) -> StorageError {
+    StorageError::Bootstrap {
+        path: directory.get_path(),
+        reason: reason.to_string(),
+    }
+}
+
+/// Checks the stored identity, or stores `identity` if the directory has neither one nor a state.
+fn claim_directory(directory: &Directory, identity: &Identity) -> Result<()> {
+    identity.create_layout(1)?;
+    match Identity::read_from(directory)? {
+        Some(stored) => identity.check_against(&stored, directory),
+        None if directory
+            .list_files()?
+            .iter()
+            .any(|name| is_state_file(name)) =>
+        {
+            Err(directory.report_damage("the identity file is missing"))
+        }
+        None => identity.write_to(directory),
+    }
+}
+
+/// Permits the next [`open`] of a directory without state to load the base state. Only the
+/// creation of a cluster may call this: on a replaced disk it would start a second history.
+pub fn write_bootstrap_marker(disk: Arc<dyn Disk>, identity: &Identity) -> Result<()> {
+    let directory = Directory::new(disk);
+    if directory
+        .list_files()?
+        .iter()
+        .any(|name| is_state_file(name))
+    {
+        return Err(report_bootstrap_error(
+            &directory,
+            "it already holds a state",
+        ));
+    }
+    claim_directory(&directory, identity)?;
+    directory.create_file(MARKER_NAME)?.sync_data()?;
+    directory.sync_entries()
+}
+
+/// Returns whether [`open`] may need a genesis source.
+pub fn has_bootstrap_marker(disk: Arc<dyn Disk>) -> Result<bool> {
+    Directory::new(disk).contains_file(MARKER_NAME)
+}
+
+/// Opens a replica's directory after any crash. `genesis` supplies the records of
+/// `identity.base`, and is used only if the directory has a bootstrap marker.
+pub fn open(
+    disk: Arc<dyn Disk>,
+    identity: &Identity,
+    options: &Options,
+    genesis: Option<&dyn GenesisSource>,
+) -> Result<Opened> {
+    let context = Context {
+        directory: Directory::new(disk),
+        identity: *identity,
+        options: *options,
+    };
+    let directory = &context.directory;
+    claim_directory(directory, identity)?;
+    // A killed process can leave renames unsynced, which must not be undone once relied on.
+    directory.sync_entries()?;
+    let names = directory.list_files()?;
+    let has_marker = names.iter().any(|name| name == MARKER_NAME);
+    let (manifest, store) = match Manifest::read_from(directory)? {
+        Some(manifest) => (manifest, None),
+        None if has_marker => {
+            let (manifest, store) = write_base_state(&context, genesis)?;
+            (manifest, Some(store))
+        }
+        None if names.iter().any(|name| is_data_file(name)) => {
+            return Err(directory.report_damage("the manifest is missing"));
+        }
+        None => (Manifest::default(), None),
+    };
+    if has_marker {
+        directory.remove_files(|name| name == MARKER_NAME)?;
+    }
+    Ok(match manifest.is_complete {
+        true => Opened::Recovered(recover(&context, manifest, store)?.into()),
+        false => Opened::Empty(TransferReceiver::resume(context, manifest)?.into()),
+    })
+}
+
+fn load_base_state(context: &Context, genesis: &dyn GenesisSource) -> Result<Store> {
+    let Context {
+        identity, options, ..
+    } = context;
+    let record_count = genesis.estimate_record_count() / u64::from(identity.partition_count);
+    let default_segment_count = Layout::choose_segment_count(record_count);
+    let layout = identity.create_layout(options.segment_count.unwrap_or(default_segment_count))?;
+    let builder = StoreBuilder::new(layout);
+    builder.load_genesis(genesis)?;
+    Ok(builder.finish(identity.base.version)?)
+}
+
+/// Loads `genesis` and saves it as the first checkpoint, replacing any interrupted attempt.
+fn write_base_state(
+    context: &Context,
+    genesis: Option<&dyn GenesisSource>,
+) -> Result<(Manifest, Store)> {
+    let Context {
+        directory,
+        identity,
+        options,
+    } = context;
+    let genesis =
+        genesis.ok_or_else(|| report_bootstrap_error(directory, "no genesis is given"))?;
+    let store = load_base_state(context, genesis)
+        .map_err(|error| report_bootstrap_error(directory, error))?;
+    let base = CommittedHeader {
+        header: identity.base,
+        subtree_root: store.compute_root(identity.base.version)?,
+    };
+
+    directory.remove_files(is_data_file)?;
+    let mut checkpoint = Checkpoint {
+        segment_count: store.layout().segment_count(),
+        ..Checkpoint::default()
+    };
+    let file = directory.create_file(checkpoint.get_file_name())?;
+    while !checkpoint.has_all_segments() {
+        let first_index = checkpoint.segments.len();
+        let segments = export_segments(
+            &store,
+            identity.base.version,
+            first_index,
+            BOOTSTRAP_STEP_BYTES,
+        )?;
+        checkpoint.append_segments(&file, &segments, usize::MAX)?;
+    }
+    HeaderFile::create(directory, base.get_height())?.write_headers(&[base])?;
+    LogWriter::create(directory, options)?;
+    let manifest = Manifest {
+        is_complete: true,
+        checkpoint,
+        header_count: 1,
+        ..Manifest::default()
+    };
+    manifest.write_to(directory)?;
+    Ok((manifest, store))
+}
+
+/// Renames a damaged replica's files to `damaged.NAME`, so that the directory opens as
+/// [`Opened::Empty`]. The files of an earlier quarantine are removed, so at most one copy exists.
+/// No [`Storage`](crate::Storage) may be writing to the directory. After a crash in this call the
+/// directory opens as damaged or as empty.
+pub fn quarantine_damaged_files(disk: Arc<dyn Disk>) -> Result<()> {
+    let directory = Directory::new(disk);
+    let names = directory.list_files()?;
+    // Without a manifest, the quarantined files may be those of an interrupted call.
+    let has_manifest = names.iter().any(|name| name == Manifest::NAME);
+    directory.remove_files(|name| {
+        name == MARKER_NAME || (has_manifest && name.starts_with(QUARANTINE_PREFIX))
+    })?;
+    let stages: [fn(&str) -> bool; 3] = [
+        |name| name == Manifest::NAME,
+        is_data_file,
+        |name| name == Identity::NAME,
+    ];
+    for is_selected in stages {
+        for name in names.iter().filter(|name| is_selected(name)) {
+            directory.rename_file(name, &format!("{QUARANTINE_PREFIX}{name}"))?;
+        }
+        directory.sync_entries()?;
+    }
+    Ok(())
+}

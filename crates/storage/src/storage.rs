@@ -1,0 +1,323 @@
+//! The handle of a replica that has state.
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+};
+
+use bytes::Bytes;
+use kiroa_trie::Store;
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    BlockRecord, CheckpointProgress, CommittedHeader, Identity, LogEntry, MAX_HEADER_RANGE,
+    Options, StorageError, TransferReceiver,
+    checkpoint::{Checkpoint, export_segments},
+    directory::Directory,
+    error::Result,
+    headers::HeaderFile,
+    log::{self, LogIndex, LogWriter},
+    manifest::Manifest,
+    sealed::SealedFile,
+};
+
+/// What every part of the crate knows about the directory.
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub(crate) directory: Directory,
+    pub(crate) identity: Identity,
+    pub(crate) options: Options,
+}
+
+impl Context {
+    pub(crate) fn get_base_height(&self) -> u64 {
+        self.identity.base.version.height
+    }
+
+    pub(crate) fn report_closed(&self) -> StorageError {
+        let path = self.directory.get_path();
+        StorageError::Closed { path }
+    }
+}
+
+/// A replica's log, headers and checkpoints. Appends, checkpoint steps and reads may run
+/// concurrently; the caller orders its appends. After a failed write or fsync every later write
+/// fails with [`StorageError::Closed`].
+pub struct Storage {
+    pub(crate) context: Context,
+    header_file: HeaderFile,
+    // Locks are taken in this order. `index` is never held during I/O.
+    checkpoints: Mutex<Checkpoints>,
+    writer: Mutex<LogWriter>,
+    index: RwLock<LogIndex>,
+    is_closed: AtomicBool,
+    checkpoint_due_position: AtomicU64,
+    completed_checkpoint_count: AtomicU64,
+}
+
+struct Checkpoints {
+    manifest: Manifest,
+    unfinished: Option<Checkpoint>,
+}
+
+impl std::fmt::Debug for Storage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Storage({})", self.context.directory.get_path())
+    }
+}
+
+fn compute_due_position(checkpoint: &Checkpoint, options: &Options) -> u64 {
+    let percent = options.checkpoint_log_percent;
+    let proportional_bytes = checkpoint.count_bytes().saturating_mul(percent) / 100;
+    let log_bytes = proportional_bytes.max(options.min_checkpoint_log_bytes);
+    checkpoint.log_position.saturating_add(log_bytes.max(1))
+}
+
+impl Storage {
+    pub(crate) fn new(
+        context: Context,
+        manifest: Manifest,
+        header_file: HeaderFile,
+        writer: LogWriter,
+        index: LogIndex,
+    ) -> Self {
+        let due_position = compute_due_position(&manifest.checkpoint, &context.options);
+        Self {
+            context,
+            header_file,
+            checkpoint_due_position: due_position.into(),
+            completed_checkpoint_count: manifest.completed_count.into(),
+            checkpoints: Mutex::new(Checkpoints {
+                manifest,
+                unfinished: None,
+            }),
+            writer: writer.into(),
+            index: index.into(),
+            is_closed: false.into(),
+        }
+    }
+
+    /// Runs `write` unless the handle is closed, and closes the handle if the disk fails.
+    fn guard_write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        if self.is_closed.load(SeqCst) {
+            return Err(self.context.report_closed());
+        }
+        write().inspect_err(|error| {
+            if matches!(error, StorageError::Io { .. }) {
+                self.is_closed.store(true, SeqCst);
+            }
+        })
+    }
+
+    /// Reports a failed read as `Closed` if a transfer may have removed the files under it.
+    fn convert_read_error(&self, error: StorageError) -> StorageError {
+        match self.is_closed.load(SeqCst) {
+            true => self.context.report_closed(),
+            false => error,
+        }
+    }
+
+    /// Appends `entries` with one write. A crash keeps all or none of them, and keeps them only
+    /// with all earlier ones. With `should_sync`, they and all earlier ones are durable on return.
+    pub fn append(&self, entries: &[LogEntry], should_sync: bool) -> Result<()> {
+        let mut writer = self.writer.lock();
+        self.guard_write(|| {
+            let result = self.index.read().check_entries(entries);
+            result.map_err(StorageError::InvalidEntry)?;
+            let index_entries = writer.write_frame(entries)?;
+            if should_sync {
+                writer.sync_frames()?;
+            }
+            let mut index = self.index.write();
+            index.end = writer.get_end();
+            let mut index_entries = index_entries.into_iter();
+            let result = index_entries.try_for_each(|entry| index.apply_entry(entry));
+            result.map_err(StorageError::InvalidEntry)
+        })
+    }
+
+    /// Returns the last appended committed header, which may be unsynced. Does not block.
+    pub fn get_committed(&self) -> CommittedHeader {
+        self.index.read().get_committed()
+    }
+
+    /// Returns the heights of the retained blocks, uncommitted ones included. Does not block.
+    pub fn get_block_heights(&self) -> Range<u64> {
+        self.index.read().get_block_heights()
+    }
+
+    /// Reads consecutive blocks from `heights.start` on, up to the one that reaches `max_bytes`.
+    /// The result is empty if the first block is not retained.
+    pub fn read_blocks(&self, heights: Range<u64>, max_bytes: usize) -> Result<Vec<BlockRecord>> {
+        let locations = self.index.read().select_blocks(heights.clone(), max_bytes);
+        let read_block = |location| log::read_block(&self.context.directory, location);
+        match locations.iter().map(read_block).collect() {
+            // A checkpoint released the segment during the read.
+            Err(_) if heights.start < self.get_block_heights().start => Ok(Vec::new()),
+            result => result.map_err(|error| self.convert_read_error(error)),
+        }
+    }
+
+    /// Returns the receipts of the committed block at `height`, if it is retained.
+    pub fn read_receipts(&self, height: u64) -> Result<Option<Bytes>> {
+        if height > self.get_committed().get_height() {
+            return Ok(None);
+        }
+        let mut blocks = self.read_blocks(height..height.saturating_add(1), 0)?;
+        Ok(blocks.pop().map(|block| block.receipts))
+    }
+
+    /// Returns the committed header at `height`; `None` below the base or above the watermark.
+    pub fn read_header(&self, height: u64) -> Result<Option<CommittedHeader>> {
+        Ok(self.read_headers(height..height.saturating_add(1))?.pop())
+    }
+
+    /// Reads consecutive committed headers from `heights.start` on, at most [`MAX_HEADER_RANGE`].
+    /// The result is empty if the first height is below the base or above the watermark.
+    pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<CommittedHeader>> {
+        let start = heights.start;
+        if start < self.context.get_base_height() {
+            return Ok(Vec::new());
+        }
+        let end = heights.end.min(start.saturating_add(MAX_HEADER_RANGE));
+        let index = self.index.read();
+        let recent = index.get_headers();
+        let recent_start = recent[0].get_height();
+        let recent: Vec<_> = (start.max(recent_start)..end)
+            .map_while(|height| recent.get((height - recent_start) as usize).copied())
+            .collect();
+        drop(index);
+        let result = self.header_file.read_headers(start..end.min(recent_start));
+        let mut headers = result.map_err(|error| self.convert_read_error(error))?;
+        headers.extend(recent);
+        Ok(headers)
+    }
+
+    /// Returns whether the caller should run [`Self::step_checkpoint`]. It stays true until the
+    /// checkpoint is complete. Does not block.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.index.read().end >= self.checkpoint_due_position.load(SeqCst)
+    }
+
+    /// Returns the number of checkpoints completed since genesis or the last transfer. Does not block.
+    pub fn count_completed_checkpoints(&self) -> u64 {
+        self.completed_checkpoint_count.load(SeqCst)
+    }
+
+    /// Returns the number of log bytes written since genesis or the last transfer. Does not block.
+    pub fn count_log_bytes(&self) -> u64 {
+        self.index.read().end
+    }
+
+    /// Begins or continues a checkpoint, due or not, with about [`Options::step_bytes`] of work.
+    ///
+    /// `store` must hold the last appended committed version, or be pruned to a later committed
+    /// one. No version has to be retained between steps.
+    pub fn step_checkpoint(&self, store: &Store) -> Result<CheckpointProgress> {
+        let checkpoints = &mut *self.checkpoints.lock();
+        self.guard_write(|| {
+            let checkpoint = checkpoints.unfinished.get_or_insert_with(|| Checkpoint {
+                is_second_file: !checkpoints.manifest.checkpoint.is_second_file,
+                log_position: self.index.read().end,
+                segment_count: store.layout().segment_count(),
+                segments: Vec::new(),
+            });
+            if !checkpoint.has_all_segments() {
+                return self.write_segments(checkpoint, store);
+            }
+            if checkpoint.get_height_bounds().1 > self.get_committed().get_height() {
+                return Ok(CheckpointProgress::AwaitingHeader);
+            }
+            checkpoints.manifest = self.complete_checkpoint(checkpoint.clone())?;
+            checkpoints.unfinished = None;
+            Ok(CheckpointProgress::Completed)
+        })
+    }
+
+    fn write_segments(
+        &self,
+        checkpoint: &mut Checkpoint,
+        store: &Store,
+    ) -> Result<CheckpointProgress> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let version = self.get_committed().header.version;
+        let segments = export_segments(
+            store,
+            version,
+            checkpoint.segments.len(),
+            options.step_bytes,
+        )?;
+        let file = directory.create_file(checkpoint.get_file_name())?;
+        let initial_bytes = checkpoint.count_bytes();
+        checkpoint.append_segments(&file, &segments, options.checkpoint_sync_bytes)?;
+        Ok(CheckpointProgress::Advanced {
+            written_bytes: checkpoint.count_bytes() - initial_bytes,
+        })
+    }
+
+    /// Syncs the log, and returns a manifest for `checkpoint` and the headers that it counts on.
+    fn prepare_manifest(&self, checkpoint: Checkpoint) -> Result<(Manifest, Vec<CommittedHeader>)> {
+        let mut writer = self.writer.lock();
+        self.guard_write(|| writer.sync_frames())?;
+        let index = self.index.read();
+        let (lowest_height, _) = checkpoint.get_height_bounds();
+        let log_start = index.find_first_needed_segment(lowest_height, &self.context.options);
+        let manifest = Manifest {
+            is_complete: true,
+            checkpoint,
+            completed_count: self.count_completed_checkpoints() + 1,
+            header_count: index.get_committed().get_height() - self.context.get_base_height() + 1,
+            log_start: log_start.unwrap_or(writer.get_current_segment()),
+            log_synced_end: writer.get_end(),
+            promised_epoch: index.promised_epoch,
+            log_epoch: index.log_epoch,
+        };
+        Ok((
+            manifest,
+            index.get_headers().iter().skip(1).copied().collect(),
+        ))
+    }
+
+    fn complete_checkpoint(&self, checkpoint: Checkpoint) -> Result<Manifest> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let (manifest, headers) = self.prepare_manifest(checkpoint)?;
+        self.header_file.write_headers(&headers)?;
+        // The checkpoint file may be new, and must not be lost while the manifest survives.
+        directory.sync_entries()?;
+        manifest.write_to(directory)?;
+
+        let filed_height = self.context.get_base_height() + manifest.header_count - 1;
+        self.index
+            .write()
+            .remove_prefix(manifest.log_start, filed_height);
+        let due_position = compute_due_position(&manifest.checkpoint, options);
+        self.checkpoint_due_position.store(due_position, SeqCst);
+        self.completed_checkpoint_count
+            .store(manifest.completed_count, SeqCst);
+        let excess_names = self.writer.lock().release_segments(manifest.log_start);
+        excess_names
+            .iter()
+            .try_for_each(|name| directory.remove_file(name))?;
+        Ok(manifest)
+    }
+
+    /// Closes this handle and deletes its state, for a replica that is too far behind its peers'
+    /// logs. Only the promised epoch is kept. After a crash the directory opens either unchanged
+    /// or as [`Opened::Empty`](crate::Opened::Empty).
+    pub fn begin_transfer(&self) -> Result<TransferReceiver> {
+        let _locks = (self.checkpoints.lock(), self.writer.lock());
+        if self.is_closed.swap(true, SeqCst) {
+            return Err(self.context.report_closed());
+        }
+        let manifest = Manifest {
+            promised_epoch: self.index.read().promised_epoch,
+            ..Manifest::default()
+        };
+        manifest.write_to(&self.context.directory)?;
+        TransferReceiver::resume(self.context.clone(), manifest)
+    }
+}

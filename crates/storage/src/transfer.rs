@@ -1,0 +1,105 @@
+//! Copying a partition from a running replica.
+//!
+//! The receiver pulls all headers, then each segment at whatever height the source has committed,
+//! then the blocks between the lowest and the highest of those heights. That is a rolling
+//! checkpoint with its log, so ordinary recovery finishes the transfer. The source keeps no state
+//! and retains no version for it.
+
+mod receiver;
+
+use kiroa_trie::Store;
+use serde::{Deserialize, Serialize};
+
+pub use receiver::{AcceptOutcome, TransferReceiver};
+
+use crate::{
+    BlockRecord, CommittedHeader, SegmentData, Storage, checkpoint::export_segments, error::Result,
+};
+
+/// A receiver's request. Any replica of the partition can answer it, any number of times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferRequest {
+    /// Asks for committed headers.
+    Headers {
+        /// Height of the first header.
+        first_height: u64,
+    },
+    /// Asks for segments at a committed height.
+    Segments {
+        /// Index of the first segment.
+        first_index: usize,
+    },
+    /// Asks for committed blocks.
+    Blocks {
+        /// Height of the first block.
+        first_height: u64,
+        /// Height of the last block.
+        last_height: u64,
+    },
+}
+
+/// The answer to a [`TransferRequest`]: a prefix of the requested items, of bounded size.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferPiece {
+    /// Answers [`TransferRequest::Headers`].
+    Headers {
+        /// As requested.
+        first_height: u64,
+        /// The source's commit watermark.
+        committed_height: u64,
+        /// Consecutive headers.
+        headers: Vec<CommittedHeader>,
+    },
+    /// Answers [`TransferRequest::Segments`].
+    Segments {
+        /// As requested.
+        first_index: usize,
+        /// Number of segments in the source's layout.
+        segment_count: usize,
+        /// Consecutive segments.
+        segments: Vec<SegmentData>,
+    },
+    /// Answers [`TransferRequest::Blocks`].
+    Blocks {
+        /// As requested.
+        first_height: u64,
+        /// Height of the first block that the source retains.
+        retained_height: u64,
+        /// Consecutive blocks with their headers; empty if the first is not retained or committed.
+        blocks: Vec<(BlockRecord, CommittedHeader)>,
+    },
+}
+
+impl Storage {
+    /// Answers a peer's `request`, whatever its values. `store` is as for [`Self::step_checkpoint`].
+    pub fn serve(&self, store: &Store, request: &TransferRequest) -> Result<TransferPiece> {
+        let max_bytes = self.context.options.step_bytes;
+        let committed = self.get_committed().header.version;
+        Ok(match *request {
+            TransferRequest::Headers { first_height } => TransferPiece::Headers {
+                first_height,
+                committed_height: committed.height,
+                headers: self.read_headers(first_height..u64::MAX)?,
+            },
+            TransferRequest::Segments { first_index } => TransferPiece::Segments {
+                first_index,
+                segment_count: store.layout().segment_count(),
+                segments: export_segments(store, committed, first_index, max_bytes)?,
+            },
+            TransferRequest::Blocks {
+                first_height,
+                last_height,
+            } => {
+                let end = last_height.min(committed.height).saturating_add(1);
+                let records = self.read_blocks(first_height..end, max_bytes)?;
+                let headers =
+                    self.read_headers(first_height..first_height + records.len() as u64)?;
+                TransferPiece::Blocks {
+                    first_height,
+                    retained_height: self.get_block_heights().start,
+                    blocks: records.into_iter().zip(headers).collect(),
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,318 @@
+//! The receiving side of a transfer.
+
+use super::{TransferPiece, TransferRequest};
+use crate::{
+    BlockRecord, CommittedHeader, LogEntry, RECOVERED_HEADER_COUNT, Recovered, SegmentData,
+    StorageError,
+    checkpoint::Checkpoint,
+    error::Result,
+    headers::HeaderFile,
+    log::{LogWriter, parse_segment_name},
+    manifest::Manifest,
+    recovery::recover,
+    sealed::SealedFile,
+    startup::is_data_file,
+    storage::Context,
+};
+
+/// Number of blocks that are copied beyond those needed for replay, for their receipts.
+const HISTORY_BLOCK_COUNT: u64 = 2 * RECOVERED_HEADER_COUNT;
+
+/// The result of [`TransferReceiver::accept`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AcceptOutcome {
+    /// The transfer advanced.
+    Accepted,
+    /// The piece is a duplicate, is invalid, or comes from a source that lacks the data so far.
+    /// Repeat the request after a delay, or to another replica.
+    Ignored,
+    /// The source no longer retains a needed block, or has another segment count. The segments
+    /// are requested again.
+    Restarted,
+}
+
+/// A replica without state. Send [`Self::next_request`] to a peer and pass the answer to
+/// [`Self::accept`] until there is no request left; then call [`Self::finish`]. Accepted headers
+/// and segments survive a crash.
+pub struct TransferReceiver {
+    context: Context,
+    manifest: Manifest,
+    last_header: Option<CommittedHeader>,
+    phase: Phase,
+}
+
+enum Phase {
+    Headers,
+    Segments,
+    Blocks(Box<BlockPhase>),
+    /// After a failed write, or after `finish`.
+    Closed,
+}
+
+struct BlockPhase {
+    writer: LogWriter,
+    next_height: u64,
+    /// Recovery needs every block from this height on.
+    needed_height: u64,
+    last_height: u64,
+}
+
+impl std::fmt::Debug for TransferReceiver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "TransferReceiver({:?})", self.next_request())
+    }
+}
+
+impl TransferReceiver {
+    /// Continues the transfer that the incomplete `manifest` describes.
+    pub(crate) fn resume(context: Context, manifest: Manifest) -> Result<Self> {
+        let mut receiver = Self {
+            context,
+            manifest,
+            last_header: None,
+            phase: Phase::Headers,
+        };
+        let directory = &receiver.context.directory;
+        let base_height = receiver.context.get_base_height();
+        let header_end = receiver.get_header_end();
+        if header_end == base_height {
+            directory.remove_files(is_data_file)?;
+            return Ok(receiver);
+        }
+        let file = HeaderFile::open(directory, base_height)?;
+        receiver.last_header = file.read_headers(header_end - 1..header_end)?.pop();
+        if !receiver.manifest.checkpoint.segments.is_empty() {
+            receiver.select_phase_after_segments()?;
+        }
+        Ok(receiver)
+    }
+
+    /// Returns the epoch that the replica promised before [`Storage::begin_transfer`](crate::Storage::begin_transfer);
+    /// 0 on a new disk.
+    pub fn get_promised_epoch(&self) -> u64 {
+        self.manifest.promised_epoch
+    }
+
+    /// Returns the number of segment bytes received so far.
+    pub fn count_received_bytes(&self) -> u64 {
+        self.manifest.checkpoint.count_bytes()
+    }
+
+    /// Returns the request to send; `None` if [`Self::finish`] is next. Does not block.
+    pub fn next_request(&self) -> Option<TransferRequest> {
+        match &self.phase {
+            Phase::Headers => Some(TransferRequest::Headers {
+                first_height: self.get_header_end(),
+            }),
+            Phase::Segments => Some(TransferRequest::Segments {
+                first_index: self.manifest.checkpoint.segments.len(),
+            }),
+            Phase::Blocks(phase) if phase.next_height <= phase.last_height => {
+                Some(TransferRequest::Blocks {
+                    first_height: phase.next_height,
+                    last_height: phase.last_height,
+                })
+            }
+            Phase::Blocks(_) | Phase::Closed => None,
+        }
+    }
+
+    /// Writes `piece` if it answers the current request. An error is a disk failure, after which
+    /// the receiver is closed.
+    pub fn accept(&mut self, piece: TransferPiece) -> Result<AcceptOutcome> {
+        let result = match piece {
+            _ if matches!(self.phase, Phase::Closed) => Err(self.context.report_closed()),
+            TransferPiece::Headers {
+                first_height,
+                committed_height,
+                headers,
+            } if self.next_request() == Some(TransferRequest::Headers { first_height }) => {
+                self.accept_headers(committed_height, &headers)
+            }
+            TransferPiece::Segments {
+                first_index,
+                segment_count,
+                segments,
+            } if self.next_request() == Some(TransferRequest::Segments { first_index }) => {
+                self.accept_segments(segment_count, &segments)
+            }
+            TransferPiece::Blocks {
+                first_height,
+                retained_height,
+                blocks,
+            } => self.accept_blocks(first_height, retained_height, blocks),
+            _ => Ok(AcceptOutcome::Ignored),
+        };
+        result.inspect_err(|_| self.phase = Phase::Closed)
+    }
+
+    /// Loads the received state, verifies it against the root in the last received header, and
+    /// makes it the directory's state. On [`StorageError::InvalidTransfer`] the receiver has
+    /// discarded everything and has requests again.
+    pub fn finish(&mut self) -> Result<Recovered> {
+        if let Some(request) = self.next_request() {
+            let reason = format!("{request:?} is not answered yet");
+            return Err(StorageError::InvalidTransfer(reason));
+        }
+        let Phase::Blocks(mut phase) = std::mem::replace(&mut self.phase, Phase::Closed) else {
+            return Err(self.context.report_closed());
+        };
+        phase.writer.sync_frames()?;
+        let manifest = Manifest {
+            is_complete: true,
+            log_synced_end: phase.writer.get_end(),
+            ..self.manifest.clone()
+        };
+        match recover(&self.context, manifest.clone(), None) {
+            Ok(recovered) => manifest
+                .write_to(&self.context.directory)
+                .map(|()| recovered),
+            Err(error) if error.is_damage() => {
+                (self.manifest.header_count, self.last_header) = (0, None);
+                self.restart_segments()?;
+                Err(StorageError::InvalidTransfer(error.to_string()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn get_header_end(&self) -> u64 {
+        let base_height = self.context.get_base_height();
+        base_height.saturating_add(self.manifest.header_count)
+    }
+
+    fn accept_headers(
+        &mut self,
+        committed_height: u64,
+        headers: &[CommittedHeader],
+    ) -> Result<AcceptOutcome> {
+        let directory = &self.context.directory;
+        let is_continuation = match (&self.last_header, headers.first()) {
+            (Some(last), Some(first)) => first.is_child_of(last),
+            (None, Some(first)) => first.header == self.context.identity.base,
+            (Some(last), None) => committed_height <= last.get_height(),
+            (None, None) => false,
+        };
+        if !is_continuation || !headers.windows(2).all(|pair| pair[1].is_child_of(&pair[0])) {
+            return Ok(AcceptOutcome::Ignored);
+        }
+        if self.last_header.is_none() {
+            // Data files without a manifest would open as damage.
+            self.manifest.write_to(directory)?;
+        }
+        HeaderFile::create(directory, self.context.get_base_height())?.write_headers(headers)?;
+        directory.create_file(self.manifest.checkpoint.get_file_name())?;
+        directory.sync_entries()?;
+        self.manifest.header_count += headers.len() as u64;
+        self.manifest.write_to(directory)?;
+        self.last_header = headers.last().copied().or(self.last_header);
+        if self.get_header_end() > committed_height {
+            self.phase = Phase::Segments;
+        }
+        Ok(AcceptOutcome::Accepted)
+    }
+
+    fn accept_segments(
+        &mut self,
+        segment_count: usize,
+        segments: &[SegmentData],
+    ) -> Result<AcceptOutcome> {
+        let Context {
+            directory,
+            identity,
+            options,
+        } = &self.context;
+        let checkpoint = &mut self.manifest.checkpoint;
+        let heights = identity.base.version.height..u64::MAX;
+        if identity.create_layout(segment_count).is_err()
+            || !segments
+                .iter()
+                .all(|segment| heights.contains(&segment.height))
+        {
+            return Ok(AcceptOutcome::Ignored);
+        }
+        if !checkpoint.segments.is_empty() && checkpoint.segment_count != segment_count {
+            return self.restart_segments();
+        }
+        if !(1..=segment_count - checkpoint.segments.len()).contains(&segments.len()) {
+            return Ok(AcceptOutcome::Ignored);
+        }
+        checkpoint.segment_count = segment_count;
+        let file = directory.open_file(checkpoint.get_file_name())?;
+        checkpoint.append_segments(&file, segments, options.checkpoint_sync_bytes)?;
+        self.manifest.write_to(directory)?;
+        self.select_phase_after_segments()?;
+        Ok(AcceptOutcome::Accepted)
+    }
+
+    fn select_phase_after_segments(&mut self) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        if !self.manifest.checkpoint.has_all_segments() {
+            self.phase = Phase::Segments;
+            return Ok(());
+        }
+        directory.remove_files(|name| parse_segment_name(name).is_some())?;
+        let (lowest_height, highest_height) = self.manifest.checkpoint.get_height_bounds();
+        let filed_height = self.get_header_end() - 1;
+        let needed_height = lowest_height.min(filed_height) + 1;
+        let history_height = needed_height.saturating_sub(HISTORY_BLOCK_COUNT);
+        self.phase = Phase::Blocks(Box::new(BlockPhase {
+            writer: LogWriter::create(directory, options)?,
+            next_height: history_height.max(self.context.get_base_height() + 1),
+            needed_height,
+            last_height: highest_height.max(filed_height),
+        }));
+        Ok(())
+    }
+
+    fn accept_blocks(
+        &mut self,
+        first_height: u64,
+        retained_height: u64,
+        blocks: Vec<(BlockRecord, CommittedHeader)>,
+    ) -> Result<AcceptOutcome> {
+        let phase = match &mut self.phase {
+            Phase::Blocks(phase)
+                if first_height == phase.next_height && first_height <= phase.last_height =>
+            {
+                phase
+            }
+            _ => return Ok(AcceptOutcome::Ignored),
+        };
+        if blocks.is_empty() && retained_height > first_height {
+            if retained_height > phase.needed_height {
+                return self.restart_segments();
+            }
+            // Only history is unavailable. The log must have no gap, so it begins again.
+            phase.writer.write_frame(&[LogEntry::TruncateAbove(0)])?;
+            phase.next_height = retained_height;
+            return Ok(AcceptOutcome::Accepted);
+        }
+        let heights = first_height..=phase.last_height;
+        let valid_blocks = blocks
+            .into_iter()
+            .zip(heights)
+            .map_while(|(block, height)| {
+                let (record, header) = block;
+                (record.version.height == height && record.version == header.header.version)
+                    .then_some([LogEntry::Block(record), LogEntry::Commit(header)])
+            });
+        let entries: Vec<_> = valid_blocks.flatten().collect();
+        if entries.is_empty() {
+            return Ok(AcceptOutcome::Ignored);
+        }
+        phase.writer.write_frame(&entries)?;
+        phase.writer.sync_frames()?;
+        phase.next_height += entries.len() as u64 / 2;
+        Ok(AcceptOutcome::Accepted)
+    }
+
+    fn restart_segments(&mut self) -> Result<AcceptOutcome> {
+        self.manifest.checkpoint = Checkpoint::default();
+        self.manifest.write_to(&self.context.directory)?;
+        self.phase = Phase::Headers;
+        Ok(AcceptOutcome::Restarted)
+    }
+}
