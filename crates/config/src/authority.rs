@@ -1,0 +1,59 @@
+//! The certificate authority of one cluster.
+
+use kiroa_types::Hash;
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+
+use crate::{Identity, SHARED_SERVER_NAME};
+
+/// A certificate and its private key, both in PEM.
+pub(crate) struct PemPair {
+    pub(crate) certificate: String,
+    pub(crate) private_key: String,
+}
+
+pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    pub(crate) fn generate(cluster_id: &Hash) -> Result<Self, rcgen::Error> {
+        let mut parameters = CertificateParams::default();
+        let common_name = format!("Kiroa cluster {cluster_id:.16}");
+        parameters
+            .distinguished_name
+            .push(DnType::CommonName, common_name);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        CertifiedIssuer::self_signed(parameters, KeyPair::generate()?).map(Self)
+    }
+
+    pub(crate) fn to_pem(&self) -> PemPair {
+        PemPair {
+            certificate: self.0.pem(),
+            private_key: self.0.key().serialize_pem(),
+        }
+    }
+
+    /// Only a node's certificate is valid for a server.
+    pub(crate) fn issue_certificate(&self, identity: Identity) -> Result<PemPair, rcgen::Error> {
+        let mut names = vec![identity.to_dns_name()];
+        let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if let Identity::Node(_) = identity {
+            names.push(SHARED_SERVER_NAME.to_owned());
+            purposes.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let mut parameters = CertificateParams::new(names)?;
+        parameters
+            .distinguished_name
+            .push(DnType::CommonName, identity.to_string());
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = purposes;
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok(PemPair {
+            certificate: parameters.signed_by(&key, &self.0)?.pem(),
+            private_key: key.serialize_pem(),
+        })
+    }
+}

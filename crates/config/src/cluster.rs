@@ -1,0 +1,270 @@
+//! `cluster.toml` and the paths of a cluster directory.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use kiroa_types::{
+    Hash, Header, NodeId, Partitioning, Topology,
+    limits::{MAX_PARTITIONS, MAX_SHARDS},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigError, Credentials, Identity, Tuning};
+
+/// Version of the `cluster.toml` format.
+pub const CONFIG_VERSION: u32 = 1;
+
+pub(crate) const CONFIG_FILE: &str = "cluster.toml";
+pub(crate) const GENESIS_FILE: &str = "genesis.json";
+pub(crate) const CREDENTIALS_DIRECTORY: &str = "credentials";
+pub(crate) const DATA_DIRECTORY: &str = "data";
+
+const MAX_REPLICAS: usize = 9;
+const MAX_COORDINATORS: usize = 16;
+
+/// Validates the node counts.
+pub fn build_topology(
+    coordinator_count: u16,
+    shard_count: u16,
+    partition_count: u16,
+    replica_count: u16,
+) -> Result<Topology, ConfigError> {
+    for (name, count, limit) in [
+        ("coordinators", coordinator_count, MAX_COORDINATORS),
+        ("shards", shard_count, MAX_SHARDS),
+        ("replicas", replica_count, MAX_REPLICAS),
+    ] {
+        if !(1..=limit).contains(&count.into()) {
+            return Err(ConfigError::InvalidParameter(format!(
+                "{name} must be from 1 to {limit}, not {count}"
+            )));
+        }
+    }
+    let partitioning = Partitioning::new(partition_count.into()).ok_or_else(|| {
+        ConfigError::InvalidParameter(format!(
+            "partitions must be a power of two from 1 to {MAX_PARTITIONS}, not {partition_count}"
+        ))
+    })?;
+    Ok(Topology {
+        coordinator_count,
+        shard_count,
+        partitioning,
+        replica_count,
+    })
+}
+
+/// The one TCP endpoint on which a node serves peers, gRPC and metrics.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddress {
+    /// An IP address or DNS name.
+    pub host: String,
+    /// The TCP port.
+    pub port: u16,
+}
+
+impl NodeAddress {
+    /// Returns the host if it is a loopback address.
+    pub fn get_loopback_ip(&self) -> Option<IpAddr> {
+        match self.host.as_str() {
+            "localhost" => Some(Ipv4Addr::LOCALHOST.into()),
+            host => host.parse().ok().filter(IpAddr::is_loopback),
+        }
+    }
+
+    /// Returns the address to bind: the host if it is a loopback address, else every interface.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        let wildcard = match self.host.parse::<Ipv6Addr>() {
+            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(self.get_loopback_ip().unwrap_or(wildcard), self.port)
+    }
+}
+
+impl fmt::Display for NodeAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.host.contains(':') {
+            true => write!(formatter, "[{}]:{}", self.host, self.port),
+            false => write!(formatter, "{}:{}", self.host, self.port),
+        }
+    }
+}
+
+/// The validated content of `cluster.toml`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClusterConfig {
+    /// Random identifier, which binds data directories to the cluster.
+    pub cluster_id: Hash,
+    /// Digest of the genesis, as the runtime defines it.
+    pub genesis_digest: Hash,
+    /// The header at which the cluster's history starts.
+    pub base: Header,
+    /// The node counts.
+    pub topology: Topology,
+    /// The address of every node of `topology`.
+    pub nodes: BTreeMap<NodeId, NodeAddress>,
+    /// Overrides of default options.
+    pub tuning: Tuning,
+}
+
+#[derive(Deserialize)]
+struct VersionProbe {
+    version: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfigFile {
+    version: u32,
+    cluster_id: Hash,
+    genesis_digest: Hash,
+    coordinators: u16,
+    shards: u16,
+    partitions: u16,
+    replicas: u16,
+    base: Header,
+    #[serde(default, skip_serializing_if = "Tuning::is_empty")]
+    tuning: Tuning,
+    nodes: BTreeMap<String, NodeAddress>,
+}
+
+impl ClusterConfig {
+    fn parse(text: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        let VersionProbe { version } = toml::from_str(text)?;
+        if version != CONFIG_VERSION {
+            Err(format!(
+                "it has version {version}, but this build reads version {CONFIG_VERSION}"
+            ))?;
+        }
+        let mut file: ConfigFile = toml::from_str(text)?;
+        let topology = build_topology(
+            file.coordinators,
+            file.shards,
+            file.partitions,
+            file.replicas,
+        )?;
+        let (mut nodes, mut addresses) = (BTreeMap::new(), BTreeSet::new());
+        for node in topology.list_nodes() {
+            let address = file.nodes.remove(&node.to_string());
+            let address = address.ok_or_else(|| format!("[nodes.{node}] is missing"))?;
+            if !addresses.insert(address.clone()) {
+                Err(format!(
+                    "{node} shares the address {address} with another node"
+                ))?;
+            }
+            nodes.insert(node, address);
+        }
+        if let Some(name) = file.nodes.keys().next() {
+            Err(format!("[nodes.{name}] is outside the node counts"))?;
+        }
+        Ok(Self {
+            cluster_id: file.cluster_id,
+            genesis_digest: file.genesis_digest,
+            base: file.base,
+            topology,
+            nodes,
+            tuning: file.tuning,
+        })
+    }
+
+    /// Returns the text of `cluster.toml`.
+    pub fn to_toml(&self) -> String {
+        let nodes = self.nodes.iter();
+        let file = ConfigFile {
+            version: CONFIG_VERSION,
+            cluster_id: self.cluster_id,
+            genesis_digest: self.genesis_digest,
+            coordinators: self.topology.coordinator_count,
+            shards: self.topology.shard_count,
+            partitions: self.topology.partitioning.partition_count(),
+            replicas: self.topology.replica_count,
+            base: self.base,
+            tuning: self.tuning.clone(),
+            nodes: nodes
+                .map(|(node, address)| (node.to_string(), address.clone()))
+                .collect(),
+        };
+        toml::to_string(&file).expect("every field has a TOML representation")
+    }
+
+    /// Lists the distinct hosts.
+    pub fn list_hosts(&self) -> BTreeSet<&str> {
+        self.nodes
+            .values()
+            .map(|address| address.host.as_str())
+            .collect()
+    }
+
+    /// Lists the nodes on `host`.
+    pub fn list_host_nodes(&self, host: &str) -> Vec<NodeId> {
+        let entries = self
+            .nodes
+            .iter()
+            .filter(|(_, address)| address.host == host);
+        entries.map(|(&node, _)| node).collect()
+    }
+}
+
+/// A cluster directory or one of its bundles.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    /// The directory that holds `cluster.toml`.
+    pub directory: PathBuf,
+    /// The content of `cluster.toml`.
+    pub config: ClusterConfig,
+}
+
+impl Cluster {
+    /// Reads and validates `directory/cluster.toml`.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let directory = directory.as_ref().to_owned();
+        let path = directory.join(CONFIG_FILE);
+        let text = std::fs::read_to_string(&path).map_err(|error| match error.kind() {
+            std::io::ErrorKind::NotFound => ConfigError::NotInitialized(path.clone()),
+            _ => ConfigError::wrap_io("read", &path)(error),
+        })?;
+        let config =
+            ClusterConfig::parse(&text).map_err(|error| ConfigError::reject_file(&path, error))?;
+        Ok(Self { directory, config })
+    }
+
+    /// Returns the address of `node`, or an error if the cluster has no such node.
+    pub fn get_address(&self, node: NodeId) -> Result<&NodeAddress, ConfigError> {
+        self.config.nodes.get(&node).ok_or_else(|| {
+            let path = self.directory.join(CONFIG_FILE);
+            ConfigError::InvalidParameter(format!("{} has no node {node}", path.display()))
+        })
+    }
+
+    /// Returns the path of the genesis file.
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.directory.join(GENESIS_FILE)
+    }
+
+    /// Returns the data directory of `node`.
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        self.directory.join(DATA_DIRECTORY).join(node.to_string())
+    }
+
+    /// Returns the directory of certificates and keys.
+    pub fn get_credentials_directory(&self) -> PathBuf {
+        self.directory.join(CREDENTIALS_DIRECTORY)
+    }
+
+    /// Returns whether this directory holds the private key of `identity`.
+    pub fn has_credentials(&self, identity: Identity) -> bool {
+        self.get_credentials_directory()
+            .join(format!("{identity}.key"))
+            .exists()
+    }
+
+    /// Reads the credentials of `identity`.
+    pub fn load_credentials(&self, identity: Identity) -> Result<Credentials, ConfigError> {
+        Credentials::load(&self.get_credentials_directory(), identity)
+    }
+}

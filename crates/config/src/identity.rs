@@ -1,0 +1,62 @@
+//! The names that certificates carry.
+
+use std::fmt;
+
+use kiroa_types::NodeId;
+use rustls::pki_types::CertificateDer;
+
+/// A DNS name in every node's certificate, for clients that accept any node of the cluster.
+pub const SHARED_SERVER_NAME: &str = "node.kiroa";
+
+/// The permissions of an API client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientRole {
+    /// May submit blocks, read snapshots and query.
+    Admin,
+    /// May only query and read metrics.
+    Query,
+}
+
+/// The holder of a certificate. It displays as the stem of its credential files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Identity {
+    /// A node.
+    Node(NodeId),
+    /// An API client.
+    Client(ClientRole),
+}
+
+impl Identity {
+    pub(crate) const CLIENTS: [Self; 2] = [
+        Self::Client(ClientRole::Admin),
+        Self::Client(ClientRole::Query),
+    ];
+
+    /// Returns the first DNS name of the holder's certificate.
+    pub fn to_dns_name(self) -> String {
+        match self {
+            Self::Node(_) => format!("{self}.{SHARED_SERVER_NAME}"),
+            Self::Client(_) => format!("{self}.client.kiroa"),
+        }
+    }
+
+    /// Reads the identity from a certificate that the caller has verified.
+    pub fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let name = certificate.valid_dns_names().next()?;
+        let node = name.split('.').next()?.parse().ok().map(Self::Node);
+        node.into_iter()
+            .chain(Self::CLIENTS)
+            .find(|identity| identity.to_dns_name() == name)
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => node.fmt(formatter),
+            Self::Client(ClientRole::Admin) => formatter.pad("admin"),
+            Self::Client(ClientRole::Query) => formatter.pad("query"),
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! The cluster directory: `cluster.toml`, the genesis file and the mutual TLS credentials.
+//!
+//! [`write_cluster`] creates one and [`Cluster::open`] reads it. `docs/configuration.md` describes
+//! the files.
+
+mod authority;
+mod cluster;
+mod create;
+mod error;
+mod identity;
+mod placement;
+mod systemd;
+mod tls;
+mod tuning;
+
+pub use cluster::{CONFIG_VERSION, Cluster, ClusterConfig, NodeAddress, build_topology};
+pub use create::{ClusterSpec, write_cluster};
+pub use error::ConfigError;
+pub use identity::{ClientRole, Identity, SHARED_SERVER_NAME};
+pub use placement::{DEFAULT_BASE_PORT, Hosts};
+pub use tls::{Credentials, HTTP2_ALPN, get_server_name};
+pub use tuning::Tuning;

@@ -1,0 +1,125 @@
+//! Assignment of nodes to hosts and ports.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiroa_types::{NodeId, Topology};
+use rustls::pki_types::ServerName;
+
+use crate::{ConfigError, NodeAddress};
+
+/// The port of the first node on each host. It is below every common ephemeral range.
+pub const DEFAULT_BASE_PORT: u16 = 7400;
+
+const LOOPBACK_HOST: &str = "127.0.0.1";
+
+/// The hosts available to each role. The default puts every node on loopback.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hosts {
+    /// Hosts for every role whose own list is empty.
+    pub shared: Vec<String>,
+    /// Hosts for coordinators.
+    pub coordinators: Vec<String>,
+    /// Hosts for shards.
+    pub shards: Vec<String>,
+    /// Hosts for state nodes.
+    pub state: Vec<String>,
+}
+
+impl Hosts {
+    /// Returns the number of distinct hosts named.
+    pub fn count_hosts(&self) -> usize {
+        self.iter_hosts().collect::<BTreeSet<_>>().len()
+    }
+
+    fn iter_hosts(&self) -> impl Iterator<Item = &String> {
+        [&self.shared, &self.coordinators, &self.shards, &self.state]
+            .into_iter()
+            .flatten()
+    }
+
+    fn list_candidates(&self, node: NodeId) -> Vec<&str> {
+        let own = match node {
+            NodeId::Coordinator(_) => &self.coordinators,
+            NodeId::Shard(_) => &self.shards,
+            NodeId::State { .. } => &self.state,
+        };
+        match self.iter_hosts().next() {
+            None => vec![LOOPBACK_HOST],
+            Some(_) if own.is_empty() => self.shared.iter().map(String::as_str).collect(),
+            Some(_) => own.iter().map(String::as_str).collect(),
+        }
+    }
+
+    /// Puts each node on the candidate host with the fewest nodes of its role, then the fewest in
+    /// total. With several hosts, replicas of one partition never share a host.
+    pub(crate) fn assign_addresses(
+        &self,
+        topology: Topology,
+        base_port: u16,
+    ) -> Result<BTreeMap<NodeId, NodeAddress>, ConfigError> {
+        let reject = ConfigError::InvalidParameter;
+        if let Some(host) = self
+            .iter_hosts()
+            .find(|host| ServerName::try_from(host.as_str()).is_err())
+        {
+            return Err(reject(format!(
+                "host {host:?} is not an IP address or DNS name"
+            )));
+        }
+        let is_distributed = self.count_hosts() > 1;
+        let mut host_nodes = BTreeMap::<&str, Vec<NodeId>>::new();
+        let mut addresses = BTreeMap::new();
+        for node in topology.list_nodes() {
+            let list_nodes = |host| host_nodes.get(host).map_or(&[][..], Vec::as_slice);
+            let candidates = self.list_candidates(node);
+            let host = candidates
+                .iter()
+                .copied()
+                .filter(|&host| !is_distributed || !holds_same_partition(list_nodes(host), node))
+                .min_by_key(|&host| (count_same_role(list_nodes(host), node), list_nodes(host).len()))
+                .ok_or_else(|| {
+                    reject(format!(
+                        "no host is available for {node}: its role has {} hosts, and replicas of one partition never share a host",
+                        candidates.len()
+                    ))
+                })?;
+            let port = usize::from(base_port) + list_nodes(host).len();
+            let port = u16::try_from(port)
+                .ok()
+                .filter(|_| base_port > 0)
+                .ok_or_else(|| {
+                    reject(format!(
+                        "base port {base_port} gives {node} port {port}, outside 1 to 65535"
+                    ))
+                })?;
+            host_nodes.entry(host).or_default().push(node);
+            addresses.insert(
+                node,
+                NodeAddress {
+                    host: host.to_owned(),
+                    port,
+                },
+            );
+        }
+        Ok(addresses)
+    }
+}
+
+fn count_same_role(nodes: &[NodeId], node: NodeId) -> usize {
+    let role = std::mem::discriminant(&node);
+    nodes
+        .iter()
+        .filter(|&other| std::mem::discriminant(other) == role)
+        .count()
+}
+
+fn holds_same_partition(nodes: &[NodeId], node: NodeId) -> bool {
+    let get_partition = |node| match node {
+        NodeId::State { partition, .. } => Some(partition),
+        _ => None,
+    };
+    get_partition(node).is_some()
+        && nodes
+            .iter()
+            .any(|&other| get_partition(other) == get_partition(node))
+}

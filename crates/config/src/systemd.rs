@@ -1,0 +1,30 @@
+//! systemd units for the nodes of a bundle.
+
+use kiroa_types::NodeId;
+
+/// Returns a unit that runs `node` from a bundle installed at `/var/lib/kiroa`.
+pub(crate) fn format_unit(node: NodeId) -> String {
+    format!(
+        "[Unit]
+Description=Kiroa node {node}
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+User=kiroa
+ExecStart=/usr/local/bin/kiroa node --dir /var/lib/kiroa --name {node} --log-format json
+Restart=always
+RestartSec=200ms
+# Status 78 is a start-up error that a restart cannot fix.
+RestartPreventExitStatus=78
+LimitNOFILE=65536
+NoNewPrivileges=yes
+ProtectSystem=strict
+ReadWritePaths=/var/lib/kiroa/data
+
+[Install]
+WantedBy=multi-user.target
+"
+    )
+}

@@ -1,0 +1,112 @@
+//! TLS 1.3 configurations that require a certificate of the cluster on both sides.
+
+use std::{os::unix::fs::PermissionsExt, path::Path, sync::Arc};
+
+use kiroa_types::NodeId;
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+
+use crate::{ConfigError, Identity};
+
+/// The ALPN identifier that gRPC clients offer.
+pub const HTTP2_ALPN: &[u8] = b"h2";
+
+const VERSIONS_SUPPORTED: &str = "the provider has TLS 1.3 cipher suites";
+
+/// Returns the name that only the certificate of `node` matches.
+pub fn get_server_name(node: NodeId) -> ServerName<'static> {
+    ServerName::try_from(Identity::Node(node).to_dns_name()).expect("node names are DNS labels")
+}
+
+/// One identity's certificate and key, and the cluster's CA certificate.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    provider: Arc<CryptoProvider>,
+    roots: Arc<RootCertStore>,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+    key: Arc<SingleCertAndKey>,
+}
+
+impl Credentials {
+    /// Reads `ca.crt`, `IDENTITY.crt` and `IDENTITY.key` from `directory`.
+    pub fn load(directory: &Path, identity: Identity) -> Result<Self, ConfigError> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..aws_lc_rs::default_provider()
+        });
+        let key = Arc::new(load_certified_key(directory, identity, &provider)?.into());
+        let authority_path = directory.join("ca.crt");
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(read_pem(&authority_path)?)
+            .map_err(|error| ConfigError::reject_file(&authority_path, error))?;
+        let roots = Arc::new(roots);
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+                .build()
+                .map_err(|error| ConfigError::reject_file(&authority_path, error))?;
+        Ok(Self {
+            provider,
+            roots,
+            client_verifier,
+            key,
+        })
+    }
+
+    /// Builds a client configuration that offers `alpn_protocol`. Connect to [`get_server_name`].
+    pub fn build_client_config(&self, alpn_protocol: &[u8]) -> Arc<ClientConfig> {
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()
+            .expect(VERSIONS_SUPPORTED)
+            .with_root_certificates(self.roots.clone())
+            .with_client_cert_resolver(self.key.clone());
+        config.alpn_protocols = vec![alpn_protocol.to_vec()];
+        config.resumption = rustls::client::Resumption::disabled();
+        Arc::new(config)
+    }
+
+    /// Builds a server configuration that accepts `alpn_protocols`, in order of preference.
+    pub fn build_server_config(&self, alpn_protocols: &[&[u8]]) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()
+            .expect(VERSIONS_SUPPORTED)
+            .with_client_cert_verifier(self.client_verifier.clone())
+            .with_cert_resolver(self.key.clone());
+        config.alpn_protocols = alpn_protocols.iter().map(|name| name.to_vec()).collect();
+        config.send_tls13_tickets = 0;
+        Arc::new(config)
+    }
+}
+
+fn load_certified_key(
+    directory: &Path,
+    identity: Identity,
+    provider: &CryptoProvider,
+) -> Result<CertifiedKey, ConfigError> {
+    let certificate_path = directory.join(format!("{identity}.crt"));
+    let certificate: CertificateDer = read_pem(&certificate_path)?;
+    if Identity::from_certificate(&certificate) != Some(identity) {
+        let detail = format!("the certificate was not issued to {identity}");
+        return Err(ConfigError::reject_file(&certificate_path, detail));
+    }
+    let key_path = directory.join(format!("{identity}.key"));
+    let key: PrivateKeyDer = read_pem(&key_path)?;
+    let metadata = std::fs::metadata(&key_path).map_err(ConfigError::wrap_io("read", &key_path))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let detail = format!("a private key must have mode 600, not {mode:o}");
+        return Err(ConfigError::reject_file(&key_path, detail));
+    }
+    CertifiedKey::from_der(vec![certificate], key, provider)
+        .map_err(|error| ConfigError::reject_file(&key_path, error))
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> Result<T, ConfigError> {
+    let bytes = std::fs::read(path).map_err(ConfigError::wrap_io("read", path))?;
+    T::from_pem_slice(&bytes).map_err(|error| ConfigError::reject_file(path, error))
+}

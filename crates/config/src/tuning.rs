@@ -1,0 +1,48 @@
+//! Optional overrides of the nodes' default options.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ConfigError;
+
+/// The `[tuning.SECTION]` tables. The node validates names and values.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tuning(BTreeMap<String, toml::Table>);
+
+impl Tuning {
+    /// Applies an assignment of the form `section.name=value`.
+    pub fn apply_assignment(&mut self, assignment: &str) -> Result<(), ConfigError> {
+        let parts = assignment
+            .split_once('=')
+            .and_then(|(key, text)| Some((key.trim().split_once('.')?, text.trim())));
+        let ((section, name), text) = parts.ok_or_else(|| {
+            ConfigError::InvalidParameter(format!(
+                "expected section.name=value, found {assignment:?}"
+            ))
+        })?;
+        let value = text.parse().unwrap_or_else(|_| toml::Value::from(text));
+        self.0
+            .entry(section.to_owned())
+            .or_default()
+            .insert(name.to_owned(), value);
+        Ok(())
+    }
+
+    /// Iterates over the settings as `section.name` and the value's text, without quotes.
+    pub fn iter_settings(&self) -> impl Iterator<Item = (String, String)> {
+        self.0.iter().flat_map(|(section, table)| {
+            table.iter().map(move |(name, value)| {
+                let text = value
+                    .as_str()
+                    .map_or_else(|| value.to_string(), str::to_owned);
+                (format!("{section}.{name}"), text)
+            })
+        })
+    }
+
+    /// Returns whether there is no setting.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
