@@ -1,0 +1,175 @@
+//! The payment workloads, whose outcomes are known without executing them.
+
+use std::collections::VecDeque;
+
+use kiroa_ledger::MAX_OUTPUTS;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    WorkloadConfig, WorkloadKind,
+    config::ACCOUNT_BALANCE,
+    draft::{BlockDraft, Defect, Draft, DraftKind},
+};
+
+/// The number of distinct fee recipients, which take turns.
+const VALIDATOR_COUNT: u64 = 120;
+/// Above every balance except account 0's, so each hop of a chain needs the previous one.
+const CHAIN_AMOUNT: u64 = 1000 * ACCOUNT_BALANCE;
+
+/// Draws from `first..=last` with probability proportional to 1/rank. It uses integers only, so
+/// that the result does not depend on the platform's math library.
+fn draw_rank(rng: &mut ChaCha8Rng, first: u64, last: u64) -> u64 {
+    let first = first.min(last);
+    loop {
+        let octave_start = 1u64 << rng.random_range(first.ilog2()..=last.ilog2());
+        let rank = octave_start + rng.random_range(0..octave_start);
+        if (first..=last).contains(&rank) && rng.random_range(0..rank) < octave_start {
+            return rank;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Traffic {
+    config: WorkloadConfig,
+    nonces: Vec<u64>,
+    next_new_account: u64,
+    /// Funded deposit accounts in deposit order, and the same as a set.
+    unswept_queue: VecDeque<u64>,
+    unswept_set: foldhash::HashSet<u64>,
+}
+
+impl Traffic {
+    pub(crate) fn new(config: WorkloadConfig) -> Self {
+        Self {
+            config,
+            nonces: vec![0; config.signer_count as usize],
+            next_new_account: config.account_count,
+            unswept_queue: VecDeque::new(),
+            unswept_set: foldhash::HashSet::default(),
+        }
+    }
+
+    pub(crate) fn fill_block(&mut self, rng: &mut ChaCha8Rng, block: &mut BlockDraft) {
+        let WorkloadConfig {
+            account_count,
+            signer_count,
+            ..
+        } = self.config;
+        block.fee_recipient = account_count - 1 - block.height % VALIDATOR_COUNT % account_count;
+        let mut chain_holder = 0;
+        for index in 0..self.config.transaction_count {
+            let sender = rng.random_range(0..signer_count);
+            let output = (
+                rng.random_range(0..account_count),
+                rng.random_range(1..=100),
+            );
+            match self.config.kind {
+                WorkloadKind::Skewed => self.push_skewed(rng, block, output.1),
+                WorkloadKind::Sweeps => self.push_deposit_or_sweep(rng, block, output.1),
+                WorkloadKind::Payouts if rng.random_ratio(1, 20) => {
+                    let output_count = draw_rank(rng, 2, MAX_OUTPUTS as u64);
+                    let outputs: Vec<_> = (0..output_count)
+                        .map(|_| (rng.random_range(0..account_count), output.1))
+                        .collect();
+                    self.push_transfer(block, sender, &outputs);
+                }
+                WorkloadKind::Chain => {
+                    let recipient = match index {
+                        _ if index + 1 == self.config.transaction_count => 0,
+                        0 => sender,
+                        _ => (chain_holder + 1) % signer_count,
+                    };
+                    self.push_transfer(block, chain_holder, &[(recipient, CHAIN_AMOUNT)]);
+                    chain_holder = recipient;
+                }
+                WorkloadKind::Sponsor if rng.random_ratio(9, 10) => {
+                    self.push_transfer(block, sender, &[output]).fee_payer = Some(0)
+                }
+                WorkloadKind::Hub if rng.random() => {
+                    _ = self.push_transfer(block, sender, &[(0, output.1)])
+                }
+                WorkloadKind::Hub | WorkloadKind::SingleSender => {
+                    _ = self.push_transfer(block, 0, &[output])
+                }
+                WorkloadKind::BadSignatures if rng.random_ratio(1, 10) => {
+                    self.push_rejected(block, sender, output).defect = Defect::InvalidSignature
+                }
+                _ => _ = self.push_transfer(block, sender, &[output]),
+            }
+        }
+    }
+
+    /// Appends a transfer that consumes the sender's nonce.
+    fn push_transfer<'a>(
+        &mut self,
+        block: &'a mut BlockDraft,
+        sender: u64,
+        outputs: &[(u64, u64)],
+    ) -> &'a mut Draft {
+        let nonce = &mut self.nonces[sender as usize];
+        *nonce += 1;
+        block.push_transfer(sender, *nonce - 1, outputs)
+    }
+
+    /// Appends a transfer that the caller makes fail before it consumes the nonce.
+    fn push_rejected<'a>(
+        &self,
+        block: &'a mut BlockDraft,
+        sender: u64,
+        output: (u64, u64),
+    ) -> &'a mut Draft {
+        block.push_transfer(sender, self.nonces[sender as usize], &[output])
+    }
+
+    /// An account's index is its rank as both sender and recipient: the busiest recipients are also
+    /// the busiest senders, which yields one large conflict component.
+    fn push_skewed(&mut self, rng: &mut ChaCha8Rng, block: &mut BlockDraft, amount: u64) {
+        let account_count = self.config.account_count;
+        let sender = draw_rank(rng, 1, self.config.signer_count) - 1;
+        let recipient = match rng.random_range(0..100) {
+            0..12 => 0,
+            12..30 => draw_rank(rng, 2, account_count.min(10)) - 1,
+            30..45 => draw_rank(rng, 11, account_count.min(100)) - 1,
+            45..98 => draw_rank(rng, 101, account_count) - 1,
+            _ => {
+                self.next_new_account += 1;
+                self.next_new_account - 1
+            }
+        };
+        let (output, height) = ((recipient, amount), block.height);
+        match rng.random_range(0..1000) {
+            0 => self.push_rejected(block, sender, output).defect = Defect::InvalidSignature,
+            1..3 => self.push_rejected(block, sender, output).fee = 0,
+            3..10 => self.push_rejected(block, sender, output).expiry_height = height - 1,
+            10..25 => self.push_rejected(block, sender, output).nonce += 1,
+            25..50 => _ = self.push_transfer(block, sender, &[(recipient, u64::MAX)]),
+            _ => _ = self.push_transfer(block, sender, &[output]),
+        }
+    }
+
+    /// The lower half of the signers pay deposits to the upper half, which sweep them about half a
+    /// block later.
+    fn push_deposit_or_sweep(&mut self, rng: &mut ChaCha8Rng, block: &mut BlockDraft, amount: u64) {
+        let payer_count = self.config.signer_count / 2;
+        let backlog_limit = (self.config.transaction_count / 4).min(payer_count as usize / 2);
+        if self.unswept_queue.len() > backlog_limit
+            && let Some(account) = self.unswept_queue.pop_front()
+        {
+            self.unswept_set.remove(&account);
+            let recipient = rng.random_range(0..payer_count.min(4));
+            self.push_transfer(block, account, &[(recipient, 1)]).kind = DraftKind::Sweep;
+            return;
+        }
+        let account = rng.random_range(payer_count..self.config.signer_count);
+        if self.unswept_set.insert(account) {
+            self.unswept_queue.push_back(account);
+        }
+        self.push_transfer(
+            block,
+            rng.random_range(0..payer_count),
+            &[(account, amount)],
+        );
+    }
+}
