@@ -13,7 +13,7 @@ StartLimitIntervalSec=0
 
 [Service]
 User=kiroa
-ExecStart=/usr/local/bin/kiroa node --dir /var/lib/kiroa --name {node} --log-format json
+ExecStart=/usr/local/bin/kiroa node --dir /var/lib/kiroa --name {node} --log-json
 Restart=always
 RestartSec=200ms
 # Status 78 is a start-up error that a restart cannot fix.

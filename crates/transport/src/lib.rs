@@ -1,0 +1,21 @@
+//! Framed mutual TLS between the nodes of a cluster, with fault injection.
+//!
+//! Two nodes share [`LANE_COUNT`](kiroa_protocol::LANE_COUNT) connections, which the lower
+//! [`NodeId`](kiroa_types::NodeId) dials. A frame is its length as a little-endian `u32`, then its
+//! encoding. The transport never blocks a sender: it drops frames instead, and the link layer
+//! resends them. A node has one port; ALPN separates peers from API clients.
+
+mod accept;
+mod connect;
+mod counters;
+mod delay;
+mod faults;
+mod lane;
+mod receive;
+mod timer;
+mod transport;
+
+pub use connect::{ApiConnection, ServerStream};
+pub use faults::{Faults, Stall};
+pub use timer::PreciseTimer;
+pub use transport::{Handler, SendBatch, Transport};
