@@ -93,6 +93,16 @@ impl TransferReceiver {
         self.manifest.promised_epoch
     }
 
+    /// Durably raises the promised epoch to `epoch`. After an error the receiver is closed.
+    pub fn promise_epoch(&mut self, epoch: u64) -> Result<()> {
+        if matches!(self.phase, Phase::Closed) {
+            return Err(self.context.report_closed());
+        }
+        self.manifest.promised_epoch = self.manifest.promised_epoch.max(epoch);
+        let result = self.manifest.write_to(&self.context.directory);
+        result.inspect_err(|_| self.phase = Phase::Closed)
+    }
+
     /// Returns the number of segment bytes received so far.
     pub fn count_received_bytes(&self) -> u64 {
         self.manifest.checkpoint.count_bytes()

@@ -1,0 +1,181 @@
+//! Receiving a whole state. The next piece is requested while the previous one is written.
+
+use std::collections::VecDeque;
+
+use kiroa_protocol::JobClass;
+use kiroa_storage::{
+    AcceptOutcome, StorageError, TransferPiece, TransferReceiver, TransferRequest,
+};
+
+use super::message::Request;
+use crate::{
+    Replica,
+    error::Result,
+    jobs::{Context, Event},
+    replica::State,
+    startup::Loaded,
+};
+
+/// Bound on the received pieces that wait for the disk.
+const MAX_QUEUED_PIECES: usize = 2;
+
+/// A replica without state.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    /// `None` while a job uses it.
+    receiver: Option<Box<TransferReceiver>>,
+    pieces: VecDeque<TransferPiece>,
+    /// The request that follows the last received piece, if that piece determines it.
+    predicted_request: Option<TransferRequest>,
+}
+
+/// The result of a job that used the receiver.
+pub(crate) enum SnapshotStep {
+    Continued(Box<TransferReceiver>, AcceptOutcome),
+    Finished(Loaded),
+}
+
+impl Snapshot {
+    pub(crate) fn new(receiver: Box<TransferReceiver>) -> Self {
+        Self {
+            receiver: Some(receiver),
+            ..Self::default()
+        }
+    }
+
+    fn find_next_request(&self) -> Option<TransferRequest> {
+        match &self.receiver {
+            Some(receiver) => receiver.next_request(),
+            None => (self.predicted_request).filter(|_| self.pieces.len() < MAX_QUEUED_PIECES),
+        }
+    }
+
+    /// Starts the receiver's next job, if it has one: a promise, a piece, or the final load.
+    fn start_step(&mut self, context: &mut Context, promise: u64) {
+        let has_work = |receiver: &mut Box<TransferReceiver>| {
+            receiver.get_promised_epoch() < promise
+                || !self.pieces.is_empty()
+                || receiver.next_request().is_none()
+        };
+        if let Some(receiver) = self.receiver.take_if(has_work) {
+            let piece = self.pieces.pop_front();
+            context.run_job(JobClass::Background, move || {
+                Event::SnapshotStepped(step_receiver(receiver, promise, piece))
+            });
+        }
+    }
+}
+
+fn step_receiver(
+    mut receiver: Box<TransferReceiver>,
+    promise: u64,
+    piece: Option<TransferPiece>,
+) -> Result<SnapshotStep> {
+    let has_new_promise = receiver.get_promised_epoch() < promise;
+    if has_new_promise {
+        receiver.promise_epoch(promise)?;
+    }
+    let outcome = match piece {
+        Some(piece) => receiver.accept(piece)?,
+        None if has_new_promise => AcceptOutcome::Accepted,
+        None => match receiver.finish() {
+            Ok(recovered) => {
+                return Loaded::from_recovered(recovered.into()).map(SnapshotStep::Finished);
+            }
+            Err(error @ StorageError::InvalidTransfer(_)) => {
+                tracing::warn!(%error, "restarting the snapshot transfer");
+                AcceptOutcome::Restarted
+            }
+            Err(error) => return Err(error.into()),
+        },
+    };
+    Ok(SnapshotStep::Continued(receiver, outcome))
+}
+
+fn predict_next_request(piece: &TransferPiece) -> Option<TransferRequest> {
+    let TransferPiece::Segments {
+        first_index,
+        segment_count,
+        segments,
+    } = piece
+    else {
+        return None;
+    };
+    let first_index = first_index.checked_add(segments.len())?;
+    (first_index < *segment_count).then_some(TransferRequest::Segments { first_index })
+}
+
+impl Replica {
+    /// Gives up a state that no peer's log can extend. Every block that the replica acknowledged
+    /// on the target's lineage is below that peer's watermark, so no pending commit relies on it.
+    pub(super) fn discard_state(&mut self, context: &mut Context) {
+        if (self.state.get_loaded()).is_none_or(|state| state.log.is_appending()) {
+            return;
+        }
+        let empty = State::Empty(Box::default());
+        if let State::Loaded(state) = std::mem::replace(&mut self.state, empty) {
+            let version = state.chain.get_watermark();
+            tracing::warn!(%version, "no peer's log reaches back far enough; copying a snapshot");
+            self.peers.cancel_request();
+            context.run_job(JobClass::Background, move || {
+                let receiver = state.storage.begin_transfer();
+                // Freeing the store is slow, so it happens in the job.
+                drop(state);
+                let step = receiver.map(|receiver| {
+                    SnapshotStep::Continued(receiver.into(), AcceptOutcome::Accepted)
+                });
+                Event::SnapshotStepped(step.map_err(Into::into))
+            });
+        }
+    }
+
+    pub(crate) fn advance_snapshot(&mut self, context: &mut Context) {
+        let State::Empty(snapshot) = &mut self.state else {
+            return;
+        };
+        snapshot.start_step(context, self.epochs.promise);
+        // Without a leader's target, the source could be an old disk. Copying it would make that
+        // disk count twice in an election.
+        if let (Some(leader), Some(request)) = (self.epochs.leader, snapshot.find_next_request())
+            && self.peers.poll_ready(context)
+        {
+            self.counters.catch_up_requests += 1;
+            self.peers
+                .send_request(context, leader.get_target(), Request::Piece(request));
+        }
+    }
+
+    pub(super) fn accept_piece(&mut self, context: &mut Context, piece: TransferPiece) {
+        match &mut self.state {
+            State::Empty(snapshot) => {
+                snapshot.predicted_request = predict_next_request(&piece);
+                snapshot.pieces.push_back(piece);
+            }
+            _ => self.peers.fail_request(context.now),
+        }
+    }
+
+    pub(crate) fn handle_snapshot_step(&mut self, context: &mut Context, step: SnapshotStep) {
+        let State::Empty(snapshot) = &mut self.state else {
+            return;
+        };
+        match step {
+            SnapshotStep::Continued(receiver, outcome) => {
+                self.epochs.durable_promise = receiver.get_promised_epoch();
+                snapshot.receiver = Some(receiver);
+                if outcome == AcceptOutcome::Accepted {
+                    self.peers.record_success();
+                } else {
+                    snapshot.pieces.clear();
+                    snapshot.predicted_request = None;
+                    self.peers.fail_request(context.now);
+                }
+            }
+            SnapshotStep::Finished(loaded) => {
+                self.counters.catch_up_snapshots += 1;
+                self.peers.cancel_request();
+                self.install_loaded(context, loaded);
+            }
+        }
+    }
+}

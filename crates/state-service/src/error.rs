@@ -1,0 +1,41 @@
+//! The errors that stop a replica.
+
+use kiroa_storage::StorageError;
+use kiroa_trie::StoreError;
+use kiroa_types::StateVersion;
+
+/// The reason that a replica stops. Every variant is fatal.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    /// The data directory is foreign or locked, or a write or fsync failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The data directory is damaged and the partition has no other replica.
+    #[error(
+        "{0}; the partition has no other replica, so restore the cluster with `kiroa snapshot import` and resubmit the later blocks (see docs/operations.md)"
+    )]
+    DamagedWithoutPeer(StorageError),
+    /// Two attempts or two replicas produced different results for one block.
+    #[error("results disagree at version {version}: {detail}")]
+    Divergence {
+        /// The version that the block produces.
+        version: StateVersion,
+        /// The two results.
+        detail: String,
+    },
+    /// The cluster committed another block than this replica did.
+    #[error(
+        "this replica committed version {own}, but the cluster has version {other}; its data directory belongs to another history (see docs/operations.md)"
+    )]
+    ForeignHistory {
+        /// The version that this replica committed.
+        own: StateVersion,
+        /// The cluster's version at the same height.
+        other: StateVersion,
+    },
+    /// The in-memory store refused an operation on a retained version.
+    #[error("in-memory store failed: {0}")]
+    Store(#[from] StoreError),
+}
+
+pub(crate) type Result<T = (), E = ReplicaError> = std::result::Result<T, E>;

@@ -1,0 +1,55 @@
+//! Tuning parameters.
+
+use std::time::Duration;
+
+/// The settings of a [`Replica`](crate::Replica). They may change between runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaOptions {
+    /// Whether a replica with state starts as voting, without a coordinator's admission. It lets
+    /// a majority elect a coordinator after a full restart in which some replicas never return.
+    /// It is off because an old copy of a disk would then vote and could lose committed blocks.
+    pub is_disk_trusted: bool,
+    /// Number of versions below the watermark that stay available for queries.
+    pub retained_version_count: usize,
+    /// Time for which a committed header waits to share a block's fsync before it gets its own.
+    pub watermark_flush_delay: Duration,
+    /// Time between checkpoint steps while no final block is in progress.
+    pub checkpoint_step_interval: Duration,
+    /// Checkpoint bytes written for each byte of log growth, whatever the load.
+    /// See `journal/checkpoint-pacing.md`.
+    pub checkpoint_bytes_per_log_byte: u64,
+    /// Lower bound of the adaptive timeout of a request to another replica.
+    pub peer_timeout: Duration,
+    /// A reply to a lagging peer ends with the log record that reaches this size.
+    pub catch_up_reply_bytes: usize,
+    /// Log and checkpoint sizes.
+    pub storage: kiroa_storage::Options,
+}
+
+impl Default for ReplicaOptions {
+    fn default() -> Self {
+        Self {
+            is_disk_trusted: false,
+            retained_version_count: 64,
+            watermark_flush_delay: Duration::from_millis(20),
+            checkpoint_step_interval: Duration::from_millis(100),
+            checkpoint_bytes_per_log_byte: 2,
+            peer_timeout: Duration::from_millis(250),
+            catch_up_reply_bytes: 2 << 20,
+            storage: kiroa_storage::Options::default(),
+        }
+    }
+}
+
+impl ReplicaOptions {
+    /// Returns sizes with which a few small blocks cause pruning, checkpoints and transfers in
+    /// several pieces.
+    pub fn for_tests() -> Self {
+        Self {
+            retained_version_count: 4,
+            catch_up_reply_bytes: 512,
+            storage: kiroa_storage::Options::for_tests(),
+            ..Self::default()
+        }
+    }
+}
