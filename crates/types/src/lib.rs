@@ -15,7 +15,7 @@ pub use block::{
 };
 pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
 pub use hash::{Hash, Key, ParseHashError};
-pub use hash_many::{HashInput, hash_many};
+pub use hash_many::{HashInput, hash_many, hash_pairs};
 pub use ids::{
     AttemptId, Header, NodeId, ParseNodeIdError, Partitioning, SessionId, StateVersion,
     SubtreeRoot, Topology,
