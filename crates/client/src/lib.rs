@@ -1,0 +1,34 @@
+//! The Rust client of a Kiroa cluster.
+//!
+//! A [`Client`] follows the active coordinator and retries until its timeout. Queries verify
+//! their proofs. [`Client::start_submitter`] commits a sequence of blocks across failovers.
+//!
+//! ```no_run
+//! # async fn submit(block: kiroa_types::Block) -> Result<(), kiroa_client::ClientError> {
+//! use kiroa_client::{Client, ClientOptions, SubmitOptions};
+//!
+//! let client = Client::open("cluster", ClientOptions::default())?;
+//! let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
+//! blocks.send(block.into()).await.ok();
+//! drop(blocks);
+//! while let Some(commit) = commits.recv().await {
+//!     println!("{}", commit?.result.header.state_root);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod error;
+mod leader;
+mod nodes;
+mod preload;
+mod queries;
+mod speculation;
+mod submitter;
+
+pub use client::{Client, ClientOptions};
+pub use error::ClientError;
+pub use kiroa_protocol::api::{ApiError, BlockResult, ClusterStatus, Record};
+pub use preload::Submission;
+pub use submitter::{Commit, SubmitOptions};

@@ -1,0 +1,91 @@
+//! Sending batches to shards ahead of ordering.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use kiroa_api::proto::{self, shard_client::ShardClient};
+use kiroa_protocol::api::{ApiError, BatchReference, BlockContent};
+use kiroa_types::{Block, NodeId, limits::MAX_SLICES};
+
+use crate::{Client, ClientError, nodes::call_node};
+
+/// A block to submit, with the location of its batches if they are preloaded.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// The whole block. It is sent if `references` is `None` or a shard has lost a batch.
+    pub block: Block,
+    /// One reference for each batch of `block`, in order.
+    pub references: Option<Vec<BatchReference>>,
+}
+
+impl From<Block> for Submission {
+    fn from(block: Block) -> Self {
+        Self {
+            block,
+            references: None,
+        }
+    }
+}
+
+impl Submission {
+    pub(crate) fn get_height(&self) -> u64 {
+        self.block.context().height
+    }
+
+    pub(crate) fn encode(&self) -> proto::Block {
+        let Some(batches) = self.references.clone() else {
+            let content = proto::block::Content::Encoded(self.block.as_bytes().clone());
+            return proto::Block {
+                content: Some(content),
+            };
+        };
+        let context = *self.block.context();
+        BlockContent::Preloaded { context, batches }.into()
+    }
+
+    /// Switches to the whole block if `cause` requires that, and returns whether it switched.
+    pub(crate) fn discard_references(&mut self, cause: &ClientError) -> bool {
+        matches!(cause, ClientError::Api(ApiError::BatchUnavailable { .. }))
+            && self.references.take().is_some()
+    }
+}
+
+impl Client {
+    /// Gives an encoded `batch` to `shard`, which verifies its signatures ahead of ordering.
+    pub async fn preload_batch(
+        &self,
+        shard: u16,
+        batch: Bytes,
+    ) -> Result<BatchReference, ClientError> {
+        let node = NodeId::Shard(shard);
+        let mut service = ShardClient::new(self.get_channel(node)?);
+        let call = service.preload_batch(proto::PreloadBatchRequest { batch });
+        let response = call_node(node, self.shared.options.preload_timeout, call).await?;
+        let digest = kiroa_api::parse_hash("digest", &response.digest)
+            .map_err(|cause| ClientError::InvalidResponse(cause.to_string()))?;
+        Ok(BatchReference {
+            digest,
+            transaction_count: response.transaction_count,
+            shard,
+        })
+    }
+
+    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`. If the
+    /// block has over 256 batches or a shard does not take one, the result submits the whole block.
+    pub async fn preload_block(&self, block: Block, shards: &[u16]) -> Submission {
+        let batch_count = block.iter_batches().len();
+        if shards.is_empty() || !(1..=MAX_SLICES).contains(&batch_count) {
+            return block.into();
+        }
+        // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
+        let height = block.context().height;
+        let first_index = (height as usize).wrapping_mul(batch_count) % shards.len();
+        let calls = (block.iter_batches())
+            .zip(shards.iter().cycle().skip(first_index))
+            .map(|(batch, &shard)| self.preload_batch(shard, batch));
+        let references = try_join_all(calls)
+            .await
+            .inspect_err(|cause| tracing::debug!(height, %cause, "preloading failed"))
+            .ok();
+        Submission { block, references }
+    }
+}

@@ -1,0 +1,116 @@
+//! Queries of committed results and records.
+
+use futures::{Stream, stream};
+use kiroa_api::proto;
+use kiroa_protocol::api::{ApiError, BlockResult, Record};
+use kiroa_types::{Hash, Header, Key, Value};
+
+use crate::{Client, ClientError, error::parse_response};
+
+/// Converts `message` and checks that it is the result of `height` with matching receipts.
+pub(crate) fn parse_result(
+    message: proto::BlockResult,
+    height: u64,
+) -> Result<BlockResult, ClientError> {
+    let result: BlockResult = parse_response(message)?;
+    check_height(&result.header, height)?;
+    let receipts = result.receipts.as_ref().filter(|_| height > 0);
+    if receipts.is_some_and(|receipts| Hash::digest(receipts) != result.header.receipts_root) {
+        let message = format!("the receipts of height {height} do not match receipts_root");
+        return Err(ClientError::InvalidResponse(message));
+    }
+    Ok(result)
+}
+
+fn check_height(header: &Header, height: u64) -> Result<(), ClientError> {
+    match header.version.height {
+        actual if actual == height => Ok(()),
+        actual => Err(ClientError::InvalidResponse(format!(
+            "expected height {height}, found height {actual}"
+        ))),
+    }
+}
+
+fn verify_record(header: &Header, record: &Record) -> Result<(), ClientError> {
+    let key = record.key;
+    let value = Value::new(&record.value).filter(|value| value.as_bytes() == record.value);
+    let value = value.ok_or_else(|| {
+        ClientError::InvalidResponse(format!("the value of key {key} is not a valid state value"))
+    })?;
+    kiroa_trie::verify_proof(&header.state_root, &key, &value, &record.proof)
+        .map_err(|cause| ClientError::InvalidProof { key, cause })
+}
+
+impl Client {
+    async fn request_result(
+        &self,
+        height: u64,
+        is_waiting: bool,
+    ) -> Result<BlockResult, ClientError> {
+        let request = proto::GetResultRequest { height, is_waiting };
+        let call = self
+            .call_leader(|mut coordinator| async move { coordinator.get_result(request).await });
+        let result = parse_result(call.await?, height)?;
+        self.acknowledge_height(height);
+        Ok(result)
+    }
+
+    /// Returns the result of a committed `height`.
+    pub async fn get_result(&self, height: u64) -> Result<BlockResult, ClientError> {
+        self.request_result(height, false).await
+    }
+
+    /// Yields every committed result from `start_height` on, across failovers. An error, such as a
+    /// timeout while no block commits, skips no height: poll again to keep waiting.
+    pub fn stream_results(
+        &self,
+        start_height: u64,
+    ) -> impl Stream<Item = Result<BlockResult, ClientError>> + use<> {
+        stream::unfold(
+            (self.clone(), start_height),
+            |(client, height)| async move {
+                let result = client.request_result(height, true).await;
+                let next_height = height.saturating_add(result.is_ok().into());
+                Some((result, (client, next_height)))
+            },
+        )
+    }
+
+    /// Returns the records of `keys` at a retained `height`, after verifying each proof against
+    /// the returned header. Without `height` it reads the latest committed version, which is never
+    /// below [`Self::get_acknowledged_height`].
+    pub async fn get_records(
+        &self,
+        keys: &[Key],
+        height: Option<u64>,
+    ) -> Result<(Header, Vec<Record>), ClientError> {
+        let request = &proto::GetRecordsRequest {
+            keys: keys.iter().map(|key| key.0.to_vec().into()).collect(),
+            height,
+        };
+        let min_height = height.unwrap_or_else(|| self.get_acknowledged_height());
+        let response = self.call_leader(|mut coordinator| async move {
+            let response = coordinator.get_records(request.clone()).await?;
+            let header = response.get_ref().header.as_ref();
+            // A deposed coordinator may still answer from the last version that it committed.
+            match header.and_then(|header| header.version.as_ref()) {
+                Some(version) if height.is_none() && version.height < min_height => {
+                    Err(kiroa_api::encode_status(ApiError::NotActive))
+                }
+                _ => Ok(response),
+            }
+        });
+        let response = response.await?;
+        let header = parse_response::<proto::Header, Header>(response.header)?;
+        check_height(&header, height.unwrap_or(header.version.height))?;
+        let records: Vec<Record> =
+            (response.records.into_iter().map(parse_response)).collect::<Result<_, _>>()?;
+        if !records.iter().map(|record| &record.key).eq(keys) {
+            let message = "the returned keys differ from the requested keys";
+            return Err(ClientError::InvalidResponse(message.into()));
+        }
+        (records.iter()).try_for_each(|record| verify_record(&header, record))?;
+        self.acknowledge_height(header.version.height);
+        Ok((header, records))
+    }
+}
