@@ -127,7 +127,6 @@ impl Replica {
         leader.admission_height = (leadership.admitted_incarnation == Some(self.incarnation))
             .then(|| leader.admission_height.unwrap_or(leader.committed.height));
         if let Some(state) = self.state.get_loaded_mut() {
-            state.chain.check_history(*start)?;
             for &header in headers {
                 state.chain.insert_header(header, None)?;
             }
@@ -195,6 +194,15 @@ impl LoadedState {
         self.chain.retain_versions(is_retained);
         self.collected
             .retain_outputs(|version| is_retained(&self.chain, version));
+    }
+
+    /// Stops following a leader whose `start` conflicts with a committed version. Such a leader is
+    /// deposed, and reached this replica only because its disk lost the later promise.
+    pub(crate) fn drop_deposed_leader(&self, epochs: &mut Epochs) {
+        let is_deposed = |leader: &mut Leader| self.chain.check_history(leader.start).is_err();
+        if let Some(Leader { start, .. }) = epochs.leader.take_if(is_deposed) {
+            tracing::warn!(%start, epoch = epochs.promise, "ignoring a leader of another lineage");
+        }
     }
 
     /// Makes an admitted replica voting once it holds all that its earlier incarnations may have

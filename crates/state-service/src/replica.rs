@@ -262,6 +262,7 @@ impl Replica {
         self.release_parked_reads(context);
         self.advance_snapshot(context);
         if let Some(state) = self.state.get_loaded_mut() {
+            state.drop_deposed_leader(&mut self.epochs);
             let unreported_height = state.advance_watermark(context.now, &self.options)?;
             state.start_decoding(context, &self.epochs);
             let missing = state.trace_target(&self.epochs)?;

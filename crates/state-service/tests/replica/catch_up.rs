@@ -1,0 +1,244 @@
+//! Replicas that lag, lose their disk or meet unhelpful peers.
+
+use kiroa_protocol::{JobClass, Message, Phase, Standing};
+use kiroa_types::{NodeId, UpdateListBuilder};
+
+use crate::{
+    cluster::Cluster,
+    leader::{Attempt, list_keys},
+};
+
+/// Commits a block whose second contribution replica 0 has not received.
+fn commit_without_contribution(cluster: &mut Cluster) -> Attempt {
+    let attempt = cluster.announce_next_block();
+    cluster.send_contribution(0, &attempt, 0);
+    cluster.send_output(1, &attempt);
+    cluster.send_output(2, &attempt);
+    cluster.commit_block(&attempt);
+    attempt
+}
+
+/// Returns a cluster whose replica 0 missed `block_count` blocks.
+fn create_lagging_cluster(block_count: u64, are_logs_truncated: bool) -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    if !are_logs_truncated {
+        cluster.options.storage.min_checkpoint_log_bytes = u64::MAX / 2;
+    }
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.start_epoch(2, cluster.leader.get_committed());
+    cluster.commit_blocks(2);
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(block_count);
+    cluster.nodes[0].is_isolated = false;
+    cluster
+}
+
+#[test]
+fn slightly_slow_replica_uses_its_late_contribution_instead_of_fetching() {
+    let mut cluster = Cluster::create_voting(3);
+    let attempt = commit_without_contribution(&mut cluster);
+    cluster.advance_time(1);
+    cluster.send_contribution(0, &attempt, 1);
+    cluster.advance_time(100);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_requests"), 0);
+}
+
+#[test]
+fn replica_that_missed_a_contribution_fetches_only_that_record() {
+    let mut cluster = Cluster::create_voting(3);
+    let missed = commit_without_contribution(&mut cluster);
+    let child = cluster.execute_block(missed.version, 0, true);
+    cluster.commit_block(&child);
+    let reader = cluster.announce_next_block();
+    cluster.send_read(0, &reader, 0, &list_keys());
+    cluster.advance_time(20);
+    cluster.assert_read_answered(0, &reader);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_records"), 1);
+}
+
+#[test]
+fn replica_200_blocks_behind_catches_up_from_a_log_and_rejoins_the_stream() {
+    let mut cluster = create_lagging_cluster(200, false);
+    cluster.commit_blocks(3);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_records"), 200);
+    assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 0);
+    cluster.advance_time(20);
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 205);
+}
+
+#[test]
+fn voting_replica_behind_every_log_copies_a_snapshot_and_keeps_its_promise() {
+    let mut cluster = create_lagging_cluster(300, true);
+    cluster.take_statuses(0);
+    cluster.commit_blocks(30);
+    let statuses = cluster.take_statuses(0);
+    assert!(
+        statuses
+            .iter()
+            .any(|status| status.standing == Standing::Empty)
+    );
+    assert!(statuses.iter().all(|status| status.promised_epoch == 2));
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 1);
+}
+
+#[test]
+fn p3_old_disk_does_not_vote_before_it_has_caught_up() {
+    let mut cluster = Cluster::create_voting(3);
+    let old_disk = cluster.nodes[0].disk.copy_contents();
+    cluster.commit_blocks(5);
+    cluster.nodes[0].disk = old_disk;
+    cluster.restart_node(0);
+    cluster.peer_filter = Box::new(|_, message| *message = None);
+    cluster.run_heartbeats(500);
+    assert_eq!(cluster.get_standing(0), Standing::Unverified);
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.run_heartbeats(3000);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn empty_replica_copies_nothing_without_a_leader() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.nodes[0].disk.wipe_contents();
+    cluster.restart_node(0);
+    cluster.send_phase(NodeId::Coordinator(0), 0, Phase::Elect { epoch: 4 });
+    cluster.advance_time(2000);
+    assert_eq!(cluster.get_metric(0, "catch_up_requests"), 0);
+}
+
+#[test]
+fn unverified_peers_serve_after_a_restart_of_the_whole_cluster() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(5);
+    let uncommitted = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    cluster.nodes[0].disk.wipe_contents();
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.leader.is_admitting = false;
+    cluster.start_epoch(4, uncommitted.version);
+    cluster.run_heartbeats(200);
+    assert_eq!(cluster.get_standing(1), Standing::Unverified);
+    assert_eq!(cluster.probe_status(0).log_epoch, 4);
+    assert_eq!(cluster.probe_versions(0), [(uncommitted.version, true)]);
+}
+
+#[test]
+fn snapshot_transfer_survives_a_power_loss_at_every_disk_operation() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(5);
+    for operation_count in 0.. {
+        cluster.nodes[0].disk.wipe_contents();
+        cluster.restart_node(0);
+        cluster.nodes[0].disk.fail_after(operation_count);
+        cluster.run_heartbeats(200);
+        if cluster.nodes[0].error.is_none() {
+            assert!(operation_count > 20);
+            return cluster.assert_current(0);
+        }
+        cluster.restart_node(0);
+        cluster.run_heartbeats(200);
+        cluster.assert_current(0);
+    }
+}
+
+#[test]
+fn snapshot_transfer_finishes_while_blocks_commit() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(5);
+    cluster.nodes[0].disk.wipe_contents();
+    cluster.restart_node(0);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    for _ in 0..30 {
+        cluster.commit_blocks(1);
+        for job in std::mem::take(&mut cluster.nodes[0].deferred_jobs) {
+            let now = cluster.now;
+            cluster.get_endpoint(0).handle_completion(now, job());
+        }
+    }
+    assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 1);
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(100);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn request_moves_on_from_a_peer_that_is_silent_dead_or_lacks_the_target() {
+    let faults: [fn(&mut Cluster); 3] = [
+        |cluster| {
+            cluster.peer_filter = Box::new(|sender, message| _ = message.take_if(|_| sender == 1));
+        },
+        |cluster| cluster.nodes[1].is_isolated = true,
+        |cluster| {
+            cluster.nodes[1].disk = cluster.nodes[1].disk.copy_contents();
+            cluster.nodes[1].disk.wipe_contents();
+            cluster.nodes[1].deferred_classes = vec![JobClass::Background];
+            cluster.restart_node(1);
+        },
+    ];
+    for inject_fault in faults {
+        let mut cluster = create_lagging_cluster(20, false);
+        inject_fault(&mut cluster);
+        cluster.run_heartbeats(400);
+        cluster.assert_current(0);
+        assert_eq!(cluster.get_metric(0, "catch_up_failures"), 1);
+    }
+}
+
+#[test]
+fn requests_back_off_while_no_peer_can_help() {
+    let mut cluster = Cluster::create_voting(3);
+    let lost = cluster.announce_next_block();
+    cluster.commit_block(&lost);
+    cluster.run_heartbeats(10_000);
+    assert!((10..=100).contains(&cluster.get_metric(0, "catch_up_requests")));
+    assert_eq!(cluster.get_standing(0), Standing::Voting);
+}
+
+#[test]
+fn p1_altered_write_set_is_rejected_and_fetched_from_another_peer() {
+    let mut cluster = Cluster::create_voting(3);
+    let attempt = commit_without_contribution(&mut cluster);
+    let outcome_digest = {
+        let mut copy = Cluster::create_voting(1);
+        copy.execute_block(attempt.live.session.base_version, 0, true);
+        let report = copy.probe_status(0).versions.remove(0);
+        report.outcome.unwrap().write_set_digest
+    };
+    cluster.peer_filter = Box::new(move |sender, message| {
+        if let (1, Some(Message::CatchUp(bytes))) = (sender, message) {
+            let mut altered = bytes.to_vec();
+            let digest_offset = bytes
+                .windows(32)
+                .position(|window| window == outcome_digest.0);
+            // The write set precedes its digest.
+            altered[digest_offset.unwrap() - 1] ^= 1;
+            *bytes = altered.into();
+        }
+    });
+    cluster.run_heartbeats(100);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_failures"), 1);
+}
+
+#[test]
+fn p1_root_that_differs_from_a_peers_stops_the_node_before_it_votes() {
+    let mut cluster = Cluster::create_voting(3);
+    let attempt = cluster.announce_next_block();
+    let mut wrong = attempt.clone();
+    wrong.contributions[1].updates = UpdateListBuilder::default().finish();
+    cluster.send_output(0, &wrong);
+    cluster.send_output(1, &attempt);
+    cluster.send_output(2, &attempt);
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_block(&attempt);
+    cluster.commit_blocks(9);
+    cluster.nodes[0].is_isolated = false;
+    cluster.restart_node(0);
+    cluster.run_heartbeats(100);
+    cluster.assert_stopped(0, "but a peer has");
+    assert_eq!(cluster.get_standing(0), Standing::Unverified);
+}

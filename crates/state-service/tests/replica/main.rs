@@ -1,0 +1,12 @@
+//! Scenarios for one partition's replicas, driven through their endpoints in virtual time. The
+//! tests act as the coordinators and the shards.
+
+mod catch_up;
+mod cluster;
+mod epochs;
+mod execution;
+mod leader;
+mod maintenance;
+mod queries;
+mod startup;
+mod unexpected;

@@ -1,0 +1,158 @@
+//! Coordinators' queries and clients' requests.
+
+use kiroa_protocol::{JobClass, Message, Query, QueryAnswer, ReadRefusal};
+use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
+use kiroa_storage::{TransferPiece, TransferRequest};
+use kiroa_trie::{PartialProof, assemble_proof, decode_records, fold_roots, verify_proof};
+use kiroa_types::{KeyList, StateVersion, SubtreeRoot, Value, limits::MAX_QUERY_KEYS};
+
+use crate::{
+    cluster::Cluster,
+    leader::{create_key, list_keys},
+};
+
+/// Sends `query` to replica 0 and returns the answer, unless its job is deferred.
+fn send_query(cluster: &mut Cluster, query: Query) -> Option<Result<QueryAnswer, ReadRefusal>> {
+    let id = cluster.leader.issue_id();
+    cluster.nodes[0].sent_messages.clear();
+    cluster.send_message(cluster.leader.get_node(), 0, Message::Query { id, query });
+    match cluster.nodes[0].sent_messages.pop()? {
+        (_, Message::QueryReply { id: echoed, answer }) if echoed == id => Some(answer),
+        other => panic!("expected the reply to {id:?}, found {other:?}"),
+    }
+}
+
+fn query_records(cluster: &mut Cluster, version: StateVersion) -> Result<QueryAnswer, ReadRefusal> {
+    let keys = KeyList::from_keys(&list_keys());
+    send_query(cluster, Query::Records { version, keys }).unwrap()
+}
+
+#[test]
+fn records_are_proved_at_every_retained_version_and_refused_below() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.commit_blocks(10);
+    let pruned = cluster.leader.headers[5].version;
+    let answer = query_records(&mut cluster, pruned);
+    assert_eq!(answer, Err(ReadRefusal::VersionUnavailable));
+    for height in 6..=10 {
+        let version = cluster.leader.headers[height].version;
+        let Ok(QueryAnswer::Records {
+            root,
+            values,
+            proofs,
+        }) = query_records(&mut cluster, version)
+        else {
+            panic!("height {height} is not retained");
+        };
+        assert_eq!(root, cluster.leader.compute_root(version));
+        let roots = [root, SubtreeRoot::Empty];
+        let proofs: Vec<PartialProof> = postcard::from_bytes(&proofs).unwrap();
+        let values: Vec<_> = values.iter().collect();
+        for (index, key) in list_keys().iter().enumerate() {
+            let expected = Value::from_counter(cluster.leader.counters[&version][index]);
+            assert_eq!(values[index], expected.as_bytes());
+            let proof = assemble_proof(&roots, key, &proofs[index]).unwrap();
+            verify_proof(&fold_roots(&roots).unwrap(), key, &expected, &proof).unwrap();
+        }
+    }
+}
+
+#[test]
+fn proposal_never_reaches_a_query() {
+    let mut cluster = Cluster::create_voting(1);
+    let proposal = cluster.execute_block(cluster.leader.get_committed(), 0, false);
+    let refusal = Err(ReadRefusal::NotCaughtUp);
+    assert_eq!(query_records(&mut cluster, proposal.version), refusal);
+    assert_eq!(
+        send_query(&mut cluster, Query::Result { height: 1 }),
+        Some(refusal)
+    );
+}
+
+#[test]
+fn result_has_its_header_at_every_height_and_receipts_within_the_window() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.commit_blocks(300);
+    let check_result = |cluster: &mut Cluster, height: u64, has_receipts: bool| {
+        let expected = QueryAnswer::Result {
+            header: cluster.leader.headers[height as usize],
+            receipts: has_receipts.then(|| vec![height as u8, 1, 2].into()),
+        };
+        assert_eq!(
+            send_query(cluster, Query::Result { height }),
+            Some(Ok(expected))
+        );
+    };
+    check_result(&mut cluster, 300, true);
+    check_result(&mut cluster, 1, false);
+    cluster.restart_node(0);
+    cluster.publish_view();
+    check_result(&mut cluster, 298, true);
+}
+
+#[test]
+fn unverified_replica_answers_no_query_or_client() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.restart_node(0);
+    let version = cluster.leader.get_committed();
+    assert_eq!(
+        query_records(&mut cluster, version),
+        Err(ReadRefusal::NotCaughtUp)
+    );
+    let response = cluster.send_request(0, ReplicaRequest::GetRoot { height: None });
+    assert_eq!(response, Err(ReadRefusal::NotCaughtUp));
+}
+
+#[test]
+fn p5_query_size_and_count_are_bounded() {
+    let mut cluster = Cluster::create_voting(1);
+    let version = cluster.leader.get_committed();
+    let keys = KeyList::from_keys(&vec![create_key(0); MAX_QUERY_KEYS + 1]);
+    let refusal = Some(Err(ReadRefusal::Overloaded));
+    assert_eq!(
+        send_query(&mut cluster, Query::Records { version, keys }),
+        refusal
+    );
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    for _ in 0..256 {
+        assert_eq!(send_query(&mut cluster, Query::Result { height: 0 }), None);
+    }
+    assert_eq!(
+        send_query(&mut cluster, Query::Result { height: 0 }),
+        refusal
+    );
+    cluster.release_jobs(0);
+    assert!(query_records(&mut cluster, version).is_ok());
+}
+
+#[test]
+fn client_gets_roots_and_snapshot_pieces() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.commit_blocks(10);
+    cluster.advance_time(20);
+    for (height, index) in [(None, 10), (Some(2), 2)] {
+        let response = cluster.send_request(0, ReplicaRequest::GetRoot { height });
+        let Ok(ReplicaResponse::Root(root)) = response else {
+            panic!("expected a root, found {response:?}");
+        };
+        assert_eq!(root.header, cluster.leader.headers[index]);
+        assert_eq!(
+            root.subtree_root,
+            cluster.leader.compute_root(root.header.version)
+        );
+    }
+    let (mut first_index, mut record_count) = (0, 0);
+    while first_index < 4 {
+        let request = ReplicaRequest::Transfer(TransferRequest::Segments { first_index });
+        let response = cluster.send_request(0, request);
+        let Ok(ReplicaResponse::Piece(TransferPiece::Segments { segments, .. })) = response else {
+            panic!("expected segments, found {response:?}");
+        };
+        first_index += segments.len();
+        record_count += segments
+            .iter()
+            .flat_map(|segment| decode_records(&segment.records))
+            .count();
+    }
+    assert_eq!(record_count as u64, cluster.get_metric(0, "record_count"));
+}

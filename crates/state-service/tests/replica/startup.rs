@@ -1,0 +1,126 @@
+//! Loading, standing and disk failures.
+
+use kiroa_protocol::{JobClass, ReadRefusal, Standing};
+
+use crate::{cluster::Cluster, leader::list_keys};
+
+#[test]
+fn replica_reports_loading_and_refuses_reads_until_it_is_admitted() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.restart_node(0);
+    cluster.leader.is_admitting = false;
+    cluster.start_epoch(2, cluster.leader.get_committed());
+    let attempt = cluster.announce_next_block();
+    assert_eq!(cluster.probe_status(0).standing, Standing::Loading);
+    cluster.send_read(0, &attempt, 0, &list_keys());
+
+    cluster.release_jobs(0);
+    let status = cluster.take_statuses(0).pop().unwrap();
+    assert_eq!(status.standing, Standing::Unverified);
+    assert_eq!((status.promised_epoch, status.log_epoch), (2, 2));
+    cluster.send_read(0, &attempt, 1, &list_keys());
+    let replies = cluster.take_read_replies(0, &attempt);
+    assert_eq!(replies, [Err(ReadRefusal::NotCaughtUp)]);
+    assert_eq!(cluster.get_metric(0, "refused_reads"), 2);
+
+    cluster.leader.is_admitting = true;
+    cluster.publish_view();
+    assert_eq!(cluster.take_statuses(0)[0].standing, Standing::Voting);
+}
+
+#[test]
+fn restarted_replica_is_unverified_unless_its_disk_is_trusted() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_standing(0), Standing::Unverified);
+    cluster.options.is_disk_trusted = true;
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_standing(0), Standing::Voting);
+}
+
+#[test]
+fn admission_of_an_earlier_incarnation_does_not_apply() {
+    let mut cluster = Cluster::create_voting(1);
+    let phase = kiroa_protocol::Phase::Lead(cluster.create_leadership(0));
+    cluster.restart_node(0);
+    cluster.send_phase(cluster.leader.get_node(), 0, phase);
+    assert_eq!(cluster.get_standing(0), Standing::Unverified);
+}
+
+#[test]
+fn p3_power_loss_keeps_every_block_that_was_reported_durable() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.commit_blocks(5);
+    let attempt = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    let before = cluster.probe_status(0);
+    assert_eq!(cluster.probe_versions(0), [(attempt.version, true)]);
+    cluster.restart_node(0);
+    let after = cluster.probe_status(0);
+    assert_eq!(after.versions, before.versions);
+    assert_eq!(after.headers, cluster.leader.headers);
+    assert_eq!((after.promised_epoch, after.log_epoch), (2, 2));
+}
+
+#[test]
+fn foreign_directory_stops_the_node_and_stays_unchanged() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.nodes[0].disk = cluster.nodes[1].disk.copy_contents();
+    let files = cluster.nodes[0].disk.export_files();
+    cluster.restart_node(0);
+    cluster.assert_stopped(0, "has node name state-0-1");
+    assert_eq!(cluster.nodes[0].disk.export_files(), files);
+}
+
+#[test]
+fn damaged_sole_replica_stops_and_names_the_recovery() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.nodes[0].disk.corrupt_bit("checkpoint-0", 100);
+    cluster.restart_node(0);
+    cluster.assert_stopped(0, "kiroa snapshot import");
+}
+
+#[test]
+fn damaged_replica_with_peers_moves_its_files_aside_and_copies_a_snapshot() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.nodes[0].disk.corrupt_bit("checkpoint-0", 100);
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_standing(0), Standing::Empty);
+    let files = cluster.nodes[0].disk.export_files();
+    assert!(files.contains_key("damaged.checkpoint-0"));
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn wiped_sole_replica_never_loads_the_genesis_again() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.commit_blocks(1);
+    cluster.nodes[0].disk.wipe_contents();
+    cluster.restart_node(0);
+    cluster.run_heartbeats(1000);
+    let status = cluster.probe_status(0);
+    assert_eq!((status.standing, status.headers), (Standing::Empty, vec![]));
+}
+
+#[test]
+fn p3_failed_fsync_stops_the_node_without_an_acknowledgement() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.take_statuses(0);
+    cluster.nodes[0].disk.fail_next_sync();
+    cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    cluster.assert_stopped(0, "cannot sync");
+    assert_eq!(cluster.take_statuses(0), []);
+}
+
+#[test]
+fn p3_full_disk_stops_the_node_without_an_acknowledgement() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.take_statuses(0);
+    let disk = &cluster.nodes[0].disk;
+    disk.set_capacity(Some(disk.count_used_bytes()));
+    cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    cluster.assert_stopped(0, "cannot write");
+    assert_eq!(cluster.take_statuses(0), []);
+}
