@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -21,8 +21,8 @@ const MAX_PENDING_HEADERS: usize = 4096;
 /// One block's changes in this partition.
 #[derive(Clone)]
 pub(crate) enum Changes {
-    /// Resolved from the shards' output.
-    Resolved(WriteSet),
+    /// Resolved from the shards' output. The log job and the hash job share one digest.
+    Resolved(WriteSet, Arc<OnceLock<Hash>>),
     /// Taken from a log record.
     Encoded { write_set: Bytes, digest: Hash },
 }
@@ -30,7 +30,7 @@ pub(crate) enum Changes {
 impl Changes {
     pub(crate) fn compute_digest(&self) -> Hash {
         match self {
-            Self::Resolved(write_set) => write_set.digest(),
+            Self::Resolved(write_set, digest) => *digest.get_or_init(|| write_set.digest()),
             Self::Encoded { digest, .. } => *digest,
         }
     }
@@ -68,7 +68,7 @@ impl BlockOutput {
             epoch,
             write_set_digest: self.changes.compute_digest(),
             write_set: match self.changes {
-                Changes::Resolved(write_set) => write_set.encode(),
+                Changes::Resolved(write_set, _) => write_set.encode(),
                 Changes::Encoded { write_set, .. } => write_set,
             },
             receipts: self.receipts,

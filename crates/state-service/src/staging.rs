@@ -73,7 +73,7 @@ impl LoadedState {
             Ok(write_set) => {
                 let output = BlockOutput {
                     session: tag.session,
-                    changes: Changes::Resolved(write_set.clone()),
+                    changes: Changes::Resolved(write_set.clone(), Default::default()),
                     receipts: collected.receipts,
                 };
                 self.stage_output(context, output, write_set)
