@@ -134,13 +134,14 @@ fn snapshot_transfer_survives_a_power_loss_at_every_disk_operation() {
         cluster.nodes[0].disk.wipe_contents();
         cluster.restart_node(0);
         cluster.nodes[0].disk.fail_after(operation_count);
-        cluster.run_heartbeats(200);
+        // A peer's link probes the stopped node only every 250 ms.
+        cluster.run_heartbeats(600);
         if cluster.nodes[0].error.is_none() {
             assert!(operation_count > 20);
             return cluster.assert_current(0);
         }
         cluster.restart_node(0);
-        cluster.run_heartbeats(200);
+        cluster.run_heartbeats(600);
         cluster.assert_current(0);
     }
 }
@@ -226,7 +227,7 @@ fn p1_altered_write_set_is_rejected_and_fetched_from_another_peer() {
 
 #[test]
 fn p1_root_that_differs_from_a_peers_stops_the_node_before_it_votes() {
-    let mut cluster = Cluster::create_voting(3);
+    let mut cluster = create_lagging_cluster(0, false);
     let attempt = cluster.announce_next_block();
     let mut wrong = attempt.clone();
     wrong.contributions[1].updates = UpdateListBuilder::default().finish();
