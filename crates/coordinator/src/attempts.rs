@@ -1,0 +1,292 @@
+//! Starting attempts, and planning them from the shards' summaries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use kiroa_protocol::{
+    Admitted, Assignment, Body, Envelope, JobClass, LiveAttempt, Outbox, SliceFailure, SliceInput,
+    SlicePlacement, SliceSource, Stage, Tag, View,
+    api::{ApiError, BlockContent},
+};
+use kiroa_types::{AttemptId, NodeId};
+
+use crate::{
+    Completion, Coordinator,
+    placement::{compute_plan_hash, place_batches, reassign_slices, split_block},
+    replicas::get_durable_height,
+    sessions::{Attempt, Session},
+};
+
+/// The summaries that an attempt has received, by slice.
+pub(crate) type Summaries = BTreeMap<u16, Bytes>;
+
+impl Coordinator {
+    /// Installs the live attempts in this node's fence as a new revision of the view.
+    pub(crate) fn publish_view(&mut self) {
+        let attempts = self.sessions.all.iter().filter_map(|session| {
+            Some(LiveAttempt {
+                is_final: session.is_final,
+                ..session.attempt.as_ref()?.live
+            })
+        });
+        // Shards only answer attempts that this fence has seen, so nothing useful was early.
+        self.fence.install_view(View {
+            epoch: self.epoch,
+            revision: self.fence.view().revision + 1,
+            committed_height: self.history.committed_height(),
+            next_sequence: self.next_attempt_sequence,
+            attempts: attempts.collect(),
+        });
+    }
+
+    fn needs_attempt(&self, session: &Session) -> bool {
+        let is_usable = |placement: &SlicePlacement| self.shards.usable.contains(&placement.shard);
+        session.missing_batch.is_none()
+            && match &session.attempt {
+                Some(attempt) => {
+                    attempt.is_failed
+                        || !(attempt.is_executed || attempt.placements.iter().all(is_usable))
+                }
+                None => {
+                    session.id.height - self.history.committed_height()
+                        <= self.options.pipeline_depth.max(1) as u64
+                        && self
+                            .sessions
+                            .find_session(session.id.base_version)
+                            .is_none_or(|parent| parent.attempt.is_some())
+                }
+            }
+    }
+
+    pub(crate) fn start_attempts(&mut self, outbox: &mut Outbox<Self>) {
+        let mut started = Vec::new();
+        for index in 0..self.sessions.all.len() {
+            if self.needs_attempt(&self.sessions.all[index]) && self.find_problem().is_none() {
+                match self.create_attempt(index) {
+                    Ok(()) => started.push(index),
+                    Err(error) => self.sessions.all[index].missing_batch = Some(error),
+                }
+            }
+        }
+        if started.is_empty() {
+            return;
+        }
+        self.publish_view();
+        self.send_replica_directives(false, outbox);
+        for index in started {
+            self.send_assignments(&self.sessions.all[index], outbox);
+        }
+        self.detect_stalls();
+    }
+
+    fn create_attempt(&mut self, index: usize) -> Result<(), ApiError> {
+        let session = &mut self.sessions.all[index];
+        let usable_shards = &self.shards.usable;
+        let placements = match (session.block.content(), &session.attempt) {
+            (BlockContent::Preloaded { batches, .. }, _) => place_batches(batches, usable_shards)?,
+            (BlockContent::Full(_), Some(previous)) if previous.is_inline => {
+                reassign_slices(&previous.placements, usable_shards)
+            }
+            (BlockContent::Full(block), _) => {
+                split_block(block, usable_shards, self.options.min_slice_transactions)
+            }
+        };
+        let live = LiveAttempt {
+            session: session.id,
+            attempt: AttemptId {
+                epoch: self.epoch,
+                sequence: self.next_attempt_sequence,
+                plan_hash: compute_plan_hash(&placements, self.options.max_hops),
+            },
+            slice_count: placements.len() as u16,
+            transaction_count: placements
+                .iter()
+                .map(|placement| placement.transaction_count)
+                .sum(),
+            is_final: session.is_final,
+        };
+        self.next_attempt_sequence += 1;
+        if session.attempt.is_some() {
+            self.counters.retries += 1;
+            tracing::info!(height = session.id.height, base_version = %session.id.base_version, block_hash = %session.id.block_hash, sequence = live.attempt.sequence, "retrying the block");
+        }
+        let is_inline = matches!(session.block.content(), BlockContent::Full(_));
+        let revision = self.fence.view().revision + 1;
+        session.attempt = Some(Attempt {
+            live,
+            placements,
+            is_inline,
+            revision,
+            is_failed: false,
+            runnable_since: None,
+            is_executed: false,
+        });
+        Ok(())
+    }
+
+    /// Lists each partition's usable replicas that hold the committed version.
+    fn list_read_replicas(&self) -> Vec<Vec<u16>> {
+        let list_replicas = |partition: &[crate::replicas::Replica]| {
+            let is_current =
+                |status: &_| get_durable_height(status) >= self.history.committed_height();
+            let replicas = (0..).zip(partition);
+            let current = replicas.filter(|(_, replica)| {
+                replica.is_usable(self.now, self.epoch)
+                    && replica.status.as_ref().is_some_and(is_current)
+            });
+            current.map(|(index, _)| index).collect()
+        };
+        self.replicas.iter_partitions().map(list_replicas).collect()
+    }
+
+    fn send_assignments(&self, session: &Session, outbox: &mut Outbox<Self>) {
+        let Some(Attempt {
+            live, placements, ..
+        }) = &session.attempt
+        else {
+            return;
+        };
+        outbox.record_stage(session.id, Stage::Dispatched);
+        let content = session.block.content();
+        let create_input = |(slice, placement): (u16, &SlicePlacement)| {
+            let first = placement.first_transaction as usize;
+            let source = match content {
+                BlockContent::Full(block) => SliceSource::Inline(
+                    block.slice_transactions(first..first + placement.transaction_count as usize),
+                ),
+                BlockContent::Preloaded { batches, .. } => {
+                    SliceSource::Preloaded(batches[usize::from(slice)].digest)
+                }
+            };
+            SliceInput { slice, source }
+        };
+        let read_replicas = self.list_read_replicas();
+        for shard in placements
+            .iter()
+            .map(|placement| placement.shard)
+            .collect::<BTreeSet<_>>()
+        {
+            let assignment = Assignment {
+                context: *content.context(),
+                placements: placements.clone(),
+                inputs: (0..)
+                    .zip(placements)
+                    .filter(|(_, placement)| placement.shard == shard)
+                    .map(create_input)
+                    .collect(),
+                read_replicas: read_replicas.clone(),
+            };
+            self.send_shard_directive(shard, false, outbox);
+            outbox.send_message(
+                NodeId::Shard(shard),
+                Envelope::new(live.get_tag(), Body::Assign(assignment)),
+            );
+        }
+    }
+
+    pub(crate) fn handle_envelope(
+        &mut self,
+        from: NodeId,
+        envelope: Envelope,
+        outbox: &mut Outbox<Self>,
+    ) {
+        let Some(Admitted {
+            live,
+            state: summaries,
+            body,
+        }) = self.fence.admit_message(from, envelope)
+        else {
+            return;
+        };
+        let (tag, slice_count) = (live.get_tag(), live.slice_count);
+        let attempt = self.sessions.find_attempt(&tag);
+        let is_owner = |slice: u16| {
+            attempt.is_some_and(|attempt| {
+                NodeId::Shard(attempt.placements[usize::from(slice)].shard) == from
+            })
+        };
+        match body {
+            Body::Summary { slice, summary } if is_owner(slice) => {
+                summaries.insert(slice, summary);
+                if summaries.len() == usize::from(slice_count) {
+                    let (summaries, max_hops): (Vec<_>, _) = (
+                        std::mem::take(summaries).into_values().collect(),
+                        self.options.max_hops,
+                    );
+                    outbox.run_job(JobClass::Critical, move || Completion {
+                        tag,
+                        plan: kiroa_planner::plan_block(&summaries, max_hops),
+                    });
+                }
+            }
+            Body::Failed { slice, failure } if is_owner(slice) => {
+                self.fail_slice(&tag, slice, failure)
+            }
+            _ => self.counters.ignored_messages += 1,
+        }
+    }
+
+    fn fail_slice(&mut self, tag: &Tag, slice: u16, failure: SliceFailure) {
+        let Some(session) = self
+            .sessions
+            .all
+            .iter_mut()
+            .find(|session| session.id == tag.session)
+        else {
+            return;
+        };
+        let Some(attempt) = session
+            .attempt
+            .as_mut()
+            .filter(|attempt| attempt.live.attempt == tag.attempt)
+        else {
+            return;
+        };
+        let Some(&SlicePlacement { shard, .. }) = attempt.placements.get(usize::from(slice)) else {
+            return;
+        };
+        tracing::warn!(height = session.id.height, block_hash = %session.id.block_hash, slice, shard, ?failure, "a slice failed");
+        match (failure, session.block.content()) {
+            (SliceFailure::BatchMissing, BlockContent::Preloaded { batches, .. }) => {
+                attempt.is_failed = true;
+                session.missing_batch =
+                    batches
+                        .get(usize::from(slice))
+                        .map(|batch| ApiError::BatchUnavailable {
+                            shard,
+                            digest: batch.digest,
+                        });
+            }
+            (SliceFailure::BatchMissing, BlockContent::Full(_)) if !attempt.is_inline => {
+                attempt.is_failed = true
+            }
+            // If no other shard can take the slice, the stall timeout retries it with backoff.
+            _ => self.shards.quarantine_shard(self.now, shard),
+        }
+    }
+
+    pub(crate) fn handle_plan(
+        &mut self,
+        Completion { tag, plan }: Completion,
+        outbox: &mut Outbox<Self>,
+    ) {
+        let Some(attempt) = self.sessions.find_attempt(&tag) else {
+            return;
+        };
+        match plan {
+            Ok(plan) => {
+                outbox.record_stage(tag.session, Stage::Planned);
+                self.counters.relocated_transactions += u64::from(plan.relocated_count);
+                for ((slice, placement), program) in
+                    (0..).zip(&attempt.placements).zip(plan.programs)
+                {
+                    outbox.send_message(
+                        NodeId::Shard(placement.shard),
+                        Envelope::new(tag, Body::Program { slice, program }),
+                    );
+                }
+            }
+            Err(error) => self.fail_slice(&tag, error.slice, SliceFailure::InvalidInput),
+        }
+    }
+}

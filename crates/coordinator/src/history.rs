@@ -1,0 +1,84 @@
+//! The most recent committed results.
+
+use std::collections::VecDeque;
+
+use kiroa_protocol::{RECENT_HEADER_COUNT, api::BlockResult};
+use kiroa_types::Header;
+
+/// Consecutive committed results that end at the watermark; never empty.
+pub(crate) struct History {
+    results: VecDeque<BlockResult>,
+}
+
+impl History {
+    pub(crate) fn new(base: Header) -> Self {
+        Self {
+            results: [BlockResult {
+                header: base,
+                receipts: None,
+            }]
+            .into(),
+        }
+    }
+
+    pub(crate) fn committed(&self) -> &Header {
+        &self.results[self.results.len() - 1].header
+    }
+
+    pub(crate) fn committed_height(&self) -> u64 {
+        self.committed().version.height
+    }
+
+    pub(crate) fn get_result(&self, height: u64) -> Option<&BlockResult> {
+        let age = usize::try_from(self.committed_height().checked_sub(height)?).ok()?;
+        self.results.iter().nth_back(age)
+    }
+
+    /// Lists the headers above `height`, or only the last if there is none or the list would have a gap.
+    pub(crate) fn list_headers_after(&self, height: u64) -> Vec<Header> {
+        let missing_count = self.committed_height().saturating_sub(height);
+        let count = if missing_count > self.results.len() as u64 {
+            1
+        } else {
+            missing_count.max(1) as usize
+        };
+        self.results
+            .range(self.results.len() - count..)
+            .map(|result| result.header)
+            .collect()
+    }
+
+    /// Appends a result. One that does not follow the watermark replaces the history.
+    pub(crate) fn push_result(&mut self, result: BlockResult) {
+        if self
+            .committed()
+            .version
+            .derive_child(&result.header.block_hash)
+            != result.header.version
+        {
+            self.results.clear();
+        } else if self.results.len() == RECENT_HEADER_COUNT {
+            self.results.pop_front();
+        }
+        self.results.push_back(result);
+    }
+
+    /// Adopts a replica's committed `headers` if they reach at least as high as the watermark.
+    pub(crate) fn merge_headers(&mut self, headers: &[Header]) {
+        let (Some(first), Some(last)) = (headers.first(), headers.last()) else {
+            return;
+        };
+        let is_longer = last == self.committed() && self.get_result(first.version.height).is_none();
+        if is_longer {
+            *self = Self::new(*first);
+        }
+        for &header in headers {
+            if header.version.height > self.committed_height() {
+                self.push_result(BlockResult {
+                    header,
+                    receipts: None,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The adaptive timeout of attempts.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kiroa_protocol::Timestamp;
+
+use crate::{
+    Coordinator,
+    sessions::{Attempt, Session},
+};
+
+/// Interval at which nodes are asked for their status while an attempt is overdue. The requests
+/// also give the links something to time out on.
+const POLL_INTERVAL: Duration = Duration::from_millis(30);
+/// The fixed cost of a block, in transactions.
+const BLOCK_OVERHEAD: u32 = 2_000;
+/// The timeout doubles with each consecutive stall, at most this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 6;
+/// The timeout is this many times longer if a retry is unlikely to help: most shards are still
+/// computing, or only the log append is missing.
+const OVERLOAD_FACTOR: u32 = 8;
+
+pub(crate) struct StallTimer {
+    /// Moving average of the time from runnable to executed, per transaction.
+    transaction_time: Duration,
+    stall_count: u32,
+    last_poll: Timestamp,
+    pub(crate) is_overdue: bool,
+    pub(crate) next_check: Option<Timestamp>,
+}
+
+impl Default for StallTimer {
+    fn default() -> Self {
+        Self {
+            transaction_time: Duration::from_micros(2),
+            stall_count: 0,
+            last_poll: Timestamp::ZERO,
+            is_overdue: false,
+            next_check: None,
+        }
+    }
+}
+
+impl StallTimer {
+    fn estimate_duration(&self, attempt: &Attempt) -> Duration {
+        self.transaction_time * (attempt.live.transaction_count + BLOCK_OVERHEAD)
+    }
+
+    /// Samples the duration of the session's attempt, unless that was done when it executed.
+    pub(crate) fn record_completion(&mut self, now: Timestamp, session: &Session) {
+        let Some(attempt) = session
+            .attempt
+            .as_ref()
+            .filter(|attempt| !attempt.is_executed)
+        else {
+            return;
+        };
+        if let Some(since) = attempt.runnable_since {
+            // The cap keeps one pause from delaying the detection of later failures.
+            let sample = ((now - since) / (attempt.live.transaction_count + BLOCK_OVERHEAD))
+                .min(self.transaction_time * 8);
+            self.transaction_time =
+                ((self.transaction_time * 7 + sample) / 8).max(Duration::from_nanos(100));
+        }
+        self.stall_count = 0;
+    }
+}
+
+impl Coordinator {
+    /// Updates the progress of every attempt, and fails those that have made none in time.
+    pub(crate) fn detect_stalls(&mut self) {
+        (self.stall_timer.next_check, self.stall_timer.is_overdue) = (None, false);
+        if self.sessions.all.is_empty() {
+            return;
+        }
+        let is_available = self.find_problem().is_none();
+        for index in 0..self.sessions.all.len() {
+            self.update_progress(index);
+            let session = &self.sessions.all[index];
+            let Some(attempt) = session
+                .attempt
+                .as_ref()
+                .filter(|attempt| !attempt.is_failed)
+            else {
+                continue;
+            };
+            let Some(since) = attempt.runnable_since else {
+                continue;
+            };
+            let expected = self.stall_timer.estimate_duration(attempt);
+            let poll_at = (since + expected.min(self.options.min_attempt_timeout))
+                .max(self.stall_timer.last_poll)
+                .max(since + POLL_INTERVAL / 2)
+                + POLL_INTERVAL;
+            self.stall_timer.is_overdue |= self.now >= poll_at;
+            let next_check = if self.now >= poll_at {
+                self.now + POLL_INTERVAL
+            } else {
+                poll_at
+            };
+            self.stall_timer.next_check = Some(
+                self.stall_timer
+                    .next_check
+                    .map_or(next_check, |other| other.min(next_check)),
+            );
+            if self.now >= poll_at && is_available {
+                self.enforce_timeout(index, self.now - since);
+            }
+        }
+        if self.stall_timer.is_overdue {
+            self.stall_timer.last_poll = self.now;
+            (self.next_heartbeat, self.next_shard_heartbeat) = (self.now, self.now);
+        }
+    }
+
+    fn update_progress(&mut self, index: usize) {
+        let session = &self.sessions.all[index];
+        let is_executed = self.is_executed(&session.id);
+        if is_executed {
+            self.stall_timer.record_completion(self.now, session);
+        }
+        let is_runnable = match self.sessions.find_session(session.id.base_version) {
+            None => !is_executed || session.is_final,
+            Some(parent) => {
+                !is_executed
+                    && parent
+                        .attempt
+                        .as_ref()
+                        .is_some_and(|attempt| attempt.is_executed)
+            }
+        };
+        if let Some(attempt) = &mut self.sessions.all[index].attempt {
+            attempt.is_executed = is_executed;
+            attempt.runnable_since =
+                is_runnable.then(|| attempt.runnable_since.unwrap_or(self.now));
+        }
+    }
+
+    /// Retries session `index` if `elapsed` exceeds its timeout. A minority of shards that are still
+    /// computing is quarantined, because a heartbeat does not prove that jobs finish.
+    fn enforce_timeout(&mut self, index: usize, elapsed: Duration) {
+        let Some(attempt) = &self.sessions.all[index].attempt else {
+            return;
+        };
+        let shards: BTreeSet<_> = attempt
+            .placements
+            .iter()
+            .map(|placement| placement.shard)
+            .collect();
+        let is_busy = |shard: &u16| {
+            !attempt.is_executed
+                && self
+                    .shards
+                    .is_busy(*shard, attempt.live.attempt.sequence, attempt.revision)
+        };
+        let busy_shards: Vec<_> = shards.iter().copied().filter(is_busy).collect();
+        let is_overloaded = attempt.is_executed || busy_shards.len() * 2 > shards.len();
+        let timeout = (self.stall_timer.estimate_duration(attempt) * 4)
+            .max(self.options.min_attempt_timeout)
+            * (1 << self.stall_timer.stall_count.min(MAX_BACKOFF_EXPONENT))
+            * if is_overloaded { OVERLOAD_FACTOR } else { 1 };
+        if elapsed < timeout {
+            return;
+        }
+        tracing::warn!(height = attempt.live.session.height, block_hash = %attempt.live.session.block_hash, ?elapsed, ?busy_shards, "an attempt timed out");
+        self.stall_timer.stall_count += 1;
+        if !is_overloaded || shards.len() < self.shards.usable.len() {
+            for shard in busy_shards {
+                self.shards.quarantine_shard(self.now, shard);
+            }
+        }
+        // Whatever lost this attempt's messages has probably lost those of the later ones too.
+        for (offset, session) in self.sessions.all[index..].iter_mut().enumerate() {
+            if let Some(attempt) = &mut session.attempt {
+                attempt.is_failed |= offset == 0 || !attempt.is_executed;
+            }
+        }
+    }
+}
