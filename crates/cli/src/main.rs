@@ -1,6 +1,8 @@
 //! The `kiroa` command.
 
 mod commands;
+mod faults;
+mod layout;
 
 use std::{
     io::{self, IsTerminal},
@@ -9,6 +11,9 @@ use std::{
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A version-fenced sharded block executor.
 ///

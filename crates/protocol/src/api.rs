@@ -63,6 +63,14 @@ impl HashedBlock {
         Self { content, hash }
     }
 
+    /// Wraps `block`, given the digest of each of its batches, for a caller that hashes in parallel.
+    pub fn from_batch_digests(block: Block, batch_digests: &[Hash]) -> Self {
+        Self {
+            hash: compute_block_hash(block.context(), batch_digests),
+            content: BlockContent::Full(block),
+        }
+    }
+
     /// Returns the content.
     pub fn content(&self) -> &BlockContent {
         &self.content

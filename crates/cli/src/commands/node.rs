@@ -1,0 +1,78 @@
+//! `kiroa node`.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::ensure;
+use kiroa_config::Cluster;
+use kiroa_ledger::{Genesis, Ledger};
+use kiroa_node::{NodeError, NodeOptions, STARTUP_EXIT_CODE, run_node};
+use kiroa_types::{GenesisSource, NodeId};
+
+use crate::faults::FaultArguments;
+
+/// Run one node in the foreground
+///
+/// Nodes start in any order. Any signal that ends the process is a safe way to stop it. The exit
+/// status is 78 after an error that a restart cannot fix, such as a port in use.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The cluster directory, or this host's bundle
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// coordinator-I, shard-I or state-P-R, counted from 0
+    #[arg(long)]
+    name: NodeId,
+    /// Let a state node vote without being checked against its peers. If its disk is an old copy,
+    /// committed blocks can be lost; see docs/operations.md
+    #[arg(long)]
+    trust_disk: bool,
+    /// Let admin clients make this node discard its peers' messages, for fault tests
+    #[arg(long)]
+    enable_fault_control: bool,
+    #[command(flatten)]
+    faults: FaultArguments,
+}
+
+/// Returns `None` for a cluster that starts from a snapshot instead of a genesis file.
+fn load_genesis(cluster: &Cluster) -> anyhow::Result<Option<Arc<dyn GenesisSource>>> {
+    let path = cluster.get_genesis_path();
+    if !path.exists() {
+        return Ok(None);
+    }
+    let genesis = Genesis::load(&path)?;
+    let (digest, expected) = (genesis.compute_digest(), cluster.config.genesis_digest);
+    ensure!(
+        digest == expected,
+        "{} has digest {digest}, but the cluster was created from a genesis with digest {expected}",
+        path.display()
+    );
+    Ok(Some(Arc::new(genesis)))
+}
+
+fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infallible> {
+    let options = NodeOptions {
+        faults: arguments.faults.to_faults()?,
+        is_fault_control_enabled: arguments.enable_fault_control,
+        is_disk_trusted: arguments.trust_disk,
+    };
+    let genesis = match arguments.name {
+        NodeId::State { .. } => load_genesis(&Cluster::open(&arguments.directory)?)?,
+        _ => None,
+    };
+    Ok(run_node(
+        &arguments.directory,
+        arguments.name,
+        Arc::new(Ledger),
+        genesis,
+        options,
+    )?)
+}
+
+pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Err(error) = run_until_failure(&arguments);
+    eprintln!("error: {}: {error:#}", arguments.name);
+    let exit_code = error
+        .downcast_ref()
+        .map_or(STARTUP_EXIT_CODE, NodeError::get_exit_code);
+    std::process::exit(exit_code.into())
+}

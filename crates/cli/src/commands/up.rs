@@ -1,0 +1,165 @@
+//! `kiroa up`.
+
+use std::{
+    collections::BTreeMap, net::UdpSocket, path::PathBuf, process::ExitStatus, time::Duration,
+};
+
+use anyhow::ensure;
+use kiroa_config::{Cluster, Identity};
+use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions};
+use kiroa_types::NodeId;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::{Instant, sleep_until},
+};
+
+use crate::faults::FaultArguments;
+
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(20);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+/// A node that ran for this long restarts after the minimum delay.
+const STABLE_UPTIME: Duration = Duration::from_secs(3);
+
+/// Start every local node, each as its own process, and restart those that crash
+///
+/// Ctrl-C, SIGTERM or the death of this process ends them all. So does an error in a node's first
+/// start, such as a port in use.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The cluster directory, or this host's bundle
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// Start the nodes of this host in cluster.toml [default: those of the bundle, or those whose
+    /// host is an address of this machine]
+    #[arg(long)]
+    host: Option<String>,
+    /// Write each node's log to NAME.log in this directory instead of to standard error
+    #[arg(long = "log-dir", value_name = "DIRECTORY")]
+    log_directory: Option<PathBuf>,
+    /// Let admin clients make the nodes discard their peers' messages, for fault tests
+    #[arg(long)]
+    enable_fault_control: bool,
+    #[arg(from_global)]
+    log_json: bool,
+    #[command(flatten)]
+    faults: FaultArguments,
+}
+
+fn select_nodes(cluster: &Cluster, host: Option<&str>) -> anyhow::Result<Vec<NodeId>> {
+    let config = &cluster.config;
+    let mut hosts = config.list_hosts();
+    let has_keys = |host| {
+        config
+            .list_host_nodes(host)
+            .into_iter()
+            .any(|node| cluster.has_credentials(Identity::Node(node)))
+    };
+    hosts.retain(|&host| has_keys(host));
+    let candidates = Vec::from_iter(hosts.clone()).join(", ");
+    match host {
+        Some(selected) => hosts.retain(|&host| host == selected),
+        None if hosts.len() > 1 => hosts.retain(|&host| UdpSocket::bind((host, 0)).is_ok()),
+        None => {}
+    }
+    ensure!(
+        !hosts.is_empty(),
+        "no node to start: {} holds the keys of the hosts [{candidates}]; select one with --host",
+        cluster.directory.display()
+    );
+    Ok(hosts
+        .into_iter()
+        .flat_map(|host| config.list_host_nodes(host))
+        .collect())
+}
+
+/// The restart state of one node.
+struct Restart {
+    started_at: Instant,
+    /// `None` until the first exit.
+    delay: Option<Duration>,
+    due_at: Option<Instant>,
+}
+
+impl Restart {
+    fn handle_exit(&mut self, node: NodeId, status: ExitStatus) -> anyhow::Result<()> {
+        ensure!(
+            self.delay.is_some() || status.code() != Some(STARTUP_EXIT_CODE.into()),
+            "{node} cannot start; its log has the cause"
+        );
+        let delay = match self
+            .delay
+            .filter(|_| self.started_at.elapsed() < STABLE_UPTIME)
+        {
+            Some(previous) => MAX_RESTART_DELAY.min(previous * 2),
+            None => MIN_RESTART_DELAY,
+        };
+        tracing::warn!(%node, %status, ?delay, "node exited; restarting it");
+        (self.delay, self.due_at) = (Some(delay), Some(Instant::now() + delay));
+        Ok(())
+    }
+}
+
+async fn supervise_nodes(mut supervisor: Supervisor, nodes: Vec<NodeId>) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut child_exit = signal(SignalKind::child())?;
+    let now = Instant::now();
+    let create_entry = |node| {
+        (
+            node,
+            Restart {
+                started_at: now,
+                delay: None,
+                due_at: Some(now),
+            },
+        )
+    };
+    let mut restarts: BTreeMap<_, _> = nodes.into_iter().map(create_entry).collect();
+    loop {
+        let next_start = restarts.values().filter_map(|restart| restart.due_at).min();
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => return Ok(()),
+            _ = child_exit.recv() => {}
+            () = sleep_until(next_start.unwrap_or(now)), if next_start.is_some() => {}
+        }
+        let exits: BTreeMap<_, _> = supervisor.collect_exits()?.into_iter().collect();
+        for (&node, restart) in &mut restarts {
+            if let Some(&status) = exits.get(&node) {
+                restart.handle_exit(node, status)?;
+            } else if restart
+                .due_at
+                .take_if(|due_at| *due_at <= Instant::now())
+                .is_some()
+            {
+                restart.started_at = Instant::now();
+                supervisor.start_node(node)?;
+            }
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let cluster = Cluster::open(&arguments.directory)?;
+    kiroa_node::check_tuning(&cluster.config.tuning)?;
+    let nodes = select_nodes(&cluster, arguments.host.as_deref())?;
+    let mut node_arguments = arguments.faults.to_node_arguments()?;
+    node_arguments.extend(
+        arguments
+            .enable_fault_control
+            .then(|| "--enable-fault-control".into()),
+    );
+    node_arguments.extend(arguments.log_json.then(|| "--log-json".into()));
+    let options = SupervisorOptions {
+        program: None,
+        arguments: node_arguments,
+        log_directory: arguments.log_directory,
+    };
+    tracing::info!(
+        node_count = nodes.len(),
+        "starting nodes; Ctrl-C stops them"
+    );
+    supervise_nodes(Supervisor::new(&arguments.directory, options)?, nodes).await
+}

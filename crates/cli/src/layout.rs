@@ -1,0 +1,101 @@
+//! The flags that describe a new cluster.
+
+use anyhow::{Context, ensure};
+use kiroa_config::{ClusterSpec, DEFAULT_BASE_PORT, Hosts, Tuning, build_topology};
+use kiroa_types::{Hash, Header};
+
+/// Node counts, hosts, ports and tuning.
+#[derive(Debug, clap::Args)]
+pub(crate) struct LayoutArguments {
+    /// The number of shards
+    #[arg(long, default_value_t = 16)]
+    shards: u16,
+    /// The number of state partitions: a power of two up to 256
+    #[arg(long, default_value_t = 4)]
+    partitions: u16,
+    /// The number of replicas of each partition [default: 1, or 3 with several hosts]
+    #[arg(long)]
+    replicas: Option<u16>,
+    /// The number of coordinators, standbys included [default: 1, or 2 with several hosts]
+    #[arg(long)]
+    coordinators: Option<u16>,
+    /// The port of the first node on each host; each further node takes the next one
+    #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
+    base_port: u16,
+    /// Host names or IP addresses, separated by commas, or @FILE with one on each line
+    /// [default: loopback]
+    #[arg(long, value_name = "HOSTS")]
+    hosts: Option<String>,
+    /// Hosts for the coordinators, instead of --hosts
+    #[arg(long, value_name = "HOSTS")]
+    coordinator_hosts: Option<String>,
+    /// Hosts for the shards, instead of --hosts
+    #[arg(long, value_name = "HOSTS")]
+    shard_hosts: Option<String>,
+    /// Hosts for the state nodes, instead of --hosts
+    #[arg(long, value_name = "HOSTS")]
+    state_hosts: Option<String>,
+    /// Override a default option, such as coordinator.pipeline_depth=4; see docs/configuration.md
+    #[arg(long = "set", value_name = "SECTION.NAME=VALUE")]
+    assignments: Vec<String>,
+}
+
+fn read_hosts(argument: Option<&str>) -> anyhow::Result<Vec<String>> {
+    let Some(argument) = argument else {
+        return Ok(Vec::new());
+    };
+    let text = match argument.strip_prefix('@') {
+        Some(path) => {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?
+        }
+        None => argument.to_owned(),
+    };
+    let lines = text.lines().filter_map(|line| line.split('#').next());
+    let hosts = lines
+        .flat_map(|line| line.split([',', ' ', '\t']))
+        .filter(|host| !host.is_empty());
+    let hosts: Vec<_> = hosts.map(str::to_owned).collect();
+    ensure!(!hosts.is_empty(), "the host list {argument:?} is empty");
+    Ok(hosts)
+}
+
+impl LayoutArguments {
+    /// Validates the flags and returns a cluster that starts at `base`, without a genesis file.
+    pub(crate) fn build_spec(
+        &self,
+        base: Header,
+        genesis_digest: Hash,
+    ) -> anyhow::Result<ClusterSpec> {
+        let hosts = Hosts {
+            shared: read_hosts(self.hosts.as_deref())?,
+            coordinators: read_hosts(self.coordinator_hosts.as_deref())?,
+            shards: read_hosts(self.shard_hosts.as_deref())?,
+            state: read_hosts(self.state_hosts.as_deref())?,
+        };
+        let (coordinators, replicas) = if hosts.count_hosts() > 1 {
+            (2, 3)
+        } else {
+            (1, 1)
+        };
+        let topology = build_topology(
+            self.coordinators.unwrap_or(coordinators),
+            self.shards,
+            self.partitions,
+            self.replicas.unwrap_or(replicas),
+        )?;
+        let mut tuning = Tuning::default();
+        for assignment in &self.assignments {
+            tuning.apply_assignment(assignment)?;
+        }
+        kiroa_node::check_tuning(&tuning)?;
+        Ok(ClusterSpec {
+            topology,
+            hosts,
+            base_port: self.base_port,
+            base,
+            genesis_digest,
+            genesis_file: None,
+            tuning,
+        })
+    }
+}

@@ -1,0 +1,111 @@
+//! The gRPC services and the Prometheus endpoint.
+
+mod coordinator;
+mod diagnostics;
+mod server;
+mod shard;
+mod state;
+
+use std::sync::Arc;
+
+use kiroa_api::encode_status;
+use kiroa_protocol::{Machine, api::ApiError};
+pub(crate) use server::ApiServer;
+use tokio::sync::{Semaphore, oneshot};
+use tonic::{Status, service::Routes};
+use tonic_health::server::HealthReporter;
+
+use crate::driver::Driver;
+
+/// Bound on the queries that a machine has not answered.
+const MAX_PENDING_QUERIES: usize = 4096;
+/// Bound on the blocks and batches that a machine has not answered; further ones wait.
+const MAX_PENDING_BYTES: usize = 256 << 20;
+/// The smallest share of `MAX_PENDING_BYTES` that a request takes.
+const MIN_REQUEST_BYTES: usize = 64 << 10;
+
+/// A machine with a gRPC service.
+pub(crate) trait Role: Machine {
+    /// Adds the service, which refuses messages above `max_request_bytes`.
+    fn add_service(routes: Routes, service: Service<Self>, max_request_bytes: usize) -> Routes;
+
+    /// Spawns the tasks that keep the health of the service current.
+    fn watch_health(_service: Service<Self>, _reporter: HealthReporter) {}
+}
+
+/// The API's access to the machine. Queries and commands have separate limits, so a client with
+/// query credentials cannot keep a block out.
+pub(crate) struct Service<M: Machine> {
+    driver: Arc<Driver<M>>,
+    query_permits: Arc<Semaphore>,
+    byte_permits: Arc<Semaphore>,
+}
+
+impl<M: Machine> Clone for Service<M> {
+    fn clone(&self) -> Self {
+        Self {
+            driver: self.driver.clone(),
+            query_permits: self.query_permits.clone(),
+            byte_permits: self.byte_permits.clone(),
+        }
+    }
+}
+
+impl<M: Machine> Service<M> {
+    fn new(driver: Arc<Driver<M>>) -> Self {
+        Self {
+            driver,
+            query_permits: Semaphore::new(MAX_PENDING_QUERIES).into(),
+            byte_permits: Semaphore::new(MAX_PENDING_BYTES).into(),
+        }
+    }
+
+    async fn run_query(&self, request: M::Request) -> Result<M::Response, Status> {
+        let permit = self
+            .query_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| {
+                encode_status(ApiError::Busy {
+                    unit: "queries".into(),
+                    limit: MAX_PENDING_QUERIES,
+                })
+            })?;
+        self.driver
+            .send_request(request, Some(permit))
+            .await
+            .map_err(report_stop)
+    }
+
+    /// Waits until `byte_count` more bytes may be pending, then passes `request` to the machine.
+    async fn send_command(
+        &self,
+        request: M::Request,
+        byte_count: usize,
+    ) -> Result<oneshot::Receiver<M::Response>, Status> {
+        let permit_count = byte_count.clamp(MIN_REQUEST_BYTES, MAX_PENDING_BYTES) as u32;
+        let permit = self
+            .byte_permits
+            .clone()
+            .acquire_many_owned(permit_count)
+            .await;
+        Ok(self
+            .driver
+            .send_request(request, Some(permit.map_err(report_stop)?)))
+    }
+
+    async fn run_command(
+        &self,
+        request: M::Request,
+        byte_count: usize,
+    ) -> Result<M::Response, Status> {
+        self.send_command(request, byte_count)
+            .await?
+            .await
+            .map_err(report_stop)
+    }
+}
+
+fn report_stop<E>(_: E) -> Status {
+    Status::unavailable("the node is stopping")
+}

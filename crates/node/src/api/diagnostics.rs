@@ -1,0 +1,68 @@
+//! The services of every node.
+
+use std::sync::Arc;
+
+use kiroa_api::proto::{self, admin_server::Admin, diagnostics_server::Diagnostics};
+use kiroa_protocol::Machine;
+use kiroa_transport::Transport;
+use kiroa_types::{NodeId, Topology};
+use tonic::{Request, Response, Status};
+
+use super::Service;
+
+#[tonic::async_trait]
+impl<M: Machine> Diagnostics for Service<M> {
+    async fn get_diagnostics(
+        &self,
+        request: Request<proto::GetDiagnosticsRequest>,
+    ) -> Result<Response<proto::NodeDiagnostics>, Status> {
+        let (metrics, trace_index) = (
+            self.driver.collect_metrics(),
+            request.into_inner().trace_index,
+        );
+        Ok(self
+            .driver
+            .resources
+            .telemetry
+            .build_diagnostics(metrics, trace_index)
+            .into())
+    }
+}
+
+pub(super) struct AdminService {
+    /// `None` unless fault control is enabled.
+    pub(super) transport: Option<Arc<Transport>>,
+    pub(super) topology: Topology,
+}
+
+impl AdminService {
+    fn parse_peers(&self, names: &[String]) -> Result<Vec<NodeId>, Status> {
+        let parse_peer = |name: &String| {
+            let peer = name
+                .parse()
+                .ok()
+                .filter(|&peer| self.topology.contains(peer));
+            peer.ok_or_else(|| {
+                Status::invalid_argument(format!("{name:.64} is not a node of this cluster"))
+            })
+        };
+        names.iter().map(parse_peer).collect()
+    }
+}
+
+#[tonic::async_trait]
+impl Admin for AdminService {
+    async fn set_faults(
+        &self,
+        request: Request<proto::SetFaultsRequest>,
+    ) -> Result<Response<proto::SetFaultsResponse>, Status> {
+        let transport = self.transport.as_ref().ok_or_else(|| {
+            Status::failed_precondition("the node was started without --enable-fault-control")
+        })?;
+        let inbound = self.parse_peers(&request.get_ref().blocked_inbound_peers)?;
+        let outbound = self.parse_peers(&request.get_ref().blocked_outbound_peers)?;
+        tracing::info!(?inbound, ?outbound, "blocked peers replaced");
+        transport.set_blocked_peers(&inbound, &outbound);
+        Ok(proto::SetFaultsResponse {}.into())
+    }
+}

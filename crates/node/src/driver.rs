@@ -1,0 +1,199 @@
+//! Performs the effects of an [`Endpoint`].
+//!
+//! The endpoint has no thread of its own. It is behind a mutex, and the thread that has an input
+//! (a connection task, a worker, the timer task or an API call) handles it directly. Encoding,
+//! encryption, socket writes and wakeups happen after the mutex is released.
+
+use std::{
+    collections::HashMap,
+    error::Error,
+    io,
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use kiroa_protocol::{
+    Effect, Endpoint, Frame, Job, JobClass, Machine, Metrics, RequestId, Timestamp,
+};
+use kiroa_transport::{PreciseTimer, Transport};
+use kiroa_types::NodeId;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, oneshot},
+};
+
+use crate::{pools::Pools, telemetry::Telemetry};
+
+/// A deadline that moves later by less than this leaves the timer alone: an early expiry is
+/// harmless, and rarer than the system calls that it saves.
+const REARM_THRESHOLD: Duration = Duration::from_millis(5);
+
+pub(crate) type StopCause = Box<dyn Error + Send + Sync>;
+
+/// The parts of a node that do not depend on its role.
+pub(crate) struct Resources {
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) pools: Pools,
+    pub(crate) telemetry: Telemetry,
+    pub(crate) io_runtime: Handle,
+    pub(crate) stop_sender: mpsc::Sender<StopCause>,
+}
+
+/// The permit is held until the machine responds, even if the client has gone.
+type PendingRequest<M> = (
+    oneshot::Sender<<M as Machine>::Response>,
+    Option<OwnedSemaphorePermit>,
+);
+
+struct Core<M: Machine> {
+    endpoint: Endpoint<M>,
+    pending_requests: HashMap<RequestId, PendingRequest<M>>,
+    next_request_id: RequestId,
+    armed_deadline: Option<Timestamp>,
+}
+
+pub(crate) struct Driver<M: Machine> {
+    core: Mutex<Core<M>>,
+    origin: Instant,
+    timer: PreciseTimer,
+    pub(crate) resources: Arc<Resources>,
+}
+
+impl<M: Machine> Driver<M> {
+    /// Starts the timer task in the current tokio runtime.
+    pub(crate) fn start(endpoint: Endpoint<M>, resources: Arc<Resources>) -> io::Result<Arc<Self>> {
+        let core = Core {
+            endpoint,
+            pending_requests: HashMap::new(),
+            next_request_id: 0,
+            armed_deadline: None,
+        };
+        let driver = Arc::new(Self {
+            core: Mutex::new(core),
+            origin: Instant::now(),
+            timer: PreciseTimer::new()?,
+            resources,
+        });
+        tokio::spawn(driver.clone().run_timer());
+        Ok(driver)
+    }
+
+    async fn run_timer(self: Arc<Self>) {
+        loop {
+            self.process_input(|core, now| {
+                core.armed_deadline = None;
+                core.endpoint.handle_timeout(now);
+            });
+            self.timer.wait_for_expiry().await;
+            // A deadline that is always due must not starve the other tasks.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    pub(crate) fn handle_frames(self: &Arc<Self>, frames: &mut Vec<(NodeId, Frame)>) {
+        self.process_input(|core, now| {
+            for (peer, frame) in frames.drain(..) {
+                core.endpoint.handle_frame(now, peer, frame);
+            }
+        });
+    }
+
+    /// Passes `request` to the machine before returning, so successive calls keep their order.
+    pub(crate) fn send_request(
+        self: &Arc<Self>,
+        request: M::Request,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> oneshot::Receiver<M::Response> {
+        let (sender, receiver) = oneshot::channel();
+        self.process_input(|core, now| {
+            let id = core.next_request_id;
+            core.next_request_id += 1;
+            core.pending_requests.insert(id, (sender, permit));
+            core.endpoint.handle_request(now, id, request);
+        });
+        receiver
+    }
+
+    pub(crate) fn collect_metrics(&self) -> Metrics {
+        let core = self.core.lock();
+        let mut metrics = core.endpoint.collect_metrics();
+        metrics.add_gauge(
+            "pending_requests",
+            "Client requests that await a response.",
+            core.pending_requests.len() as u64,
+        );
+        drop(core);
+        self.resources.transport.collect_metrics(&mut metrics);
+        self.resources.pools.collect_metrics(&mut metrics);
+        metrics
+    }
+
+    fn process_input(self: &Arc<Self>, handle_input: impl FnOnce(&mut Core<M>, Timestamp)) {
+        let mut batch = self.resources.transport.begin_batch();
+        let (mut jobs, mut responses, mut stages) = (Vec::new(), Vec::new(), Vec::new());
+        let mut core = self.core.lock();
+        let now = self.origin.elapsed();
+        handle_input(&mut core, now);
+        while let Some(effect) = core.endpoint.poll_effect() {
+            match effect {
+                Effect::Transmit { peer, frame } => batch.queue_frame(peer, frame),
+                Effect::Run { class, job } => jobs.push((class, job)),
+                Effect::Respond { id, response } => {
+                    responses.extend(core.pending_requests.remove(&id).zip(Some(response)))
+                }
+                Effect::Trace { session, stage } => stages.push((session, stage)),
+                Effect::Stop(cause) => drop(self.resources.stop_sender.send(cause)),
+            }
+        }
+        self.rearm_timer(&mut core);
+        drop(core);
+        for (class, job) in jobs {
+            self.submit_job(class, job);
+        }
+        // Before the responses, so that a client that has its result also finds its trace.
+        for (session, stage) in stages {
+            self.resources
+                .telemetry
+                .record_stage(session, stage, self.origin + now);
+        }
+        for ((sender, _permit), response) in responses {
+            drop(sender.send(response));
+        }
+        drop(batch);
+    }
+
+    fn rearm_timer(&self, core: &mut Core<M>) {
+        let Some(deadline) = core.endpoint.poll_timeout() else {
+            return;
+        };
+        if core
+            .armed_deadline
+            .is_none_or(|armed| deadline < armed || deadline - armed > REARM_THRESHOLD)
+            && let Some(instant) = self.origin.checked_add(deadline)
+        {
+            core.armed_deadline = Some(deadline);
+            self.timer.set_deadline(instant);
+        }
+    }
+
+    fn submit_job(self: &Arc<Self>, class: JobClass, job: Job<M>) {
+        let driver = self.clone();
+        let task = move || {
+            let completion = job();
+            match class {
+                JobClass::Critical | JobClass::Log => driver.handle_completion(completion),
+                // A low-priority thread could be preempted for milliseconds while holding the mutex.
+                JobClass::Bulk { .. } | JobClass::Background => {
+                    let io_runtime = driver.resources.io_runtime.clone();
+                    io_runtime.spawn(async move { driver.handle_completion(completion) });
+                }
+            }
+        };
+        self.resources.pools.submit_task(class, Box::new(task));
+    }
+
+    fn handle_completion(self: &Arc<Self>, completion: M::Completion) {
+        self.process_input(|core, now| core.endpoint.handle_completion(now, completion));
+    }
+}

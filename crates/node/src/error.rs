@@ -1,0 +1,56 @@
+//! The reasons that a node exits.
+
+use std::{error::Error, io, net::SocketAddr};
+
+use kiroa_config::ConfigError;
+use kiroa_state_service::ReplicaError;
+use kiroa_storage::StorageError;
+
+/// The exit status of a node whose error a restart cannot fix (`EX_CONFIG`).
+pub const STARTUP_EXIT_CODE: u8 = 78;
+
+/// The reason that a node does not start, or stops.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The cluster directory is invalid.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The data directory is in use or cannot be opened.
+    #[error("{0}")]
+    Storage(StorageError),
+    /// The node's port is in use or not permitted.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The address from `cluster.toml`.
+        address: SocketAddr,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The operating system refused a thread or file descriptor.
+    #[error("cannot allocate a thread or file descriptor: {0}")]
+    Resource(io::Error),
+    /// The state machine stopped the node.
+    #[error("{0}")]
+    Stopped(Box<dyn Error + Send + Sync>),
+}
+
+impl NodeError {
+    /// Returns [`STARTUP_EXIT_CODE`] if an operator must act before a restart can succeed, else 1.
+    pub fn get_exit_code(&self) -> u8 {
+        let Self::Stopped(cause) = self else {
+            return STARTUP_EXIT_CODE;
+        };
+        match cause.downcast_ref() {
+            Some(
+                ReplicaError::Storage(
+                    StorageError::Foreign { .. }
+                    | StorageError::UnsupportedVersion { .. }
+                    | StorageError::Bootstrap { .. },
+                )
+                | ReplicaError::DamagedWithoutPeer(_)
+                | ReplicaError::ForeignHistory { .. },
+            ) => STARTUP_EXIT_CODE,
+            _ => 1,
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Runs Kiroa's state machines on real sockets, threads and disks.
+//!
+//! [`create_cluster`] writes a cluster directory, [`run_node`] runs one of its nodes with any
+//! [`Runtime`](kiroa_types::Runtime), and [`Supervisor`] runs nodes as child processes. The crate
+//! supports Linux only.
+
+mod api;
+mod create;
+mod driver;
+mod error;
+mod node;
+mod pool;
+mod pools;
+mod settings;
+mod supervisor;
+mod telemetry;
+
+pub use create::{check_tuning, create_cluster, get_storage_identity};
+pub use error::{NodeError, STARTUP_EXIT_CODE};
+pub use kiroa_transport::{Faults, Stall};
+pub use node::{Node, NodeOptions, run_node};
+pub use supervisor::{Supervisor, SupervisorOptions};

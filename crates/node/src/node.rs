@@ -1,0 +1,299 @@
+//! Assembles one node.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use kiroa_config::{Cluster, Credentials, Identity};
+use kiroa_coordinator::Coordinator;
+use kiroa_protocol::Endpoint;
+use kiroa_shard::Shard;
+use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
+use kiroa_storage::{FileDisk, StorageError};
+use kiroa_transport::{Faults, Transport};
+use kiroa_types::{GenesisSource, NodeId, Runtime};
+use rustix::process::{self, Resource, Rlimit};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::{
+    NodeError,
+    api::{ApiServer, Role},
+    driver::{Driver, Resources, StopCause},
+    get_storage_identity,
+    pools::Pools,
+    settings::Settings,
+    telemetry::Telemetry,
+};
+
+/// A killed process keeps its lock and port until the kernel has freed its memory.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// The options of one start of a node. Lasting options are in `cluster.toml`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct NodeOptions {
+    /// Delays for the frames that the node receives.
+    pub faults: Faults,
+    /// Whether an admin client may make the node discard peers' frames.
+    pub is_fault_control_enabled: bool,
+    /// See [`ReplicaOptions::is_disk_trusted`].
+    pub is_disk_trusted: bool,
+}
+
+/// Runs `node` of the cluster in `directory` until it fails, and returns the cause.
+///
+/// `genesis` supplies the records of the cluster's base header; only a state node's first start
+/// reads it. Any signal that ends the process is a safe way to stop the node. A panic on any thread
+/// aborts the process, because a node without one of its threads would stall instead of failing.
+pub fn run_node(
+    directory: &Path,
+    node: NodeId,
+    runtime: Arc<dyn Runtime>,
+    genesis: Option<Arc<dyn GenesisSource>>,
+    options: NodeOptions,
+) -> Result<Infallible, NodeError> {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        report_panic(information);
+        std::process::abort();
+    }));
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    process::setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .map_err(|error| NodeError::Resource(error.into()))?;
+    let cluster = Cluster::open(directory)?;
+    Err(Node::start(&cluster, node, runtime, genesis, options)?.wait_for_failure())
+}
+
+/// A node that runs on its own threads within this process, until it is dropped.
+/// [`run_node`] is the usual way to run one.
+pub struct Node {
+    resources: Arc<Resources>,
+    stop_receiver: mpsc::Receiver<StopCause>,
+    _io_runtime: Executor,
+    api_runtime: Executor,
+    _disk: Arc<FileDisk>,
+}
+
+/// A tokio runtime that may be dropped within another one.
+struct Executor {
+    runtime: Option<tokio::runtime::Runtime>,
+    handle: tokio::runtime::Handle,
+}
+
+impl Executor {
+    fn start(name: &str, thread_count: usize) -> Result<Self, NodeError> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder
+            .worker_threads(thread_count)
+            .thread_name(name)
+            .enable_all();
+        let runtime = builder.build().map_err(NodeError::Resource)?;
+        Ok(Self {
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+        })
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        self.runtime
+            .take()
+            .into_iter()
+            .for_each(tokio::runtime::Runtime::shutdown_background);
+    }
+}
+
+/// What starting the machine needs besides the machine.
+struct Launch<'a> {
+    cluster: &'a Cluster,
+    node: NodeId,
+    settings: Settings,
+    options: NodeOptions,
+    incarnation: u64,
+    credentials: Credentials,
+    listener: TcpListener,
+}
+
+impl Node {
+    /// Locks the data directory, binds the port and starts the threads. The parameters are those
+    /// of [`run_node`]. A state node loads its disk afterwards.
+    pub fn start(
+        cluster: &Cluster,
+        node: NodeId,
+        runtime: Arc<dyn Runtime>,
+        genesis: Option<Arc<dyn GenesisSource>>,
+        options: NodeOptions,
+    ) -> Result<Self, NodeError> {
+        let (config, address) = (&cluster.config, cluster.get_address(node)?);
+        let settings = Settings::parse(&config.tuning)?;
+        let credentials = cluster.load_credentials(Identity::Node(node))?;
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let threads = settings.threads.resolve_counts(
+            node,
+            &config.list_host_nodes(&address.host),
+            core_count,
+        );
+        let disk = lock_data_directory(&cluster.get_data_directory(node))?;
+        let io_runtime = Executor::start("io", threads.io_count)?;
+        let io_handle = io_runtime.handle.clone();
+        let _context = io_handle.enter();
+        let listener = bind_listener(address.get_listen_address())?;
+        let incarnation = rand::random();
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let resources = Resources {
+            transport: Transport::new(config.topology, node, options.faults)
+                .map_err(NodeError::Resource)?,
+            pools: Pools::start(node, threads).map_err(NodeError::Resource)?,
+            telemetry: Telemetry::new(incarnation),
+            io_runtime: io_handle.clone(),
+            stop_sender,
+        };
+        let api_thread_count = if matches!(node, NodeId::Coordinator(_)) {
+            core_count.min(3)
+        } else {
+            1
+        };
+        let started = Self {
+            resources: resources.into(),
+            stop_receiver,
+            _io_runtime: io_runtime,
+            api_runtime: Executor::start("api", api_thread_count)?,
+            _disk: disk.clone(),
+        };
+        let launch = Launch {
+            cluster,
+            node,
+            settings,
+            options,
+            incarnation,
+            credentials,
+            listener,
+        };
+        let topology = config.topology;
+        match node {
+            NodeId::Coordinator(index) => started.start_machine(
+                launch,
+                Coordinator::new(
+                    topology,
+                    index,
+                    config.base,
+                    incarnation,
+                    settings.coordinator,
+                ),
+            ),
+            NodeId::Shard(index) => {
+                started.start_machine(launch, Shard::new(topology, index, runtime, settings.shard))
+            }
+            NodeId::State { partition, replica } => {
+                let disk = ReplicaDisk {
+                    disk,
+                    identity: get_storage_identity(config, partition, replica),
+                    genesis,
+                };
+                let options = ReplicaOptions {
+                    is_disk_trusted: options.is_disk_trusted,
+                    ..settings.replica
+                };
+                started.start_machine(launch, Replica::new(topology, incarnation, disk, options))
+            }
+        }?;
+        tracing::info!(%node, %address, pid = std::process::id(), "listening");
+        tracing::debug!(?threads, "threads started");
+        Ok(started)
+    }
+
+    fn start_machine<M: Role>(&self, launch: Launch<'_>, machine: M) -> Result<(), NodeError> {
+        let config = &launch.cluster.config;
+        let endpoint = Endpoint::new(
+            launch.node,
+            machine,
+            launch.settings.link,
+            launch.incarnation,
+        );
+        let driver =
+            Driver::start(endpoint, self.resources.clone()).map_err(NodeError::Resource)?;
+        let api_runtime = self.api_runtime.handle.clone();
+        let server = ApiServer::new(
+            driver,
+            api_runtime,
+            config.topology,
+            launch.options.is_fault_control_enabled,
+        );
+        self.resources.transport.start(
+            config,
+            &launch.credentials,
+            launch.listener,
+            Arc::new(server),
+        );
+        Ok(())
+    }
+
+    /// Blocks until the state machine stops the node, and returns the cause.
+    pub fn wait_for_failure(self) -> NodeError {
+        NodeError::Stopped(
+            self.stop_receiver
+                .recv()
+                .expect("`resources` holds the sender"),
+        )
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.resources.pools.close();
+    }
+}
+
+/// Repeats `acquire` while its error `is_in_use`, up to [`RELEASE_TIMEOUT`].
+fn wait_for_release<T, E>(
+    acquire: impl Fn() -> Result<T, E>,
+    is_in_use: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
+    loop {
+        match acquire() {
+            Err(error) if is_in_use(&error) && Instant::now() < deadline => {
+                thread::sleep(RELEASE_POLL_INTERVAL)
+            }
+            result => return result,
+        }
+    }
+}
+
+fn lock_data_directory(path: &Path) -> Result<Arc<FileDisk>, NodeError> {
+    wait_for_release(
+        || FileDisk::open(path),
+        |error| matches!(error, StorageError::Locked { .. }),
+    )
+    .map(Arc::new)
+    .map_err(NodeError::Storage)
+}
+
+fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let bind = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    wait_for_release(bind, |error| error.kind() == io::ErrorKind::AddrInUse)
+        .map_err(|cause| NodeError::Listen { address, cause })
+}

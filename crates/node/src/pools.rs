@@ -1,0 +1,181 @@
+//! The threads of a node: their number, their priority, and the pool of each job class.
+//!
+//! Jobs run on plain threads and enter rayon only for their own parallel sections. A rayon worker
+//! that waits in `join` steals other work, so a whole job there could block on a lock that its own
+//! thread holds, or delay a short job behind a long one.
+
+use std::{io, time::Duration};
+
+use kiroa_protocol::{JobClass, Metrics};
+use kiroa_types::NodeId;
+
+use crate::pool::{Pool, Task, Worker};
+
+/// Lets a query or a transfer proceed beside a checkpoint step or a load.
+const STATE_BACKGROUND_JOB_COUNT: usize = 3;
+const LOG_THREAD_COUNT: usize = 2;
+/// Linux 6.12 and later let a waking thread preempt one that has a longer time slice.
+const LOW_PRIORITY_SLICE: Duration = Duration::from_millis(20);
+
+/// The `[tuning.threads]` table. A count of 0 is derived from the cores and the host's nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ThreadOptions {
+    pub(crate) io_count: usize,
+    pub(crate) critical_count: usize,
+    pub(crate) bulk_count: usize,
+    pub(crate) background_count: usize,
+    pub(crate) bulk_nice: u8,
+    pub(crate) background_nice: u8,
+}
+
+impl Default for ThreadOptions {
+    fn default() -> Self {
+        Self {
+            io_count: 0,
+            critical_count: 0,
+            bulk_count: 0,
+            background_count: 0,
+            bulk_nice: 5,
+            background_nice: 10,
+        }
+    }
+}
+
+impl ThreadOptions {
+    /// Replaces each count of 0. The roles peak at different times in a block, so each role
+    /// divides all `core_count` cores among its own nodes in `host_nodes`.
+    pub(crate) fn resolve_counts(
+        self,
+        node: NodeId,
+        host_nodes: &[NodeId],
+        core_count: usize,
+    ) -> Self {
+        let role = std::mem::discriminant(&node);
+        let sibling_count = host_nodes
+            .iter()
+            .filter(|&other| std::mem::discriminant(other) == role)
+            .count();
+        let share = core_count
+            .div_ceil(sibling_count.max(1))
+            .max(core_count.min(2));
+        let (io_count, critical_count, bulk_count, background_count) = match node {
+            NodeId::Coordinator(_) => (core_count.min(6), core_count.min(8), 1, 1),
+            NodeId::Shard(_) => (share.div_ceil(4).min(4), share, share, 1),
+            NodeId::State { .. } => (share.div_ceil(2).min(4), share, 1, share),
+        };
+        let choose = |configured, derived| if configured == 0 { derived } else { configured };
+        Self {
+            io_count: choose(self.io_count, io_count),
+            critical_count: choose(self.critical_count, critical_count),
+            bulk_count: choose(self.bulk_count, bulk_count),
+            background_count: choose(self.background_count, background_count),
+            ..self
+        }
+    }
+}
+
+/// Lowers the priority of the calling thread.
+fn lower_priority(nice: u8) {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + i32::from(nice),
+        sched_priority: 0,
+        sched_runtime: LOW_PRIORITY_SLICE.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, whose size is stated in its first field.
+    if nice > 0 && unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) } != 0 {
+        tracing::warn!(error = %io::Error::last_os_error(), "cannot lower a thread's priority");
+    }
+}
+
+fn run_tasks(worker: Worker) {
+    worker.for_each(|task| task());
+}
+
+#[derive(Default)]
+pub(crate) struct Pools {
+    critical: Pool,
+    bulk: Pool,
+    log: Pool,
+    background: Pool,
+}
+
+impl Pools {
+    pub(crate) fn start(node: NodeId, options: ThreadOptions) -> io::Result<Self> {
+        // The call fails only if the embedding program has configured the global pool itself.
+        let _ = rayon::ThreadPoolBuilder::new()
+            .num_threads(options.critical_count)
+            .thread_name(|index| format!("rayon-{index}"))
+            .build_global();
+        let pools = Self::default();
+        for index in 0..options.critical_count.max(2) {
+            pools
+                .critical
+                .add_thread(format!("critical-{index}"), run_tasks)?;
+        }
+        for index in 0..options.bulk_count {
+            pools
+                .bulk
+                .add_thread(format!("bulk-{index}"), move |worker| {
+                    lower_priority(options.bulk_nice);
+                    run_tasks(worker);
+                })?;
+        }
+        let (log_count, background_count) = match node {
+            NodeId::State { .. } => (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT),
+            _ => (1, 1),
+        };
+        for index in 0..log_count {
+            pools.log.add_thread(format!("log-{index}"), run_tasks)?;
+        }
+        for index in 0..background_count {
+            let rayon_pool = rayon::ThreadPoolBuilder::new()
+                .num_threads(options.background_count)
+                .thread_name(move |_| format!("background-{index}"))
+                .start_handler(move |_| lower_priority(options.background_nice))
+                .build()
+                .map_err(io::Error::other)?;
+            pools
+                .background
+                .add_thread(format!("background-{index}"), move |worker| {
+                    worker.for_each(|task| rayon_pool.install(task));
+                })?;
+        }
+        Ok(pools)
+    }
+
+    pub(crate) fn submit_task(&self, class: JobClass, task: Task) {
+        match class {
+            JobClass::Critical => self.critical.submit_task(0, task),
+            JobClass::Bulk { height } => self.bulk.submit_task(height, task),
+            JobClass::Log => self.log.submit_task(0, task),
+            JobClass::Background => self.background.submit_task(0, task),
+        }
+    }
+
+    fn list_pools(&self) -> [(&'static str, &Pool); 4] {
+        [
+            ("critical", &self.critical),
+            ("bulk", &self.bulk),
+            ("log", &self.log),
+            ("background", &self.background),
+        ]
+    }
+
+    pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
+        for (class, pool) in self.list_pools() {
+            let depth = pool.count_queued_tasks() as u64;
+            metrics
+                .add_gauge("queued_jobs", "Jobs that wait for a thread.", depth)
+                .add_label("class", class);
+        }
+    }
+
+    pub(crate) fn close(&self) {
+        self.list_pools().iter().for_each(|(_, pool)| pool.close());
+    }
+}

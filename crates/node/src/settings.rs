@@ -1,0 +1,159 @@
+//! The options that `[tuning]` can override.
+
+use std::{fmt::Display, ops::RangeInclusive, str::FromStr, time::Duration};
+
+use kiroa_config::{ConfigError, Tuning};
+use kiroa_coordinator::CoordinatorOptions;
+use kiroa_protocol::LinkOptions;
+use kiroa_shard::ShardOptions;
+use kiroa_state_service::ReplicaOptions;
+use kiroa_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_LIVE_SESSIONS};
+
+use crate::pools::ThreadOptions;
+
+const DURATIONS: RangeInclusive<Duration> = Duration::from_micros(1)..=Duration::from_secs(3600);
+const MAX_THREADS: usize = 1024;
+const MAX_NICE: u8 = 19;
+/// Keeps a message that has this target size well within a frame and a gRPC message.
+const MAX_STEP_BYTES: usize = 32 << 20;
+
+/// The options of every component, named as their `[tuning]` sections.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Settings {
+    pub(crate) link: LinkOptions,
+    pub(crate) coordinator: CoordinatorOptions,
+    pub(crate) shard: ShardOptions,
+    pub(crate) replica: ReplicaOptions,
+    pub(crate) storage: kiroa_storage::Options,
+    pub(crate) threads: ThreadOptions,
+}
+
+fn parse_number<T: FromStr + PartialOrd + Display>(
+    text: &str,
+    range: RangeInclusive<T>,
+) -> Result<T, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| {
+        format!(
+            "expected an integer from {} to {}, found {text:?}",
+            range.start(),
+            range.end()
+        )
+    })
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text)
+        .ok()
+        .filter(|duration| DURATIONS.contains(duration));
+    duration
+        .ok_or_else(|| format!("expected a duration from 1us to 1h, such as 20ms, found {text:?}"))
+}
+
+/// Defines `Settings::set_value` from a list of fields, each with its parser and range.
+macro_rules! define_settings {
+    ($($section:ident.$name:ident: $parse:ident($($range:expr)?),)*) => {
+        impl Settings {
+            fn set_value(&mut self, key: &str, text: &str) -> Result<(), String> {
+                const KEYS: &[&str] = &[$(concat!(stringify!($section), ".", stringify!($name)),)*];
+                match key {
+                    $(concat!(stringify!($section), ".", stringify!($name)) => {
+                        self.$section.$name = $parse(text $(, $range)?)?;
+                    })*
+                    _ => return Err(format!("the name is unknown; expected one of {}", KEYS.join(", "))),
+                }
+                Ok(())
+            }
+        }
+    };
+}
+
+define_settings! {
+    link.probe_delay: parse_duration(),
+    link.lane_timeout: parse_duration(),
+    link.peer_timeout: parse_duration(),
+    coordinator.pipeline_depth: parse_number(1..=MAX_LIVE_SESSIONS),
+    coordinator.min_slice_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
+    coordinator.max_hops: parse_number(0..=u8::MAX),
+    coordinator.request_timeout: parse_duration(),
+    coordinator.min_attempt_timeout: parse_duration(),
+    shard.verification_chunk_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
+    shard.min_hedge_delay: parse_duration(),
+    shard.max_hedge_delay: parse_duration(),
+    shard.max_preloaded_bytes: parse_number(0..=1 << 40),
+    replica.retained_version_count: parse_number(1..=1 << 20),
+    replica.watermark_flush_delay: parse_duration(),
+    replica.checkpoint_step_interval: parse_duration(),
+    replica.checkpoint_bytes_per_log_byte: parse_number(1..=1024),
+    replica.peer_timeout: parse_duration(),
+    replica.catch_up_reply_bytes: parse_number(1..=MAX_STEP_BYTES),
+    storage.log_segment_bytes: parse_number(4096..=1 << 30),
+    storage.retained_block_count: parse_number(0..=1 << 32),
+    storage.max_retained_bytes: parse_number(0..=1 << 50),
+    storage.min_checkpoint_log_bytes: parse_number(1..=1 << 50),
+    storage.checkpoint_log_percent: parse_number(0..=10_000),
+    storage.step_bytes: parse_number(1..=MAX_STEP_BYTES),
+    storage.checkpoint_sync_bytes: parse_number(4096..=1 << 30),
+    threads.io_count: parse_number(0..=MAX_THREADS),
+    threads.critical_count: parse_number(0..=MAX_THREADS),
+    threads.bulk_count: parse_number(0..=MAX_THREADS),
+    threads.background_count: parse_number(0..=MAX_THREADS),
+    threads.bulk_nice: parse_number(0..=MAX_NICE),
+    threads.background_nice: parse_number(0..=MAX_NICE),
+}
+
+impl Settings {
+    pub(crate) fn parse(tuning: &Tuning) -> Result<Self, ConfigError> {
+        let mut settings = Self::default();
+        settings.storage = settings.replica.storage;
+        let reject = |detail| ConfigError::InvalidParameter(format!("invalid tuning: {detail}"));
+        for (key, text) in tuning.iter_settings() {
+            settings
+                .set_value(&key, &text)
+                .map_err(|detail| reject(format!("{key}: {detail}")))?;
+        }
+        if settings.shard.min_hedge_delay > settings.shard.max_hedge_delay {
+            return Err(reject(
+                "shard.min_hedge_delay is above shard.max_hedge_delay".into(),
+            ));
+        }
+        settings.replica.storage = settings.storage;
+        Ok(settings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_assignments(assignments: &[&str]) -> Result<Settings, ConfigError> {
+        let mut tuning = Tuning::default();
+        assignments
+            .iter()
+            .try_for_each(|assignment| tuning.apply_assignment(assignment))?;
+        Settings::parse(&tuning)
+    }
+
+    #[test]
+    fn assignments_override_defaults() {
+        let settings =
+            parse_assignments(&["link.probe_delay=500us", "storage.step_bytes = 77"]).unwrap();
+        assert_eq!(settings.link.probe_delay, Duration::from_micros(500));
+        assert_eq!(settings.replica.storage.step_bytes, 77);
+        assert_eq!(settings.shard, ShardOptions::default());
+    }
+
+    #[test]
+    fn invalid_assignments_name_the_cause() {
+        for (assignment, expected) in [
+            ("pipeline_depth", "section.name=value"),
+            ("link.typo=1", "link.typo: the name is unknown"),
+            ("coordinator.pipeline_depth=0", "from 1 to 32"),
+            ("link.probe_delay=5", "expected a duration"),
+            ("shard.min_hedge_delay=1h", "above shard.max_hedge_delay"),
+        ] {
+            let message = parse_assignments(&[assignment]).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Runs nodes as child processes.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::mpsc,
+    thread,
+};
+
+use kiroa_types::NodeId;
+use rustix::process::{self, Pid, Signal};
+
+/// How a [`Supervisor`] starts nodes.
+#[derive(Clone, Debug, Default)]
+pub struct SupervisorOptions {
+    /// A program that accepts `node --dir DIRECTORY --name NAME`; `None` selects the current one.
+    pub program: Option<PathBuf>,
+    /// Further arguments for every node, such as `--inject-latency=500us`.
+    pub arguments: Vec<OsString>,
+    /// The directory in which each node appends to `NAME.log`; `None` shares this process's
+    /// standard error.
+    pub log_directory: Option<PathBuf>,
+}
+
+type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
+
+/// The processes of a cluster's nodes. They are killed when this value is dropped, and by the
+/// kernel when this process ends in any way. It restarts nothing by itself.
+#[derive(Debug)]
+pub struct Supervisor {
+    directory: PathBuf,
+    program: PathBuf,
+    options: SupervisorOptions,
+    children: BTreeMap<NodeId, Child>,
+    /// The kernel kills a child when the *thread* that spawned it ends, so one thread spawns all.
+    spawner: mpsc::Sender<SpawnRequest>,
+}
+
+impl Supervisor {
+    /// Creates a supervisor without processes for the cluster in `directory`.
+    pub fn new(directory: impl AsRef<Path>, options: SupervisorOptions) -> io::Result<Self> {
+        let program = options
+            .program
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?;
+        options
+            .log_directory
+            .iter()
+            .try_for_each(fs::create_dir_all)?;
+        let (spawner, requests) = mpsc::channel::<SpawnRequest>();
+        thread::Builder::new()
+            .name("spawner".into())
+            .spawn(move || {
+                for (mut command, reply) in requests {
+                    drop(reply.send(command.spawn()));
+                }
+            })?;
+        Ok(Self {
+            directory: directory.as_ref().to_owned(),
+            program,
+            options,
+            children: BTreeMap::new(),
+            spawner,
+        })
+    }
+
+    /// Starts each of `nodes`, without waiting until it serves.
+    pub fn start_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> io::Result<()> {
+        nodes.into_iter().try_for_each(|node| self.start_node(node))
+    }
+
+    /// Starts `node`, which must not be running.
+    pub fn start_node(&mut self, node: NodeId) -> io::Result<()> {
+        self.start_node_with(node, &[])
+    }
+
+    /// Starts `node` with `extra_arguments`, such as `--trust-disk`, for this start only.
+    pub fn start_node_with(&mut self, node: NodeId, extra_arguments: &[&str]) -> io::Result<()> {
+        if let Some(child) = self.children.get_mut(&node)
+            && child.try_wait()?.is_none()
+        {
+            return Err(io::Error::other(format!("{node} is already running")));
+        }
+        let mut command = Command::new(&self.program);
+        command
+            .arg("node")
+            .arg("--dir")
+            .arg(&self.directory)
+            .arg("--name")
+            .arg(node.to_string());
+        command.args(&self.options.arguments).args(extra_arguments);
+        command.stdin(Stdio::null()).stdout(Stdio::null());
+        if let Some(path) = self.get_log_path(node) {
+            command.stderr(File::options().create(true).append(true).open(path)?);
+        }
+        let parent = process::getpid();
+        let bind_to_parent = move || {
+            process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            match process::getppid() == Some(parent) {
+                true => Ok(()),
+                false => Err(io::ErrorKind::BrokenPipe.into()),
+            }
+        };
+        // SAFETY: the closure makes two system calls and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(bind_to_parent) };
+        let (reply, result) = mpsc::channel();
+        drop(self.spawner.send((command, reply)));
+        let child = result.recv().map_err(io::Error::other)?.map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot run {}: {error}", self.program.display()),
+            )
+        })?;
+        self.children.insert(node, child);
+        Ok(())
+    }
+
+    /// Sends SIGKILL to `node`, if it is running, and waits for its exit.
+    pub fn kill_node(&mut self, node: NodeId) -> io::Result<()> {
+        self.kill_nodes([node])
+    }
+
+    /// Sends SIGKILL to all of `nodes` that are running, then waits for their exits.
+    pub fn kill_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> io::Result<()> {
+        let mut children: Vec<_> = nodes
+            .into_iter()
+            .filter_map(|node| self.children.remove(&node))
+            .collect();
+        children.iter_mut().try_for_each(Child::kill)?;
+        children
+            .iter_mut()
+            .try_for_each(|child| child.wait().map(drop))
+    }
+
+    /// Kills `node` if it is running, then starts it.
+    pub fn restart_node(&mut self, node: NodeId) -> io::Result<()> {
+        self.kill_node(node)?;
+        self.start_node(node)
+    }
+
+    /// Sends SIGSTOP to `node`.
+    pub fn pause_node(&self, node: NodeId) -> io::Result<()> {
+        self.send_signal(node, Signal::STOP)
+    }
+
+    /// Sends SIGCONT to `node`.
+    pub fn resume_node(&self, node: NodeId) -> io::Result<()> {
+        self.send_signal(node, Signal::CONT)
+    }
+
+    fn send_signal(&self, node: NodeId, signal: Signal) -> io::Result<()> {
+        let child = self
+            .children
+            .get(&node)
+            .ok_or_else(|| io::Error::other(format!("{node} is not running")))?;
+        Ok(process::kill_process(Pid::from_child(child), signal)?)
+    }
+
+    /// Returns the process id of `node`, until it is killed or [`Self::collect_exits`] reports it.
+    pub fn get_pid(&self, node: NodeId) -> Option<u32> {
+        self.children.get(&node).map(Child::id)
+    }
+
+    /// Lists the nodes that have a process id.
+    pub fn list_running_nodes(&self) -> Vec<NodeId> {
+        self.children.keys().copied().collect()
+    }
+
+    /// Returns the path of the log of `node`, if there is a log directory.
+    pub fn get_log_path(&self, node: NodeId) -> Option<PathBuf> {
+        Some(
+            self.options
+                .log_directory
+                .as_ref()?
+                .join(format!("{node}.log")),
+        )
+    }
+
+    /// Returns the nodes that have exited since the last call, except those that this value killed.
+    pub fn collect_exits(&mut self) -> io::Result<Vec<(NodeId, ExitStatus)>> {
+        let mut exits = Vec::new();
+        for (&node, child) in &mut self.children {
+            exits.extend(child.try_wait()?.map(|status| (node, status)));
+        }
+        for (node, _) in &exits {
+            self.children.remove(node);
+        }
+        Ok(exits)
+    }
+
+    /// Fails if a node has exited since the last call, with the last line of its log.
+    pub fn check_running(&mut self) -> io::Result<()> {
+        let Some(&(node, status)) = self.collect_exits()?.first() else {
+            return Ok(());
+        };
+        let log = self
+            .get_log_path(node)
+            .and_then(|path| fs::read_to_string(path).ok());
+        let last_line = log.as_deref().and_then(|log| log.lines().last());
+        Err(io::Error::other(format!(
+            "{node} ended with {status}: {}",
+            last_line.unwrap_or("see its log")
+        )))
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill_nodes(self.list_running_nodes()) {
+            tracing::warn!(%error, "cannot stop every node");
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Trace events, time-by-stage histograms, resource usage and the Prometheus text format.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use kiroa_api::{format_stage, proto};
+use kiroa_protocol::{MetricKind, Metrics, Sample, Stage};
+use kiroa_types::{SessionId, limits::MAX_LIVE_SESSIONS};
+use parking_lot::Mutex;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, text},
+    metrics::{
+        MetricType,
+        counter::ConstCounter,
+        gauge::ConstGauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+const MAX_TRACE_EVENTS: usize = 1 << 16;
+const MAX_TIMED_SESSIONS: usize = 2 * MAX_LIVE_SESSIONS;
+
+#[derive(Clone, Copy)]
+struct TraceEvent {
+    height: u64,
+    stage: Stage,
+    unix_time_us: u64,
+}
+
+#[derive(Default)]
+struct Traces {
+    events: VecDeque<TraceEvent>,
+    /// The number of events ever recorded.
+    next_index: u64,
+    /// The time of each recent session's first event on this node.
+    session_starts: VecDeque<(SessionId, Instant)>,
+    histograms: BTreeMap<Stage, Histogram>,
+}
+
+pub(crate) struct Telemetry {
+    incarnation: u64,
+    traces: Mutex<Traces>,
+}
+
+impl Telemetry {
+    pub(crate) fn new(incarnation: u64) -> Self {
+        Self {
+            incarnation,
+            traces: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn record_stage(&self, session: SessionId, stage: Stage, time: Instant) {
+        let unix_time = (SystemTime::now() - time.elapsed())
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
+        let mut traces = self.traces.lock();
+        let event = TraceEvent {
+            height: session.height,
+            stage,
+            unix_time_us: unix_time.as_micros() as u64,
+        };
+        push_bounded(&mut traces.events, event, MAX_TRACE_EVENTS);
+        traces.next_index += 1;
+        let start = traces
+            .session_starts
+            .iter()
+            .rfind(|entry| entry.0 == session);
+        let elapsed = start.map(|entry| time.saturating_duration_since(entry.1));
+        match elapsed {
+            None => push_bounded(
+                &mut traces.session_starts,
+                (session, time),
+                MAX_TIMED_SESSIONS,
+            ),
+            Some(elapsed) => {
+                let create_histogram = || Histogram::new(exponential_buckets(0.000_125, 2.0, 17));
+                traces
+                    .histograms
+                    .entry(stage)
+                    .or_insert_with(create_histogram)
+                    .observe(elapsed.as_secs_f64());
+            }
+        }
+        drop(traces);
+        tracing::debug!(
+            height = session.height,
+            base_version = %session.base_version,
+            block_hash = %session.block_hash,
+            stage = format_stage(stage),
+            elapsed_us = elapsed.unwrap_or_default().as_micros() as u64,
+            "stage reached"
+        );
+    }
+
+    /// Builds the diagnostics with the retained events from `trace_index` on.
+    pub(crate) fn build_diagnostics(
+        &self,
+        metrics: Metrics,
+        trace_index: Option<u64>,
+    ) -> proto::NodeDiagnostics {
+        let traces = self.traces.lock();
+        let next_trace_index = traces.next_index;
+        let count = trace_index.map_or(0, |index| next_trace_index.saturating_sub(index));
+        let first = traces.events.len().saturating_sub(count as usize);
+        let events: Vec<_> = traces.events.range(first..).copied().collect();
+        drop(traces);
+        let convert_event = |event: TraceEvent| proto::TraceEvent {
+            height: event.height,
+            stage: format_stage(event.stage),
+            unix_time_us: event.unix_time_us,
+        };
+        let usage = Usage::measure();
+        proto::NodeDiagnostics {
+            incarnation: self.incarnation,
+            samples: metrics.samples.into_iter().map(Into::into).collect(),
+            resident_bytes: usage.resident_bytes,
+            peak_resident_bytes: usage.peak_resident_bytes,
+            cpu_time_us: usage.cpu_time.as_micros() as u64,
+            trace_events: events.into_iter().map(convert_event).collect(),
+            next_trace_index,
+        }
+    }
+
+    /// Encodes `metrics`, resource usage and the histograms in the OpenMetrics text format.
+    pub(crate) fn encode_metrics(&self, mut metrics: Metrics) -> String {
+        let usage = Usage::measure();
+        metrics.add_gauge("resident_bytes", "Resident memory.", usage.resident_bytes);
+        metrics.add_gauge(
+            "peak_resident_bytes",
+            "Peak resident memory.",
+            usage.peak_resident_bytes,
+        );
+        metrics.add_counter(
+            "cpu_microseconds",
+            "User and system time.",
+            usage.cpu_time.as_micros() as u64,
+        );
+        let mut scrape = Scrape {
+            families: BTreeMap::new(),
+            histograms: self.traces.lock().histograms.clone(),
+        };
+        for sample in metrics.samples {
+            scrape.families.entry(sample.name).or_default().push(sample);
+        }
+        let mut registry = Registry::with_prefix("kiroa");
+        registry.register_collector(Box::new(scrape));
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("writing to a String succeeds");
+        output
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
+    if queue.len() == limit {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+struct Usage {
+    resident_bytes: u64,
+    peak_resident_bytes: u64,
+    cpu_time: Duration,
+}
+
+impl Usage {
+    fn measure() -> Self {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let read_bytes = |field: &str| {
+            let value = status
+                .lines()
+                .find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+            value
+                .and_then(|text| text.trim().parse::<u64>().ok())
+                .unwrap_or(0)
+                << 10
+        };
+        Self {
+            resident_bytes: read_bytes("VmRSS:"),
+            peak_resident_bytes: read_bytes("VmHWM:"),
+            cpu_time: clock_gettime(ClockId::ProcessCPUTime)
+                .try_into()
+                .unwrap_or_default(),
+        }
+    }
+}
+
+/// The metrics of one request.
+#[derive(Debug)]
+struct Scrape {
+    /// No list is empty.
+    families: BTreeMap<&'static str, Vec<Sample>>,
+    histograms: BTreeMap<Stage, Histogram>,
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, samples) in &self.families {
+            let metric_type = match samples[0].kind {
+                MetricKind::Counter => MetricType::Counter,
+                MetricKind::Gauge => MetricType::Gauge,
+            };
+            let mut family = encoder.encode_descriptor(name, samples[0].help, None, metric_type)?;
+            for sample in samples {
+                let series = family.encode_family(&sample.labels)?;
+                match sample.kind {
+                    MetricKind::Counter => ConstCounter::new(sample.value).encode(series)?,
+                    MetricKind::Gauge => ConstGauge::new(sample.value as f64).encode(series)?,
+                }
+            }
+        }
+        let help = "Time from a block's first event on this node until it reached the stage.";
+        let mut family =
+            encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        for (&stage, histogram) in &self.histograms {
+            histogram.encode(family.encode_family(&[("stage", format_stage(stage))])?)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::{Hash, StateVersion};
+
+    use super::*;
+
+    #[test]
+    fn trace_ring_is_bounded_and_read_incrementally() {
+        let telemetry = Telemetry::new(1);
+        let event_count = MAX_TRACE_EVENTS as u64 + 10;
+        for height in 0..event_count {
+            let session = SessionId {
+                height,
+                base_version: StateVersion::default(),
+                block_hash: Hash::ZERO,
+            };
+            telemetry.record_stage(session, Stage::Received, Instant::now());
+        }
+        let list_heights = |index| {
+            let diagnostics = telemetry.build_diagnostics(Metrics::default(), index);
+            assert_eq!(diagnostics.next_trace_index, event_count);
+            diagnostics
+                .trace_events
+                .iter()
+                .map(|event| event.height)
+                .collect::<Vec<_>>()
+        };
+        assert_eq!(list_heights(Some(0)), Vec::from_iter(10..event_count));
+        assert_eq!(list_heights(Some(event_count - 1)), [event_count - 1]);
+        assert!(list_heights(Some(u64::MAX)).is_empty());
+        assert!(list_heights(None).is_empty());
+    }
+}
