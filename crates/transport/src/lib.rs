@@ -12,6 +12,8 @@ mod delay;
 mod faults;
 mod lane;
 mod receive;
+#[cfg(test)]
+mod tests;
 mod timer;
 mod transport;
 

@@ -1,0 +1,188 @@
+//! Creating and reading cluster directories.
+
+use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt, path::Path};
+
+use kiroa_config::{
+    ClientRole, Cluster, ClusterSpec, ConfigError, Hosts, Identity, Tuning, build_topology,
+    write_cluster,
+};
+use kiroa_types::{Hash, Header, NodeId};
+use tempfile::tempdir;
+
+const FIXTURE: &str = include_str!("fixtures/cluster.toml");
+
+fn build_spec(hosts: &[&str]) -> ClusterSpec {
+    ClusterSpec {
+        topology: build_topology(2, 5, 4, 3).unwrap(),
+        hosts: Hosts {
+            shared: hosts.iter().map(|&host| host.into()).collect(),
+            ..Hosts::default()
+        },
+        base_port: 7400,
+        base: Header::from_genesis_root(Hash([3; 32])),
+        genesis_digest: Hash([2; 32]),
+        genesis_file: Some(b"{}".into()),
+        tuning: Tuning::default(),
+    }
+}
+
+fn create_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster, ConfigError> {
+    write_cluster(directory, spec, &|_, _| Ok(()))
+}
+
+fn open_text(text: &str) -> Result<Cluster, ConfigError> {
+    let directory = tempdir().unwrap();
+    fs::write(directory.path().join("cluster.toml"), text).unwrap();
+    Cluster::open(directory.path())
+}
+
+/// Lists the stems of the private keys, after checking that only their owner can read them.
+fn list_keys(cluster_directory: &Path) -> BTreeSet<String> {
+    let paths = fs::read_dir(cluster_directory.join("credentials"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension().unwrap() == "key")
+        .inspect(|path| assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600))
+        .map(|path| path.file_stem().unwrap().to_str().unwrap().to_owned())
+        .collect()
+}
+
+#[test]
+fn version_1_fixture_round_trips() {
+    let config = open_text(FIXTURE).unwrap().config;
+    assert_eq!(config.base, Header::from_genesis_root(Hash([3; 32])));
+    assert_eq!(config.to_toml(), FIXTURE);
+}
+
+#[test]
+fn invalid_file_names_the_cause() {
+    for (old, new, expected) in [
+        ("version = 1", "version = 2", "it has version 2"),
+        ("partitions = 1", "partitions = 3", "power of two"),
+        ("shards = 1", "shards = 0", "shards must be from 1"),
+        ("shards = 1", "shards = 2", "[nodes.shard-1] is missing"),
+        ("port = 7401", "port = 7400", "shares the address"),
+        (
+            "replicas = 1",
+            "replicas = 1\ntypo = 1",
+            "unknown field `typo`",
+        ),
+    ] {
+        let message = open_text(&FIXTURE.replace(old, new))
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn existing_cluster_is_not_overwritten() {
+    let (directory, spec) = (tempdir().unwrap(), build_spec(&[]));
+    let created = create_cluster(directory.path(), &spec).unwrap();
+    assert!(matches!(
+        create_cluster(directory.path(), &spec),
+        Err(ConfigError::AlreadyExists(_))
+    ));
+    assert_eq!(
+        Cluster::open(directory.path()).unwrap().config,
+        created.config
+    );
+    fs::remove_file(directory.path().join("cluster.toml")).unwrap();
+    assert!(matches!(
+        create_cluster(directory.path(), &spec),
+        Err(ConfigError::AlreadyExists(_))
+    ));
+}
+
+#[test]
+fn each_bundle_has_only_its_own_keys_and_one_replica_of_a_partition() {
+    let directory = tempdir().unwrap();
+    let hosts = ["a.example", "b.example", "c.example", "d.example"];
+    let config = create_cluster(directory.path(), &build_spec(&hosts))
+        .unwrap()
+        .config;
+    for host in hosts {
+        let (bundle, nodes) = (
+            directory.path().join("bundles/hosts").join(host),
+            config.list_host_nodes(host),
+        );
+        assert_eq!(
+            list_keys(&bundle),
+            nodes.iter().map(NodeId::to_string).collect()
+        );
+        assert_eq!(
+            fs::read_dir(bundle.join("data")).unwrap().count(),
+            nodes.len()
+        );
+        assert_eq!(
+            fs::read_dir(bundle.join("systemd")).unwrap().count(),
+            nodes.len()
+        );
+        let partitions = nodes.iter().filter_map(|node| match node {
+            NodeId::State { partition, .. } => Some(partition),
+            _ => None,
+        });
+        assert_eq!(
+            (
+                partitions.clone().count(),
+                BTreeSet::from_iter(partitions).len()
+            ),
+            (3, 3)
+        );
+    }
+    assert_ne!(
+        config.nodes[&NodeId::Coordinator(0)].host,
+        config.nodes[&NodeId::Coordinator(1)].host
+    );
+    assert_eq!(
+        Vec::from_iter(list_keys(&directory.path().join("bundles/client"))),
+        ["admin", "query"]
+    );
+    assert_eq!(
+        Vec::from_iter(list_keys(&directory.path().join("bundles/query"))),
+        ["query"]
+    );
+    assert!(list_keys(directory.path()).contains("ca"));
+}
+
+#[test]
+fn invalid_placement_writes_nothing() {
+    for (spec, expected) in [
+        (
+            build_spec(&["a.example", "b.example"]),
+            "never share a host",
+        ),
+        (build_spec(&["../a"]), "not an IP address or DNS name"),
+        (
+            ClusterSpec {
+                base_port: 65_530,
+                ..build_spec(&[])
+            },
+            "outside 1 to 65535",
+        ),
+    ] {
+        let directory = tempdir().unwrap();
+        let message = create_cluster(directory.path(), &spec)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn misplaced_or_readable_credentials_are_refused() {
+    let directory = tempdir().unwrap();
+    let cluster = create_cluster(directory.path(), &build_spec(&[])).unwrap();
+    let credentials = cluster.get_credentials_directory();
+    let load_error = |identity| cluster.load_credentials(identity).unwrap_err().to_string();
+    fs::copy(credentials.join("query.crt"), credentials.join("admin.crt")).unwrap();
+    assert!(load_error(Identity::Client(ClientRole::Admin)).contains("not issued to admin"));
+    fs::set_permissions(
+        credentials.join("shard-0.key"),
+        fs::Permissions::from_mode(0o644),
+    )
+    .unwrap();
+    assert!(load_error(Identity::Node(NodeId::Shard(0))).contains("mode 600, not 644"));
+}

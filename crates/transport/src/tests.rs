@@ -1,0 +1,352 @@
+//! Transports on loopback sockets.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use kiroa_config::{
+    ClientRole, Cluster, ClusterSpec, Hosts, Identity, Tuning, build_topology, write_cluster,
+};
+use kiroa_protocol::{Frame, Message, Metrics};
+use kiroa_types::{Hash, Header, NodeId};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    runtime::Runtime,
+};
+
+use crate::{ApiConnection, Faults, Handler, Transport, connect};
+
+const DIALER: NodeId = NodeId::Coordinator(0);
+const LISTENER: NodeId = NodeId::Shard(0);
+const OTHER: NodeId = NodeId::State {
+    partition: 0,
+    replica: 0,
+};
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+struct Recorder(mpsc::Sender<(NodeId, Frame)>);
+
+impl Handler for Recorder {
+    fn handle_frames(&self, frames: &mut Vec<(NodeId, Frame)>) {
+        frames.drain(..).for_each(|frame| drop(self.0.send(frame)));
+    }
+
+    fn handle_api_connection(&self, _: ApiConnection) {}
+}
+
+/// A cluster whose ports stay bound, whether or not a node serves them.
+struct TestCluster {
+    cluster: Cluster,
+    listeners: std::collections::BTreeMap<NodeId, std::net::TcpListener>,
+    _directory: TempDir,
+}
+
+struct TestNode {
+    transport: Arc<Transport>,
+    frames: mpsc::Receiver<(NodeId, Frame)>,
+    runtime: Runtime,
+}
+
+impl TestCluster {
+    fn create() -> Self {
+        let directory = TempDir::new().unwrap();
+        let spec = ClusterSpec {
+            topology: build_topology(1, 1, 1, 1).unwrap(),
+            hosts: Hosts::default(),
+            base_port: 1,
+            base: Header::from_genesis_root(Hash::ZERO),
+            genesis_digest: Hash::ZERO,
+            genesis_file: None,
+            tuning: Tuning::default(),
+        };
+        let mut cluster = write_cluster(directory.path(), &spec, &|_, _| Ok(())).unwrap();
+        let listeners = cluster.config.nodes.iter_mut().map(|(&node, address)| {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            listener.set_nonblocking(true).unwrap();
+            address.port = listener.local_addr().unwrap().port();
+            (node, listener)
+        });
+        Self {
+            listeners: listeners.collect(),
+            cluster,
+            _directory: directory,
+        }
+    }
+
+    fn start_node(&self, node: NodeId, faults: Faults) -> TestNode {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()
+            .unwrap();
+        let _context = runtime.enter();
+        let transport = Transport::new(self.cluster.config.topology, node, faults).unwrap();
+        let credentials = self.cluster.load_credentials(Identity::Node(node)).unwrap();
+        let listener = self.listeners[&node]
+            .try_clone()
+            .unwrap()
+            .try_into()
+            .unwrap();
+        let (sender, frames) = mpsc::channel();
+        transport.start(
+            &self.cluster.config,
+            &credentials,
+            listener,
+            Arc::new(Recorder(sender)),
+        );
+        TestNode {
+            transport,
+            frames,
+            runtime,
+        }
+    }
+
+    fn connect_pair(&self, faults: Faults) -> (TestNode, TestNode) {
+        let pair = (
+            self.start_node(DIALER, faults),
+            self.start_node(LISTENER, faults),
+        );
+        for node in [&pair.0, &pair.1] {
+            node.wait_for_metric("transport_missing_connections", |count| count == 2);
+        }
+        pair
+    }
+}
+
+impl TestNode {
+    fn send_frame(&self, peer: NodeId, frame: Frame) {
+        self.transport.begin_batch().queue_frame(peer, frame);
+    }
+
+    fn receive_sequence(&self) -> u64 {
+        self.frames
+            .recv_timeout(TIMEOUT)
+            .unwrap()
+            .1
+            .sequence
+            .unwrap()
+    }
+
+    fn wait_for_metric(&self, name: &str, is_expected: impl Fn(u64) -> bool) {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let mut metrics = Metrics::default();
+            self.transport.collect_metrics(&mut metrics);
+            if is_expected(metrics.sum_values(name)) {
+                return;
+            }
+            assert!(
+                Instant::now() < deadline,
+                "{name} is {}",
+                metrics.sum_values(name)
+            );
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}
+
+fn build_frame(lane: u8, sequence: u64, byte_count: usize) -> Frame {
+    let message = Message::CatchUp(bytes::Bytes::from(vec![sequence as u8; byte_count]));
+    Frame {
+        lane,
+        acknowledgements: Vec::new(),
+        sequence: Some(sequence),
+        message: Some(message),
+    }
+}
+
+#[test]
+fn concurrent_senders_deliver_frames_of_every_size_intact_and_in_order() {
+    const FRAME_COUNT: u64 = 500;
+    let cluster = TestCluster::create();
+    let (dialer, listener) = cluster.connect_pair(Faults::default());
+    let build_numbered = |sequence: u64| {
+        build_frame(
+            1,
+            sequence,
+            if sequence == 700 {
+                20 << 20
+            } else {
+                sequence as usize * 31 % 30_000
+            },
+        )
+    };
+    for (sender, source, receiver, destination) in [
+        (&dialer, DIALER, &listener, LISTENER),
+        (&listener, LISTENER, &dialer, DIALER),
+    ] {
+        let (transport, next_sequence) = (&sender.transport, parking_lot::Mutex::new(0..));
+        let send_frames = || {
+            for _ in 0..FRAME_COUNT {
+                let mut batch = transport.begin_batch();
+                let mut sequences = next_sequence.lock();
+                batch.queue_frame(destination, build_numbered(sequences.next().unwrap()));
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(send_frames))));
+        for sequence in 0..4 * FRAME_COUNT {
+            assert!(
+                receiver.frames.recv_timeout(TIMEOUT).unwrap()
+                    == (source, build_numbered(sequence))
+            );
+        }
+    }
+}
+
+#[test]
+fn either_node_reconnects_after_a_restart_and_gets_the_newest_frame() {
+    let cluster = TestCluster::create();
+    let (dialer, listener) = cluster.connect_pair(Faults::default());
+    let restart_peer = |survivor: &TestNode, peer: TestNode, name| {
+        drop(peer);
+        survivor.wait_for_metric("transport_missing_connections", |count| count == 4);
+        (0..3).for_each(|sequence| survivor.send_frame(name, build_frame(0, sequence, 8)));
+        let peer = cluster.start_node(name, Faults::default());
+        assert_eq!(peer.receive_sequence(), 2);
+        peer
+    };
+    let listener = restart_peer(&dialer, listener, LISTENER);
+    restart_peer(&listener, dialer, DIALER);
+}
+
+#[test]
+fn injected_latency_keeps_order_and_late_frames_are_overtaken() {
+    let cluster = TestCluster::create();
+    let faults = Faults {
+        latency: Duration::from_millis(5),
+        tail_delay: Duration::from_secs(3000),
+        tail_probability: 0.5,
+        stall: None,
+    };
+    let (dialer, listener) = cluster.connect_pair(faults);
+    let sent_at = Instant::now();
+    (0..200).for_each(|sequence| dialer.send_frame(LISTENER, build_frame(0, sequence, 8)));
+    let first = listener.receive_sequence();
+    assert!(sent_at.elapsed() >= faults.latency);
+    let sequences: Vec<_> = [first]
+        .into_iter()
+        .chain((1..50).map(|_| listener.receive_sequence()))
+        .collect();
+    assert!(sequences.is_sorted() && sequences[49] > 49, "{sequences:?}");
+}
+
+#[test]
+fn blocked_peer_loses_frames_in_one_direction_without_a_reconnect() {
+    let cluster = TestCluster::create();
+    let (dialer, listener) = cluster.connect_pair(Faults::default());
+    let (blocked, none): (&[_], &[_]) = (&[DIALER], &[]);
+    for (drop_count, inbound, outbound) in [(1, blocked, none), (2, none, blocked)] {
+        listener.transport.set_blocked_peers(inbound, outbound);
+        dialer.send_frame(LISTENER, build_frame(0, drop_count, 8));
+        listener.send_frame(DIALER, build_frame(0, drop_count, 8));
+        listener.wait_for_metric("transport_injected_drops", |count| count == drop_count);
+    }
+    assert_eq!(
+        (dialer.receive_sequence(), listener.receive_sequence()),
+        (1, 2)
+    );
+    listener.transport.set_blocked_peers(none, none);
+    listener.send_frame(DIALER, build_frame(0, 3, 8));
+    assert_eq!(dialer.receive_sequence(), 3);
+    listener.wait_for_metric("transport_connects", |count| count == 2);
+}
+
+/// Connects to `LISTENER` with the credentials of `identity` in `source`, expecting the server
+/// name `expected_node`, writes `bytes`, and waits until the listener closes the connection.
+fn write_until_closed(
+    target: &TestCluster,
+    node: &TestNode,
+    source: &Cluster,
+    identity: Identity,
+    expected_node: NodeId,
+    bytes: &[u8],
+) {
+    let tls = source
+        .load_credentials(identity)
+        .unwrap()
+        .build_client_config(&connect::format_peer_alpn(&source.config, 0));
+    let exchange = async {
+        let socket = connect::connect_socket(&target.cluster.config.nodes[&LISTENER])
+            .await
+            .unwrap();
+        let mut stream = connect::authenticate_server(socket, tls, expected_node).await?;
+        stream.write_all(bytes).await?;
+        stream.flush().await?;
+        stream.read_u8().await
+    };
+    let result = node
+        .runtime
+        .block_on(async { tokio::time::timeout(TIMEOUT, exchange).await });
+    result.expect("the connection stayed open").unwrap_err();
+}
+
+fn encode_frame(frame: &Frame) -> Vec<u8> {
+    let bytes = frame.encode(Vec::new());
+    [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()
+}
+
+#[test]
+fn only_the_named_node_of_the_same_cluster_is_a_peer() {
+    let (target, foreign) = (TestCluster::create(), TestCluster::create());
+    let listener = target.start_node(LISTENER, Faults::default());
+    // The foreign node trusts the target's CA, so only the listener's check can refuse it.
+    let get_authority_path = |cluster: &Cluster| cluster.get_credentials_directory().join("ca.crt");
+    std::fs::copy(
+        get_authority_path(&target.cluster),
+        get_authority_path(&foreign.cluster),
+    )
+    .unwrap();
+    let mut reconfigured = target.cluster.clone();
+    reconfigured.config.topology.shard_count = 2;
+    let cases = [
+        (
+            &target.cluster,
+            Identity::Client(ClientRole::Admin),
+            LISTENER,
+        ),
+        (
+            &target.cluster,
+            Identity::Client(ClientRole::Query),
+            LISTENER,
+        ),
+        (&target.cluster, Identity::Node(LISTENER), LISTENER),
+        (&target.cluster, Identity::Node(DIALER), OTHER),
+        (&foreign.cluster, Identity::Node(DIALER), LISTENER),
+        (&reconfigured, Identity::Node(DIALER), LISTENER),
+    ];
+    for ((source, identity, expected_node), refusal_count) in cases.into_iter().zip(1..) {
+        write_until_closed(
+            &target,
+            &listener,
+            source,
+            identity,
+            expected_node,
+            &encode_frame(&build_frame(0, 1, 8)),
+        );
+        listener.wait_for_metric("transport_refused_connections", |count| {
+            count == refusal_count
+        });
+    }
+    assert!(listener.frames.try_recv().is_err());
+}
+
+#[test]
+fn invalid_frame_closes_only_its_connection_p5() {
+    let cluster = TestCluster::create();
+    let listener = cluster.start_node(LISTENER, Faults::default());
+    for bytes in [&u32::MAX.to_le_bytes()[..], &[2, 0, 0, 0, 255, 255]] {
+        write_until_closed(
+            &cluster,
+            &listener,
+            &cluster.cluster,
+            Identity::Node(DIALER),
+            LISTENER,
+            bytes,
+        );
+    }
+    let dialer = cluster.start_node(DIALER, Faults::default());
+    dialer.send_frame(LISTENER, build_frame(0, 7, 8));
+    assert_eq!(listener.receive_sequence(), 7);
+}
