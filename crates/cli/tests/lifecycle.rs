@@ -1,0 +1,180 @@
+//! `kiroa init`, `kiroa up` and `kiroa node` as processes.
+
+use std::{
+    fs,
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions};
+use kiroa_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
+const BASE_PORT: u16 = 15_200;
+const NODE_COUNT: usize = 3;
+const GENESIS: &str = r#"{"chain_id": 7, "min_fee": 1, "assets": [{"id": 0, "issuer": "0101010101010101010101010101010101010101010101010101010101010101"}]}"#;
+
+/// A cluster of one node of each role, on a loopback address of its own.
+struct TestCluster {
+    directory: TempDir,
+    host: String,
+}
+
+/// Kills `kiroa up` if a test fails.
+struct UpProcess(Child);
+
+impl Drop for UpProcess {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}
+
+impl TestCluster {
+    fn create(extra_arguments: &[&str]) -> Self {
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let cluster = Self { directory: TempDir::new().unwrap(), host };
+        fs::write(cluster.get_path("genesis.json"), GENESIS).unwrap();
+        let output = cluster.build_init_command().args(extra_arguments).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        cluster
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments).arg("--dir").arg(self.directory.path());
+        command
+    }
+
+    fn build_init_command(&self) -> Command {
+        let mut command = self.build_command(&["init", "--shards=1", "--partitions=1", "--hosts", &self.host]);
+        command.arg(format!("--base-port={BASE_PORT}")).arg("--genesis").arg(self.get_path("genesis.json"));
+        command
+    }
+
+    fn start_up(&self) -> UpProcess {
+        let process = UpProcess(self.build_command(&["up"]).stderr(Stdio::null()).spawn().unwrap());
+        self.wait_until_ready();
+        process
+    }
+
+    fn wait_until_ready(&self) {
+        wait_until(|| self.build_command(&["status"]).output().unwrap().status.success());
+    }
+
+    fn start_supervisor(&self, nodes: &[&str]) -> Supervisor {
+        let options = SupervisorOptions { program: Some(PROGRAM.into()), arguments: Vec::new(), log_directory: Some(self.get_path("logs")) };
+        let mut supervisor = Supervisor::new(self.directory.path(), options).unwrap();
+        supervisor.start_nodes(nodes.iter().map(|name| name.parse::<NodeId>().unwrap())).unwrap();
+        supervisor
+    }
+
+    #[track_caller]
+    fn assert_node_fails(&self, name: &str, expected: &str) {
+        let exit_code = assert_failure(self.build_command(&["node", "--name", name]), expected);
+        assert_eq!(exit_code, i32::from(STARTUP_EXIT_CODE));
+    }
+}
+
+#[track_caller]
+fn assert_failure(mut command: Command, expected: &str) -> i32 {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains(expected), "{message}");
+    output.status.code().unwrap()
+}
+
+#[track_caller]
+fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "the condition stayed false");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Lists the live `kiroa node` processes of the cluster in `directory`.
+fn list_node_pids(directory: &Path) -> Vec<Pid> {
+    let pattern = format!("\0node\0--dir\0{}\0", directory.display());
+    let find_pid = |entry: fs::DirEntry| {
+        let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        Pid::from_raw(entry.file_name().to_str()?.parse().ok()?).filter(|_| command_line.contains(&pattern))
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(find_pid).collect()
+}
+
+#[test]
+fn up_restarts_a_killed_node_and_leaves_no_process_after_any_signal() {
+    let cluster = TestCluster::create(&[]);
+    let list_pids = || list_node_pids(cluster.directory.path());
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let mut up = cluster.start_up();
+        let victim = list_pids()[0];
+        kill_process(victim, Signal::KILL).unwrap();
+        wait_until(|| !list_pids().contains(&victim) && list_pids().len() == NODE_COUNT);
+        cluster.wait_until_ready();
+        kill_process(list_pids()[0], Signal::STOP).unwrap();
+        kill_process(Pid::from_child(&up.0), signal).unwrap();
+        assert_eq!(up.0.wait().unwrap().success(), signal != Signal::KILL);
+        wait_until(|| list_pids().is_empty());
+    }
+}
+
+#[test]
+fn up_exits_if_a_port_is_in_use() {
+    let cluster = TestCluster::create(&[]);
+    let _listener = TcpListener::bind((cluster.host.as_str(), BASE_PORT + 1)).unwrap();
+    assert_failure(cluster.build_command(&["up"]), &format!("shard-0: cannot listen on {}:{}", cluster.host, BASE_PORT + 1));
+    assert_eq!(list_node_pids(cluster.directory.path()), []);
+}
+
+#[test]
+fn second_process_on_a_data_directory_is_refused() {
+    let cluster = TestCluster::create(&[]);
+    let mut supervisor = cluster.start_supervisor(&["state-0-0", "shard-0", "coordinator-0"]);
+    cluster.wait_until_ready();
+    cluster.assert_node_fails("state-0-0", "locked by another process");
+    supervisor.check_running().unwrap();
+}
+
+#[test]
+fn wrong_genesis_data_directory_or_name_is_refused() {
+    let (cluster, other) = (TestCluster::create(&[]), TestCluster::create(&[]));
+    cluster.assert_node_fails("shard-1", "has no node shard-1");
+    fs::rename(cluster.get_path("data"), cluster.get_path("data.original")).unwrap();
+    fs::rename(other.get_path("data"), cluster.get_path("data")).unwrap();
+    cluster.assert_node_fails("state-0-0", "has cluster id");
+    fs::write(cluster.get_path("genesis.json"), GENESIS.replace('7', "8")).unwrap();
+    cluster.assert_node_fails("state-0-0", "created from a genesis with digest");
+}
+
+#[test]
+fn cluster_with_a_wrong_genesis_root_refuses_blocks() {
+    let cluster = TestCluster::create(&["--genesis-root", &"ab".repeat(32)]);
+    let _supervisor = cluster.start_supervisor(&["state-0-0", "shard-0", "coordinator-0"]);
+    wait_until(|| {
+        let output = cluster.build_command(&["status"]).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("disagree")
+    });
+}
+
+#[test]
+fn invalid_arguments_change_nothing() {
+    let cluster = TestCluster::create(&[]);
+    let config = fs::read(cluster.get_path("cluster.toml")).unwrap();
+    assert_failure(cluster.build_init_command(), "never overwritten");
+    let mut command = cluster.build_init_command();
+    command.arg("--set=link.typo=1");
+    assert_failure(command, "link.typo");
+    assert_failure(cluster.build_command(&["up", "--inject-tail-probability=2"]), "from 0 to 1");
+    assert_failure(cluster.build_command(&["up", "--host=other"]), "no node to start");
+    assert_eq!(fs::read(cluster.get_path("cluster.toml")).unwrap(), config);
+}
