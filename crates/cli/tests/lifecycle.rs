@@ -35,10 +35,21 @@ impl Drop for UpProcess {
 
 impl TestCluster {
     fn create(extra_arguments: &[&str]) -> Self {
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-        let cluster = Self { directory: TempDir::new().unwrap(), host };
+        let host = format!(
+            "127.{}.{}.1",
+            rand::random_range(1..255),
+            rand::random::<u8>()
+        );
+        let cluster = Self {
+            directory: TempDir::new().unwrap(),
+            host,
+        };
         fs::write(cluster.get_path("genesis.json"), GENESIS).unwrap();
-        let output = cluster.build_init_command().args(extra_arguments).output().unwrap();
+        let output = cluster
+            .build_init_command()
+            .args(extra_arguments)
+            .output()
+            .unwrap();
         assert!(output.status.success(), "{output:?}");
         cluster
     }
@@ -49,30 +60,59 @@ impl TestCluster {
 
     fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.args(arguments).arg("--dir").arg(self.directory.path());
+        command
+            .args(arguments)
+            .arg("--dir")
+            .arg(self.directory.path());
         command
     }
 
     fn build_init_command(&self) -> Command {
-        let mut command = self.build_command(&["init", "--shards=1", "--partitions=1", "--hosts", &self.host]);
-        command.arg(format!("--base-port={BASE_PORT}")).arg("--genesis").arg(self.get_path("genesis.json"));
+        let mut command = self.build_command(&[
+            "init",
+            "--shards=1",
+            "--partitions=1",
+            "--hosts",
+            &self.host,
+        ]);
+        command
+            .arg(format!("--base-port={BASE_PORT}"))
+            .arg("--genesis")
+            .arg(self.get_path("genesis.json"));
         command
     }
 
     fn start_up(&self) -> UpProcess {
-        let process = UpProcess(self.build_command(&["up"]).stderr(Stdio::null()).spawn().unwrap());
+        let process = UpProcess(
+            self.build_command(&["up"])
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        );
         self.wait_until_ready();
         process
     }
 
     fn wait_until_ready(&self) {
-        wait_until(|| self.build_command(&["status"]).output().unwrap().status.success());
+        wait_until(|| {
+            self.build_command(&["status"])
+                .output()
+                .unwrap()
+                .status
+                .success()
+        });
     }
 
     fn start_supervisor(&self, nodes: &[&str]) -> Supervisor {
-        let options = SupervisorOptions { program: Some(PROGRAM.into()), arguments: Vec::new(), log_directory: Some(self.get_path("logs")) };
+        let options = SupervisorOptions {
+            program: Some(PROGRAM.into()),
+            arguments: Vec::new(),
+            log_directory: Some(self.get_path("logs")),
+        };
         let mut supervisor = Supervisor::new(self.directory.path(), options).unwrap();
-        supervisor.start_nodes(nodes.iter().map(|name| name.parse::<NodeId>().unwrap())).unwrap();
+        supervisor
+            .start_nodes(nodes.iter().map(|name| name.parse::<NodeId>().unwrap()))
+            .unwrap();
         supervisor
     }
 
@@ -87,7 +127,10 @@ impl TestCluster {
 fn assert_failure(mut command: Command, expected: &str) -> i32 {
     let output = command.output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && message.contains(expected), "{message}");
+    assert!(
+        !output.status.success() && message.contains(expected),
+        "{message}"
+    );
     output.status.code().unwrap()
 }
 
@@ -105,9 +148,14 @@ fn list_node_pids(directory: &Path) -> Vec<Pid> {
     let pattern = format!("\0node\0--dir\0{}\0", directory.display());
     let find_pid = |entry: fs::DirEntry| {
         let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-        Pid::from_raw(entry.file_name().to_str()?.parse().ok()?).filter(|_| command_line.contains(&pattern))
+        Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
+            .filter(|_| command_line.contains(&pattern))
     };
-    fs::read_dir("/proc").unwrap().flatten().filter_map(find_pid).collect()
+    fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .filter_map(find_pid)
+        .collect()
 }
 
 #[test]
@@ -131,7 +179,14 @@ fn up_restarts_a_killed_node_and_leaves_no_process_after_any_signal() {
 fn up_exits_if_a_port_is_in_use() {
     let cluster = TestCluster::create(&[]);
     let _listener = TcpListener::bind((cluster.host.as_str(), BASE_PORT + 1)).unwrap();
-    assert_failure(cluster.build_command(&["up"]), &format!("shard-0: cannot listen on {}:{}", cluster.host, BASE_PORT + 1));
+    assert_failure(
+        cluster.build_command(&["up"]),
+        &format!(
+            "shard-0: cannot listen on {}:{}",
+            cluster.host,
+            BASE_PORT + 1
+        ),
+    );
     assert_eq!(list_node_pids(cluster.directory.path()), []);
 }
 
@@ -174,7 +229,13 @@ fn invalid_arguments_change_nothing() {
     let mut command = cluster.build_init_command();
     command.arg("--set=link.typo=1");
     assert_failure(command, "link.typo");
-    assert_failure(cluster.build_command(&["up", "--inject-tail-probability=2"]), "from 0 to 1");
-    assert_failure(cluster.build_command(&["up", "--host=other"]), "no node to start");
+    assert_failure(
+        cluster.build_command(&["up", "--inject-tail-probability=2"]),
+        "from 0 to 1",
+    );
+    assert_failure(
+        cluster.build_command(&["up", "--host=other"]),
+        "no node to start",
+    );
     assert_eq!(fs::read(cluster.get_path("cluster.toml")).unwrap(), config);
 }

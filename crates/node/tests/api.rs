@@ -3,24 +3,41 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use kiroa_api::proto::{self, admin_client::AdminClient, coordinator_client::CoordinatorClient, shard_client::ShardClient, state_client::StateClient};
+use kiroa_api::proto::{
+    self, admin_client::AdminClient, coordinator_client::CoordinatorClient,
+    shard_client::ShardClient, state_client::StateClient,
+};
 use kiroa_client::{Client, ClientOptions};
-use kiroa_config::{ClientRole, Cluster, ClusterSpec, Hosts, Identity, Tuning, build_topology, get_server_name};
+use kiroa_config::{
+    ClientRole, Cluster, ClusterSpec, Hosts, Identity, Tuning, build_topology, get_server_name,
+};
 use kiroa_node::{Node, NodeOptions, create_cluster};
 use kiroa_protocol::api::BlockContent;
 use kiroa_types::{
-    AccessMode, AccessSets, Block, BlockContext, GenesisSource, Hash, Header, NodeId, Partitioning, RecordSink, Runtime, TransactionState, encode_batch, limits::MAX_BLOCK_BYTES,
+    AccessMode, AccessSets, Block, BlockContext, GenesisSource, Hash, Header, NodeId, Partitioning,
+    RecordSink, Runtime, TransactionState, encode_batch, limits::MAX_BLOCK_BYTES,
 };
 use tempfile::TempDir;
-use tokio::{io::{AsyncReadExt, AsyncWriteExt}, net::TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 use tokio_rustls::TlsConnector;
 use tonic::{Code, Status};
-use tonic_health::pb::{HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient};
-use tonic_reflection::pb::v1::{ServerReflectionRequest, server_reflection_client::ServerReflectionClient, server_reflection_request::MessageRequest};
+use tonic_health::pb::{
+    HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
+};
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest,
+};
 
 const COORDINATOR: NodeId = NodeId::Coordinator(0);
 const SHARD: NodeId = NodeId::Shard(0);
-const STATE: NodeId = NodeId::State { partition: 0, replica: 0 };
+const STATE: NodeId = NodeId::State {
+    partition: 0,
+    replica: 0,
+};
 
 /// Each transaction adds 1 to the counter that its first byte names. Genesis is empty.
 struct Counters;
@@ -41,7 +58,13 @@ impl Runtime for Counters {
         vec![true; transactions.len()]
     }
 
-    fn execute_transaction(&self, _: &BlockContext, _: &[u8], _: bool, state: &mut TransactionState<'_>) -> u8 {
+    fn execute_transaction(
+        &self,
+        _: &BlockContext,
+        _: &[u8],
+        _: bool,
+        state: &mut TransactionState<'_>,
+    ) -> u8 {
         state.add_credit(0, 1);
         0
     }
@@ -66,11 +89,18 @@ struct TestCluster {
 impl TestCluster {
     /// Each test has its own loopback address, so their ports never collide.
     async fn start(options: NodeOptions) -> Self {
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let host = format!(
+            "127.{}.{}.1",
+            rand::random_range(1..255),
+            rand::random::<u8>()
+        );
         let directory = TempDir::new().unwrap();
         let spec = ClusterSpec {
             topology: build_topology(1, 2, 2, 1).unwrap(),
-            hosts: Hosts { shared: vec![host], ..Hosts::default() },
+            hosts: Hosts {
+                shared: vec![host],
+                ..Hosts::default()
+            },
             base_port: 15_100,
             base: Header::from_genesis_root(kiroa_reference::compute_genesis_root(&Counters)),
             genesis_digest: Hash::ZERO,
@@ -78,20 +108,50 @@ impl TestCluster {
             tuning: Tuning::default(),
         };
         let cluster = create_cluster(directory.path(), &spec).unwrap();
-        let start_node = |node| Node::start(&cluster, node, Arc::new(Counters), Some(Arc::new(Counters)), options).unwrap();
+        let start_node = |node| {
+            Node::start(
+                &cluster,
+                node,
+                Arc::new(Counters),
+                Some(Arc::new(Counters)),
+                options,
+            )
+            .unwrap()
+        };
         let nodes = spec.topology.list_nodes().map(start_node).collect();
         let [admin, query] = [ClientRole::Admin, ClientRole::Query].map(|role| {
-            Client::open(directory.path(), ClientOptions { role: Some(role), ..ClientOptions::default() }).unwrap()
+            Client::open(
+                directory.path(),
+                ClientOptions {
+                    role: Some(role),
+                    ..ClientOptions::default()
+                },
+            )
+            .unwrap()
         });
         admin.wait_until_ready().await.unwrap();
-        Self { cluster, admin, query, _nodes: nodes, _directory: directory }
+        Self {
+            cluster,
+            admin,
+            query,
+            _nodes: nodes,
+            _directory: directory,
+        }
     }
 
     /// Returns the HTTP/1.1 response to `GET /metrics`, or an empty string if the node refuses.
     async fn scrape_metrics(&self, node: NodeId, source: &Cluster, identity: Identity) -> String {
-        let tls = source.load_credentials(identity).unwrap().build_client_config(b"http/1.1");
-        let socket = TcpStream::connect(self.cluster.config.nodes[&node].to_string()).await.unwrap();
-        let mut stream = TlsConnector::from(tls).connect(get_server_name(node), socket).await.unwrap();
+        let tls = source
+            .load_credentials(identity)
+            .unwrap()
+            .build_client_config(b"http/1.1");
+        let socket = TcpStream::connect(self.cluster.config.nodes[&node].to_string())
+            .await
+            .unwrap();
+        let mut stream = TlsConnector::from(tls)
+            .connect(get_server_name(node), socket)
+            .await
+            .unwrap();
         let mut response = String::new();
         let request = b"GET /metrics HTTP/1.1\r\nhost: node.kiroa\r\nconnection: close\r\n\r\n";
         if stream.write_all(request).await.is_ok() {
@@ -102,12 +162,17 @@ impl TestCluster {
 }
 
 fn encode_block(height: u64, transactions: &[Vec<u8>]) -> proto::Block {
-    let context = BlockContext { height, fee_recipient: [0; 32] };
+    let context = BlockContext {
+        height,
+        fee_recipient: [0; 32],
+    };
     BlockContent::Full(Block::from_batches(context, &[encode_batch(transactions)]).unwrap()).into()
 }
 
 fn wrap_bytes(bytes: Vec<u8>) -> proto::Block {
-    proto::Block { content: Some(proto::block::Content::Encoded(bytes.into())) }
+    proto::Block {
+        content: Some(proto::block::Content::Encoded(bytes.into())),
+    }
 }
 
 fn connect_coordinator(client: &Client) -> CoordinatorClient<tonic::transport::Channel> {
@@ -116,10 +181,16 @@ fn connect_coordinator(client: &Client) -> CoordinatorClient<tonic::transport::C
 
 /// Sends `blocks` on one stream, and returns the committed heights and the error that ended it.
 async fn submit_blocks(client: &Client, blocks: Vec<proto::Block>) -> (Vec<u64>, Option<Status>) {
-    let requests = blocks.into_iter().map(|block| proto::SubmitRequest { block: Some(block), acknowledged_height: 0 });
+    let requests = blocks.into_iter().map(|block| proto::SubmitRequest {
+        block: Some(block),
+        acknowledged_height: 0,
+    });
     let mut heights = Vec::new();
     let exchange = async {
-        let mut results = connect_coordinator(client).submit_blocks(stream::iter(requests)).await?.into_inner();
+        let mut results = connect_coordinator(client)
+            .submit_blocks(stream::iter(requests))
+            .await?
+            .into_inner();
         while let Some(result) = results.message().await? {
             heights.push(result.header.unwrap().version.unwrap().height);
         }
@@ -133,14 +204,36 @@ async fn submit_blocks(client: &Client, blocks: Vec<proto::Block>) -> (Vec<u64>,
 async fn long_stream_commits_in_order_and_results_resume_p3() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
     let mut results = Box::pin(cluster.query.stream_results(98));
-    let blocks = (1..=100).map(|height| encode_block(height, &[vec![7], vec![8]])).collect();
-    let ((heights, error), first) = tokio::join!(submit_blocks(&cluster.admin, blocks), results.next());
-    assert_eq!((heights, error.map(|error| error.to_string())), (Vec::from_iter(1..=100), None));
+    let blocks = (1..=100)
+        .map(|height| encode_block(height, &[vec![7], vec![8]]))
+        .collect();
+    let ((heights, error), first) =
+        tokio::join!(submit_blocks(&cluster.admin, blocks), results.next());
+    assert_eq!(
+        (heights, error.map(|error| error.to_string())),
+        (Vec::from_iter(1..=100), None)
+    );
     assert_eq!(first.unwrap().unwrap().header.version.height, 98);
-    assert_eq!(results.next().await.unwrap().unwrap().header.version.height, 99);
-    let (_, records) = cluster.query.get_records(&[derive_key(&[7])], None).await.unwrap();
+    assert_eq!(
+        results.next().await.unwrap().unwrap().header.version.height,
+        99
+    );
+    let (_, records) = cluster
+        .query
+        .get_records(&[derive_key(&[7])], None)
+        .await
+        .unwrap();
     assert_eq!(records[0].value[..], 100_u64.to_le_bytes());
-    assert_eq!(cluster.query.get_subtree_root(STATE, 50).await.unwrap().0.height, 50);
+    assert_eq!(
+        cluster
+            .query
+            .get_subtree_root(STATE, 50)
+            .await
+            .unwrap()
+            .0
+            .height,
+        50
+    );
 }
 
 #[tokio::test]
@@ -155,16 +248,37 @@ async fn invalid_block_ends_the_stream_after_the_earlier_results_p5() {
         (encode_block(1, &[vec![1]]), "conflicting block"),
     ];
     for (block, expected) in cases {
-        let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(1, &[]), block]).await;
+        let (heights, error) =
+            submit_blocks(&cluster.admin, vec![encode_block(1, &[]), block]).await;
         let error = error.unwrap();
-        assert!(error.message().contains(expected) && heights == [1], "{error} {heights:?}");
+        assert!(
+            error.message().contains(expected) && heights == [1],
+            "{error} {heights:?}"
+        );
     }
-    let batch = proto::PreloadBatchRequest { batch: vec![1].into() };
-    let error = ShardClient::new(cluster.admin.get_channel(SHARD).unwrap()).preload_batch(batch).await;
+    let batch = proto::PreloadBatchRequest {
+        batch: vec![1].into(),
+    };
+    let error = ShardClient::new(cluster.admin.get_channel(SHARD).unwrap())
+        .preload_batch(batch)
+        .await;
     assert_eq!(error.unwrap_err().code(), Code::InvalidArgument);
-    let error = StateClient::new(cluster.admin.get_channel(STATE).unwrap()).get_snapshot_piece(proto::GetSnapshotPieceRequest::default()).await;
+    let error = StateClient::new(cluster.admin.get_channel(STATE).unwrap())
+        .get_snapshot_piece(proto::GetSnapshotPieceRequest::default())
+        .await;
     assert_eq!(error.unwrap_err().code(), Code::InvalidArgument);
-    assert_eq!(cluster.query.get_status().await.unwrap().1.committed.version.height, 1);
+    assert_eq!(
+        cluster
+            .query
+            .get_status()
+            .await
+            .unwrap()
+            .1
+            .committed
+            .version
+            .height,
+        1
+    );
 }
 
 #[tokio::test]
@@ -177,29 +291,82 @@ async fn block_of_the_maximum_size_commits() {
 
 #[tokio::test]
 async fn query_credentials_change_nothing() {
-    let cluster = TestCluster::start(NodeOptions { is_fault_control_enabled: true, ..NodeOptions::default() }).await;
+    let cluster = TestCluster::start(NodeOptions {
+        is_fault_control_enabled: true,
+        ..NodeOptions::default()
+    })
+    .await;
     let get_channel = |node| cluster.query.get_channel(node).unwrap();
     let mut coordinator = connect_coordinator(&cluster.query);
     let errors = [
-        submit_blocks(&cluster.query, vec![encode_block(1, &[])]).await.1,
-        coordinator.speculate(proto::SpeculateRequest::default()).await.err(),
-        coordinator.finalize(proto::FinalizeRequest::default()).await.err(),
-        coordinator.abandon(proto::AbandonRequest::default()).await.err(),
-        ShardClient::new(get_channel(SHARD)).preload_batch(proto::PreloadBatchRequest::default()).await.err(),
-        StateClient::new(get_channel(STATE)).get_snapshot_piece(proto::GetSnapshotPieceRequest::default()).await.err(),
-        AdminClient::new(get_channel(SHARD)).set_faults(proto::SetFaultsRequest::default()).await.err(),
+        submit_blocks(&cluster.query, vec![encode_block(1, &[])])
+            .await
+            .1,
+        coordinator
+            .speculate(proto::SpeculateRequest::default())
+            .await
+            .err(),
+        coordinator
+            .finalize(proto::FinalizeRequest::default())
+            .await
+            .err(),
+        coordinator
+            .abandon(proto::AbandonRequest::default())
+            .await
+            .err(),
+        ShardClient::new(get_channel(SHARD))
+            .preload_batch(proto::PreloadBatchRequest::default())
+            .await
+            .err(),
+        StateClient::new(get_channel(STATE))
+            .get_snapshot_piece(proto::GetSnapshotPieceRequest::default())
+            .await
+            .err(),
+        AdminClient::new(get_channel(SHARD))
+            .set_faults(proto::SetFaultsRequest::default())
+            .await
+            .err(),
     ];
-    assert_eq!(errors.map(|error| error.map(|error| error.code())), [Some(Code::PermissionDenied); 7]);
-    assert_eq!(cluster.query.get_status().await.unwrap().1.committed.version.height, 0);
-    cluster.admin.block_peers(SHARD, &[COORDINATOR], &[]).await.unwrap();
-    cluster.admin.block_peers(SHARD, &[NodeId::Shard(9)], &[]).await.unwrap_err();
+    assert_eq!(
+        errors.map(|error| error.map(|error| error.code())),
+        [Some(Code::PermissionDenied); 7]
+    );
+    assert_eq!(
+        cluster
+            .query
+            .get_status()
+            .await
+            .unwrap()
+            .1
+            .committed
+            .version
+            .height,
+        0
+    );
+    cluster
+        .admin
+        .block_peers(SHARD, &[COORDINATOR], &[])
+        .await
+        .unwrap();
+    cluster
+        .admin
+        .block_peers(SHARD, &[NodeId::Shard(9)], &[])
+        .await
+        .unwrap_err();
 }
 
 #[tokio::test]
 async fn fault_control_is_off_by_default() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
-    let error = cluster.admin.block_peers(SHARD, &[COORDINATOR], &[]).await.unwrap_err();
-    assert!(error.to_string().contains("--enable-fault-control"), "{error}");
+    let error = cluster
+        .admin
+        .block_peers(SHARD, &[COORDINATOR], &[])
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("--enable-fault-control"),
+        "{error}"
+    );
 }
 
 #[tokio::test]
@@ -209,33 +376,78 @@ async fn metrics_need_a_client_certificate_of_the_cluster() {
     let query = Identity::Client(ClientRole::Query);
     for node in [COORDINATOR, SHARD, STATE] {
         let text = cluster.scrape_metrics(node, &cluster.cluster, query).await;
-        assert!(text.contains("kiroa_link_messages_total") && text.contains("kiroa_queued_jobs{class=\"bulk\"}"), "{text}");
-        assert_eq!(node == COORDINATOR, text.contains("kiroa_stage_seconds_count{stage=\"committed\"} 1"));
+        assert!(
+            text.contains("kiroa_link_messages_total")
+                && text.contains("kiroa_queued_jobs{class=\"bulk\"}"),
+            "{text}"
+        );
+        assert_eq!(
+            node == COORDINATOR,
+            text.contains("kiroa_stage_seconds_count{stage=\"committed\"} 1")
+        );
     }
-    assert_eq!(cluster.scrape_metrics(COORDINATOR, &cluster.cluster, Identity::Node(SHARD)).await, "");
+    assert_eq!(
+        cluster
+            .scrape_metrics(COORDINATOR, &cluster.cluster, Identity::Node(SHARD))
+            .await,
+        ""
+    );
 
     let foreign = TestCluster::start(NodeOptions::default()).await;
     let get_authority_path = |cluster: &Cluster| cluster.get_credentials_directory().join("ca.crt");
-    std::fs::copy(get_authority_path(&cluster.cluster), get_authority_path(&foreign.cluster)).unwrap();
-    assert_eq!(cluster.scrape_metrics(COORDINATOR, &foreign.cluster, query).await, "");
+    std::fs::copy(
+        get_authority_path(&cluster.cluster),
+        get_authority_path(&foreign.cluster),
+    )
+    .unwrap();
+    assert_eq!(
+        cluster
+            .scrape_metrics(COORDINATOR, &foreign.cluster, query)
+            .await,
+        ""
+    );
 }
 
 #[tokio::test]
 async fn health_reflection_and_diagnostics_answer_query_credentials() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
     let channel = cluster.query.get_channel(COORDINATOR).unwrap();
-    let request = HealthCheckRequest { service: "kiroa.v1.Coordinator".into() };
-    let mut updates = HealthClient::new(channel.clone()).watch(request).await.unwrap().into_inner();
-    let wait_until_serving = async { while updates.message().await.unwrap().unwrap().status() != ServingStatus::Serving {} };
-    tokio::time::timeout(Duration::from_secs(30), wait_until_serving).await.unwrap();
+    let request = HealthCheckRequest {
+        service: "kiroa.v1.Coordinator".into(),
+    };
+    let mut updates = HealthClient::new(channel.clone())
+        .watch(request)
+        .await
+        .unwrap()
+        .into_inner();
+    let wait_until_serving = async {
+        while updates.message().await.unwrap().unwrap().status() != ServingStatus::Serving {}
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait_until_serving)
+        .await
+        .unwrap();
 
-    let request = ServerReflectionRequest { host: String::new(), message_request: Some(MessageRequest::ListServices(String::new())) };
-    let responses = ServerReflectionClient::new(channel).server_reflection_info(stream::iter([request])).await;
+    let request = ServerReflectionRequest {
+        host: String::new(),
+        message_request: Some(MessageRequest::ListServices(String::new())),
+    };
+    let responses = ServerReflectionClient::new(channel)
+        .server_reflection_info(stream::iter([request]))
+        .await;
     let services = responses.unwrap().into_inner().message().await.unwrap();
     assert!(format!("{services:?}").contains("kiroa.v1.Coordinator"));
 
     submit_blocks(&cluster.admin, vec![encode_block(1, &[vec![1]])]).await;
-    let diagnostics = cluster.query.get_diagnostics(COORDINATOR, Some(0)).await.unwrap();
+    let diagnostics = cluster
+        .query
+        .get_diagnostics(COORDINATOR, Some(0))
+        .await
+        .unwrap();
     assert!(diagnostics.resident_bytes > 0 && diagnostics.cpu_time_us > 0);
-    assert!(diagnostics.trace_events.iter().any(|event| event.height == 1 && event.stage == "committed"));
+    assert!(
+        diagnostics
+            .trace_events
+            .iter()
+            .any(|event| event.height == 1 && event.stage == "committed")
+    );
 }

@@ -32,7 +32,10 @@ impl shard_server::Shard for Service<Shard> {
             .await?;
         let preloaded = response.map_err(|error| {
             encode_status(match error {
-                PreloadError::Busy { limit, .. } => ApiError::Busy { unit: "batches or batch bytes".into(), limit },
+                PreloadError::Busy { limit, .. } => ApiError::Busy {
+                    unit: "batches or batch bytes".into(),
+                    limit,
+                },
                 _ => ApiError::InvalidRequest(error.to_string()),
             })
         })?;
