@@ -1,0 +1,170 @@
+//! The fence's verdicts, on which P2, P4 and P5 rest.
+
+use bytes::Bytes;
+use kiroa_protocol::{Body, Envelope, Fence, LiveAttempt, Tag, Verdict, View};
+use kiroa_types::{AttemptId, Hash, NodeId, SessionId, StateVersion};
+
+const SENDER: NodeId = NodeId::Shard(0);
+
+fn create_tag(epoch: u64, sequence: u64, height: u64) -> Tag {
+    let base_version = StateVersion {
+        height: height - 1,
+        lineage: Hash([1; 32]),
+    };
+    Tag {
+        session: SessionId {
+            height,
+            base_version,
+            block_hash: Hash([2; 32]),
+        },
+        attempt: AttemptId {
+            epoch,
+            sequence,
+            plan_hash: Hash([3; 32]),
+        },
+    }
+}
+
+fn create_view(revision: u64, Tag { session, attempt }: Tag) -> View {
+    let live = LiveAttempt {
+        session,
+        attempt,
+        slice_count: 2,
+        transaction_count: 0,
+        is_final: true,
+    };
+    View {
+        epoch: attempt.epoch,
+        revision,
+        committed_height: session.height - 1,
+        next_sequence: attempt.sequence + 1,
+        attempts: vec![live],
+    }
+}
+
+fn create_envelope(tag: Tag, slice: u16) -> Envelope {
+    Envelope::new(
+        tag,
+        Body::Summary {
+            slice,
+            summary: Bytes::new(),
+        },
+    )
+}
+
+fn create_fence(tag: Tag) -> Fence<u32> {
+    let mut fence = Fence::default();
+    fence.install_view(create_view(1, tag)).unwrap();
+    fence
+}
+
+#[test]
+fn p2_every_field_of_the_tag_is_checked() {
+    let live = create_tag(2, 5, 10);
+    let fence = create_fence(live);
+    let classify_change = |change: fn(&mut Tag)| {
+        let mut tag = live;
+        change(&mut tag);
+        fence.classify_message(SENDER, &create_envelope(tag, 0))
+    };
+    assert_eq!(classify_change(|_| ()), Verdict::Current);
+    assert_eq!(
+        classify_change(|tag| tag.attempt.epoch -= 1),
+        Verdict::Stale
+    );
+    assert_eq!(
+        classify_change(|tag| tag.attempt.sequence -= 1),
+        Verdict::Stale
+    );
+    assert_eq!(
+        classify_change(|tag| tag.attempt.epoch += 1),
+        Verdict::Early
+    );
+    assert_eq!(
+        classify_change(|tag| tag.attempt.sequence += 1),
+        Verdict::Early
+    );
+    assert_eq!(
+        classify_change(|tag| tag.attempt.plan_hash = Hash::ZERO),
+        Verdict::Foreign
+    );
+    assert_eq!(
+        classify_change(|tag| tag.session.height += 1),
+        Verdict::Foreign
+    );
+    assert_eq!(
+        classify_change(|tag| tag.session.block_hash = Hash::ZERO),
+        Verdict::Foreign
+    );
+    assert_eq!(
+        classify_change(|tag| tag.session.base_version.lineage = Hash::ZERO),
+        Verdict::Foreign
+    );
+    assert_eq!(
+        fence.classify_message(SENDER, &create_envelope(live, 2)),
+        Verdict::Foreign
+    );
+}
+
+#[test]
+fn p5_a_message_is_admitted_once() {
+    let tag = create_tag(1, 0, 1);
+    let mut fence = create_fence(tag);
+    assert!(
+        fence
+            .admit_message(SENDER, create_envelope(tag, 0))
+            .is_some()
+    );
+    assert!(
+        fence
+            .admit_message(SENDER, create_envelope(tag, 0))
+            .is_none()
+    );
+    assert!(
+        fence
+            .admit_message(SENDER, create_envelope(tag, 1))
+            .is_some()
+    );
+}
+
+#[test]
+fn p4_retry_starts_with_new_state_and_old_jobs_find_none() {
+    let (aborted, retry) = (create_tag(1, 0, 1), create_tag(1, 1, 1));
+    let mut fence = create_fence(aborted);
+    *fence.get_state(&aborted).unwrap().1 = 7;
+    fence.install_view(create_view(2, aborted)).unwrap();
+    assert_eq!(*fence.get_state(&aborted).unwrap().1, 7);
+    fence.install_view(create_view(3, retry)).unwrap();
+    assert!(fence.install_view(create_view(2, aborted)).is_none());
+    assert!(fence.get_state(&aborted).is_none());
+    assert_eq!(*fence.get_state(&retry).unwrap().1, 0);
+}
+
+#[test]
+fn p5_flood_of_later_heights_leaves_room_for_the_next_block() {
+    let mut fence = create_fence(create_tag(1, 0, 1));
+    for height in 3..10_000 {
+        assert!(
+            fence
+                .admit_message(SENDER, create_envelope(create_tag(1, height, height), 0))
+                .is_none()
+        );
+    }
+    let next = create_tag(1, 1, 2);
+    assert!(
+        fence
+            .admit_message(SENDER, create_envelope(next, 0))
+            .is_none()
+    );
+    assert_eq!(
+        fence.install_view(create_view(2, next)).unwrap(),
+        [(SENDER, create_envelope(next, 0))]
+    );
+    assert!(
+        fence
+            .install_view(create_view(3, create_tag(2, 0, 2)))
+            .unwrap()
+            .len()
+            < 4096
+    );
+}
