@@ -1,29 +1,17 @@
-//! Order-preserving block planner.
+//! The order-preserving block planner.
+//!
+//! A shard describes each slice with [`encode_summary`]. The coordinator passes the summaries to
+//! [`plan_block`] and sends each slice its [`Program`]. `docs/planner.md` explains the model.
 
-use bytes::Bytes;
+mod components;
+mod contention;
+mod fingerprint;
+mod ownership;
+mod plan;
+mod program;
+mod summary;
 
-/// The execution programs of one block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Plan {
-    /// One encoded program for each slice.
-    pub programs: Vec<Bytes>,
-    /// The highest round, which bounds the longest chain of dependency messages.
-    pub hop_count: u8,
-    /// Number of transactions that execute outside their home slice.
-    pub relocated_count: u32,
-}
-
-/// A summary is invalid.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid summary of slice {slice}: {cause}")]
-pub struct PlanError {
-    /// Index of the slice.
-    pub slice: u16,
-    /// The violated rule.
-    pub cause: &'static str,
-}
-
-/// Plans a block from the summaries of its slices, in block order.
-pub fn plan_block(_summaries: &[Bytes], _max_hops: u8) -> Result<Plan, PlanError> {
-    unimplemented!()
-}
+pub use fingerprint::{FINGERPRINT_BITS, Fingerprinter};
+pub use plan::{Plan, PlanError, plan_block};
+pub use program::{Deferral, Export, Program, ProgramError, RELOCATION_ROUND, TaskId};
+pub use summary::encode_summary;

@@ -1,38 +1,22 @@
-//! The shard state machine.
+//! The shard: signature verification and execution of slices of blocks.
+//!
+//! [`Shard`] is the sans-I/O state machine. [`SliceExecutor`] is its computational core, which
+//! also runs without a network. `docs/planner.md` explains how slices cooperate.
 
+mod attempt;
+mod batches;
+mod counters;
+mod execution;
+mod intake;
 mod options;
+mod prefetch;
 mod request;
+mod shard;
+mod verification;
 
-use std::sync::Arc;
-
-use kiroa_protocol::{Input, Machine, Metrics, Outbox, Timestamp};
-use kiroa_types::{Runtime, Topology};
+pub use execution::{
+    DependencyMessage, ExecutionError, ExecutorInput, Progress, SliceContext, SliceExecutor,
+};
 pub use options::ShardOptions;
 pub use request::{PreloadError, PreloadedBatch, ShardRequest, ShardResponse};
-
-/// Verifies and executes slices of blocks.
-pub struct Shard;
-
-/// The result of a shard's job.
-pub struct ShardCompletion;
-
-impl Shard {
-    /// Creates shard `index`.
-    pub fn new(_: Topology, _index: u16, _: Arc<dyn Runtime>, _: ShardOptions) -> Self {
-        Self
-    }
-}
-
-impl Machine for Shard {
-    type Request = ShardRequest;
-    type Response = ShardResponse;
-    type Completion = ShardCompletion;
-
-    fn handle_input(&mut self, _: Timestamp, _: Input<Self>, _: &mut Outbox<Self>) {}
-
-    fn poll_timeout(&self) -> Option<Timestamp> {
-        None
-    }
-
-    fn collect_metrics(&self, _: &mut Metrics) {}
-}
+pub use shard::{Shard, ShardCompletion};

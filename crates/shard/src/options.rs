@@ -21,7 +21,7 @@ impl Default for ShardOptions {
             verification_chunk_transactions: 640,
             min_hedge_delay: Duration::from_millis(10),
             max_hedge_delay: Duration::from_secs(1),
-            max_preloaded_bytes: 256 << 20,
+            max_preloaded_bytes: 128 << 20,
         }
     }
 }

@@ -36,10 +36,12 @@ pub enum PreloadError {
         /// The configured bound.
         limit: usize,
     },
-    /// Too many bytes await hashing. The same request can succeed later.
-    #[error("the limit of {limit} bytes of pending batches is reached")]
+    /// Too much work awaits hashing or verification. The same request can succeed later.
+    #[error("the limit of {limit} pending {unit} is reached")]
     Busy {
-        /// The configured bound.
+        /// `batch bytes` or `verification jobs`.
+        unit: &'static str,
+        /// The bound.
         limit: usize,
     },
 }

@@ -161,6 +161,14 @@ impl Transactions {
         })
     }
 
+    /// Like [`Self::iter`], but each item shares ownership of the buffer.
+    pub fn iter_shared(&self) -> impl Iterator<Item = Bytes> {
+        self.runs.iter().flat_map(|run| {
+            let mut rest = &run[..];
+            std::iter::from_fn(move || take_framed(&mut rest).map(|bytes| run.slice_ref(bytes)))
+        })
+    }
+
     /// Returns the encoded size.
     pub fn count_bytes(&self) -> usize {
         self.runs.iter().map(Bytes::len).sum()

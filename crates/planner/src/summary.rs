@@ -1,0 +1,151 @@
+//! The access summary of a slice.
+//!
+//! Layout: [`SummaryHeader`], the common entries, the entries of all transactions, then each
+//! transaction's entry count as bytes that add up, where 255 means that another byte follows.
+
+use bytes::Bytes;
+use kiroa_types::{AccessMode, AccessSets, limits::MAX_BLOCK_TRANSACTIONS};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, little_endian::U32};
+
+/// Maximum number of entries that apply to every transaction of a slice.
+const MAX_COMMON_ENTRIES: usize = 4;
+/// Mode bit of an access that observes the value. A write has both mode bits.
+pub(crate) const OBSERVES: u32 = 1;
+/// Mode bit of an access that changes the value.
+pub(crate) const MODIFIES: u32 = 2;
+/// The mode bits of an entry. The fingerprint is above them.
+pub(crate) const MODE_MASK: u32 = OBSERVES | MODIFIES;
+
+/// Returns the fingerprint of `entry`.
+#[inline]
+pub(crate) fn get_fingerprint(entry: u32) -> u32 {
+    entry >> 2
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct SummaryHeader {
+    transaction_count: U32,
+    common_count: U32,
+    entry_count: U32,
+}
+
+/// Selects the reads and credits that most transactions make, such as the configuration and the
+/// fee balance. Attributing one to the other transactions too can only add a false conflict.
+fn find_common_entries(entries: &[u32], sets: &AccessSets) -> Vec<u32> {
+    let transaction_count = sets.ends.len();
+    let sample = (transaction_count / 2..transaction_count)
+        .map(|index| sets.get_range(index))
+        .find(|range| !range.is_empty())
+        .unwrap_or_default();
+    let mut common = Vec::new();
+    for &candidate in entries[sample].iter().take(MAX_COMMON_ENTRIES) {
+        if candidate & MODE_MASK != MODE_MASK && !common.contains(&candidate) {
+            let count = entries.iter().filter(|&&entry| entry == candidate).count();
+            if count * 2 > transaction_count {
+                common.push(candidate);
+            }
+        }
+    }
+    common
+}
+
+/// Encodes the summary of a slice. `fingerprints` has one element for each of `sets.accesses`.
+pub fn encode_summary(sets: &AccessSets, fingerprints: &[u32]) -> Bytes {
+    let entries: Vec<u32> = std::iter::zip(&sets.accesses, fingerprints)
+        .map(|(access, fingerprint)| {
+            fingerprint << 2
+                | match access.mode {
+                    AccessMode::Read => OBSERVES,
+                    AccessMode::Credit => MODIFIES,
+                    AccessMode::Write => OBSERVES | MODIFIES,
+                }
+        })
+        .collect();
+    let common = find_common_entries(&entries, sets);
+    // No entry is 0, because every mode has a bit.
+    let padded_common: [u32; MAX_COMMON_ENTRIES] =
+        std::array::from_fn(|index| common.get(index).copied().unwrap_or(0));
+    let mut listed: Vec<U32> = Vec::with_capacity(entries.len());
+    let mut counts = Vec::with_capacity(sets.ends.len());
+    for index in 0..sets.ends.len() {
+        let start = listed.len();
+        for &entry in &entries[sets.get_range(index)] {
+            if padded_common.iter().all(|&other| other != entry) {
+                listed.push(entry.into());
+            }
+        }
+        let count = listed.len() - start;
+        counts.resize(counts.len() + count / 255, u8::MAX);
+        counts.push((count % 255) as u8);
+    }
+    let header = SummaryHeader {
+        transaction_count: (sets.ends.len() as u32).into(),
+        common_count: (common.len() as u32).into(),
+        entry_count: (listed.len() as u32).into(),
+    };
+    let common: Vec<U32> = common.into_iter().map(U32::new).collect();
+    [
+        header.as_bytes(),
+        common.as_bytes(),
+        listed.as_bytes(),
+        &counts,
+    ]
+    .concat()
+    .into()
+}
+
+/// A validated summary.
+pub(crate) struct Summary<'a> {
+    pub(crate) transaction_count: u32,
+    /// Entries that every transaction has.
+    pub(crate) common: &'a [U32],
+    /// The other entries, transaction after transaction.
+    pub(crate) entries: &'a [U32],
+    counts: &'a [u8],
+}
+
+impl<'a> Summary<'a> {
+    /// Validates `bytes`, or returns the violated rule.
+    pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, &'static str> {
+        let (header, rest) =
+            SummaryHeader::ref_from_prefix(bytes).map_err(|_| "the header is truncated")?;
+        let (common, rest) =
+            <[U32]>::ref_from_prefix_with_elems(rest, header.common_count.get() as usize)
+                .map_err(|_| "common_count exceeds the data")?;
+        let (entries, counts) =
+            <[U32]>::ref_from_prefix_with_elems(rest, header.entry_count.get() as usize)
+                .map_err(|_| "entry_count exceeds the data")?;
+        let transaction_count = header.transaction_count.get();
+        if common.len() > MAX_COMMON_ENTRIES || transaction_count as usize > MAX_BLOCK_TRANSACTIONS
+        {
+            return Err("common_count or transaction_count is above its limit");
+        }
+        let last_byte_count = counts.iter().filter(|&&count| count != u8::MAX).count();
+        if last_byte_count != transaction_count as usize
+            || counts.last() == Some(&u8::MAX)
+            || counts.iter().copied().map(usize::from).sum::<usize>() != entries.len()
+        {
+            return Err("the entry counts differ from transaction_count or entry_count");
+        }
+        Ok(Self {
+            transaction_count,
+            common,
+            entries,
+            counts,
+        })
+    }
+
+    /// Passes the entries of each transaction to `visit`, without the common ones.
+    #[inline]
+    pub(crate) fn visit_transactions(&self, mut visit: impl FnMut(&[U32])) {
+        let (mut start, mut end) = (0, 0);
+        for &count in self.counts {
+            end += usize::from(count);
+            if count != u8::MAX {
+                visit(&self.entries[start..end]);
+                start = end;
+            }
+        }
+    }
+}

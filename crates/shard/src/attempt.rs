@@ -1,0 +1,309 @@
+//! The state of one attempt on one shard. The fence owns it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use kiroa_protocol::{
+    Body, Envelope, JobClass, MAX_FRAME_BYTES, Outbox, ReadId, ReadRefusal, SliceFailure,
+    SlicePlacement, Stage, Tag, Timestamp,
+};
+use kiroa_types::{NodeId, Topology, ValueList};
+
+use crate::{
+    ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, SliceExecutor,
+    counters::Counters,
+    prefetch::{HedgePolicy, PartitionRead},
+    shard::{Completion, get_coordinator},
+    verification::Verification,
+};
+
+/// Bound on the bytes of the dependency messages that one slice retains.
+const MAX_DEPENDENCY_BYTES: usize = 4 * MAX_FRAME_BYTES;
+
+/// The state that all attempts of a shard share.
+pub(crate) struct Environment {
+    pub(crate) topology: Topology,
+    pub(crate) unreachable: BTreeSet<NodeId>,
+    pub(crate) hedge_policy: HedgePolicy,
+    pub(crate) counters: Counters,
+}
+
+/// What a handler needs in order to act for one attempt.
+pub(crate) struct Scope<'a> {
+    pub(crate) now: Timestamp,
+    pub(crate) tag: Tag,
+    pub(crate) environment: &'a mut Environment,
+    pub(crate) outbox: &'a mut Outbox<Shard>,
+}
+
+impl Scope<'_> {
+    fn send_body(&mut self, peer: NodeId, body: Body) {
+        self.outbox
+            .send_message(peer, Envelope::new(self.tag, body));
+    }
+
+    pub(crate) fn record_stage(&mut self, stage: Stage) {
+        self.outbox.record_stage(self.tag.session, stage);
+    }
+
+    /// Returns the coordinator that issued the attempt.
+    pub(crate) fn get_coordinator(&self) -> NodeId {
+        get_coordinator(&self.environment.topology, self.tag.attempt.epoch)
+    }
+
+    pub(crate) fn report_failure(&mut self, slice: u16, failure: SliceFailure) {
+        self.environment.counters.failed_slices += 1;
+        self.send_body(self.get_coordinator(), Body::Failed { slice, failure });
+    }
+
+    /// Sends `read` of `slice` to its next replica.
+    fn send_read(&mut self, slice: u16, read: &mut PartitionRead) {
+        if let Some((peer, retry)) = read.start_request(self.now, &self.environment.unreachable) {
+            self.environment.counters.read_hedges += u64::from(retry > 0);
+            let (id, keys) = (ReadId { slice, retry }, read.keys.clone());
+            self.send_body(peer, Body::ReadRequest { id, keys });
+        }
+    }
+}
+
+/// One slice that this shard executes.
+pub(crate) struct SliceState {
+    /// `None` while a job has it.
+    executor: Option<Box<SliceExecutor>>,
+    /// Inputs that the executor has not received yet.
+    inputs: Vec<ExecutorInput>,
+    /// `None` once the verdicts are an input.
+    verification: Option<Arc<Verification>>,
+    /// One for each partition, from the summary until all values are an input.
+    reads: Vec<PartitionRead>,
+    dependency_bytes: usize,
+}
+
+impl SliceState {
+    pub(crate) fn new(executor: SliceExecutor, verification: Arc<Verification>) -> Self {
+        Self {
+            executor: Some(Box::new(executor)),
+            inputs: Vec::new(),
+            verification: Some(verification),
+            reads: Vec::new(),
+            dependency_bytes: 0,
+        }
+    }
+
+    /// Passes on the inputs that have become complete, and starts a job if there is work.
+    fn advance_slice(&mut self, slice: u16, scope: &mut Scope<'_>) {
+        if let Some(verdicts) = (self.verification.as_ref()).and_then(|it| it.collect_verdicts()) {
+            self.verification = None;
+            self.inputs.push(ExecutorInput::Verdicts(verdicts));
+            scope.record_stage(Stage::Verified);
+        }
+        if !self.reads.is_empty() && self.reads.iter().all(|read| read.values.is_some()) {
+            let values = self.reads.drain(..).filter_map(|read| read.values);
+            self.inputs.push(ExecutorInput::Values(values.collect()));
+            scope.record_stage(Stage::Prefetched);
+        }
+        if let Some(executor) = &mut self.executor {
+            (self.inputs.drain(..)).for_each(|input| executor.push_input(input));
+        }
+        if let Some(mut executor) = self.executor.take_if(|executor| executor.is_runnable()) {
+            let tag = scope.tag;
+            scope.outbox.run_job(JobClass::Critical, move || {
+                let result = executor.run_steps();
+                ShardCompletion(Completion::Steps(Box::new(StepsCompletion {
+                    tag,
+                    slice,
+                    executor,
+                    result,
+                })))
+            });
+        }
+    }
+}
+
+/// The result of an executor's job.
+pub(crate) struct StepsCompletion {
+    pub(crate) tag: Tag,
+    slice: u16,
+    executor: Box<SliceExecutor>,
+    result: Result<Progress, ExecutionError>,
+}
+
+/// A shard's part of one attempt.
+#[derive(Default)]
+pub(crate) struct Attempt {
+    /// Empty until a valid assignment arrives.
+    pub(crate) placements: Vec<SlicePlacement>,
+    pub(crate) read_replicas: Vec<Vec<u16>>,
+    /// The slices that have not failed.
+    pub(crate) slices: BTreeMap<u16, SliceState>,
+    /// Whether there is evidence that replicas can answer at the base version. Until then a read
+    /// may be parked, and a hedge would only be parked too.
+    is_base_staged: bool,
+}
+
+impl Attempt {
+    /// Returns whether a job is queued or running.
+    pub(crate) fn is_busy(&self) -> bool {
+        (self.slices.values()).any(|state| state.executor.is_none() || state.verification.is_some())
+    }
+
+    pub(crate) fn iter_reads(&self) -> impl Iterator<Item = &PartitionRead> {
+        self.slices.values().flat_map(|state| &state.reads)
+    }
+
+    fn iter_reads_mut(&mut self) -> impl Iterator<Item = (u16, &mut PartitionRead)> {
+        (self.slices.iter_mut())
+            .flat_map(|(&slice, state)| state.reads.iter_mut().map(move |read| (slice, read)))
+    }
+
+    pub(crate) fn advance_slices(&mut self, scope: &mut Scope<'_>) {
+        for (&slice, state) in &mut self.slices {
+            state.advance_slice(slice, scope);
+        }
+    }
+
+    fn fail_slice(&mut self, slice: u16, scope: &mut Scope<'_>) {
+        self.slices.remove(&slice);
+        scope.report_failure(slice, SliceFailure::InvalidInput);
+    }
+
+    /// Starts the hedge timers of current and future reads.
+    pub(crate) fn mark_base_staged(&mut self, now: Timestamp) {
+        if !std::mem::replace(&mut self.is_base_staged, true) {
+            (self.iter_reads_mut()).for_each(|(_, read)| read.start_timer(now));
+        }
+    }
+
+    /// Passes a program or a dependency message to `slice`, if this shard executes it.
+    pub(crate) fn handle_input(&mut self, slice: u16, input: ExecutorInput, scope: &mut Scope<'_>) {
+        let Some(state) = self.slices.get_mut(&slice) else {
+            scope.environment.counters.unexpected_messages += 1;
+            return;
+        };
+        if let ExecutorInput::Dependency { payload, .. } = &input {
+            scope.environment.counters.dependency_messages_received += 1;
+            state.dependency_bytes += payload.len();
+            if state.dependency_bytes > MAX_DEPENDENCY_BYTES {
+                return self.fail_slice(slice, scope);
+            }
+        }
+        state.inputs.push(input);
+        state.advance_slice(slice, scope);
+    }
+
+    /// Handles a reply from `replica` of `partition`, if it answers an open request to that replica.
+    pub(crate) fn handle_read_reply(
+        &mut self,
+        (partition, replica): (u16, u16),
+        id: ReadId,
+        values: Result<ValueList, ReadRefusal>,
+        scope: &mut Scope<'_>,
+    ) {
+        let from = NodeId::State { partition, replica };
+        let Some(state) = self.slices.get_mut(&id.slice) else {
+            return;
+        };
+        let Some(read) = (state.reads.get_mut(usize::from(partition)))
+            .filter(|read| read.values.is_none() && read.get_target(id.retry) == Some(from))
+        else {
+            return;
+        };
+        let environment = &mut *scope.environment;
+        match values {
+            Ok(values) if values.len() == read.keys.len() => {
+                environment.counters.prefetched_keys += values.len() as u64;
+                read.complete_read(scope.now, id.retry, values, &mut environment.hedge_policy);
+                state.advance_slice(id.slice, scope);
+                self.mark_base_staged(scope.now);
+            }
+            Ok(_) => self.fail_slice(id.slice, scope),
+            Err(_) => {
+                if read.handle_failure(scope.now, from, &environment.unreachable) {
+                    scope.send_read(id.slice, read);
+                }
+            }
+        }
+    }
+
+    /// Moves the reads that await the unreachable `peer` to other replicas.
+    pub(crate) fn handle_unreachable(&mut self, peer: NodeId, scope: &mut Scope<'_>) {
+        for (slice, read) in self.iter_reads_mut() {
+            if read.handle_failure(scope.now, peer, &scope.environment.unreachable) {
+                scope.send_read(slice, read);
+            }
+        }
+    }
+
+    pub(crate) fn hedge_late_reads(&mut self, scope: &mut Scope<'_>) {
+        for (slice, read) in self.iter_reads_mut() {
+            let deadline = read.get_deadline(&scope.environment.hedge_policy);
+            if deadline.is_some_and(|deadline| deadline <= scope.now) {
+                scope.send_read(slice, read);
+            }
+        }
+    }
+
+    /// Sends what a job produced and returns the executor to its slice.
+    pub(crate) fn handle_steps(&mut self, completion: StepsCompletion, scope: &mut Scope<'_>) {
+        let slice = completion.slice;
+        let Some(state) = self.slices.get_mut(&slice) else {
+            return;
+        };
+        let Ok(mut progress) = completion.result else {
+            return self.fail_slice(slice, scope);
+        };
+        if let Some(summary) = progress.summary.take() {
+            scope.send_body(scope.get_coordinator(), Body::Summary { slice, summary });
+            scope.record_stage(Stage::Summarized);
+        }
+        let replica_count = scope.environment.topology.replica_count;
+        for (partition, keys) in (0..).zip(std::mem::take(&mut progress.reads)) {
+            let advised = self.read_replicas.get(usize::from(partition));
+            let advised = advised.map_or(&[][..], Vec::as_slice);
+            let mut read =
+                PartitionRead::new(partition, keys, replica_count, advised, slice.into());
+            if self.is_base_staged {
+                read.start_timer(scope.now);
+            }
+            scope.send_read(slice, &mut read);
+            state.reads.push(read);
+        }
+        send_results(slice, progress, &self.placements, scope);
+        state.executor = Some(completion.executor);
+        state.advance_slice(slice, scope);
+    }
+}
+
+/// Sends the dependency messages and the contributions of `progress`.
+fn send_results(
+    slice: u16,
+    progress: Progress,
+    placements: &[SlicePlacement],
+    scope: &mut Scope<'_>,
+) {
+    let counters = &mut scope.environment.counters;
+    counters.executed_transactions += progress.executed_count as u64;
+    counters.dependency_messages_sent += progress.messages.len() as u64;
+    for message in progress.messages {
+        let body = Body::Dependency {
+            source: slice,
+            destination: message.destination,
+            round: message.round,
+            payload: message.payload,
+        };
+        let shard = placements[usize::from(message.destination)].shard;
+        scope.send_body(NodeId::Shard(shard), body);
+    }
+    if !progress.contributions.is_empty() {
+        scope.record_stage(Stage::Executed);
+    }
+    let replica_count = scope.environment.topology.replica_count;
+    for (partition, contribution) in (0..).zip(progress.contributions) {
+        let copies = std::iter::repeat_n(contribution, replica_count.into());
+        for (replica, copy) in (0..).zip(copies) {
+            scope.send_body(NodeId::State { partition, replica }, Body::Output(copy));
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The hedged read of one slice's keys from one partition.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kiroa_protocol::Timestamp;
+use kiroa_types::{KeyList, NodeId, ValueList};
+
+use crate::ShardOptions;
+
+/// The hedge delay is this multiple of the smoothed read latency.
+const LATENCY_MULTIPLE: u32 = 4;
+/// Multiplies the delay before a replica is asked again. The link layer already resends late
+/// frames, so this helps only if the replica refused or restarted.
+const REPEAT_MULTIPLE: u32 = 4;
+
+/// Derives hedge delays from measured read latencies.
+pub(crate) struct HedgePolicy {
+    min_delay: Duration,
+    max_delay: Duration,
+    smoothed_latency: Duration,
+}
+
+impl HedgePolicy {
+    pub(crate) fn new(options: &ShardOptions) -> Self {
+        Self {
+            min_delay: options.min_hedge_delay,
+            max_delay: options.max_hedge_delay,
+            smoothed_latency: Duration::ZERO,
+        }
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        self.smoothed_latency = (self.smoothed_latency * 15 + latency.min(self.max_delay)) / 16;
+    }
+
+    /// Returns the delay before backoff.
+    pub(crate) fn get_delay(&self, multiple: u32) -> Duration {
+        (self.smoothed_latency * LATENCY_MULTIPLE)
+            .max(self.min_delay)
+            .saturating_mul(multiple)
+            .min(self.max_delay)
+    }
+}
+
+/// A read and the requests sent for it.
+pub(crate) struct PartitionRead {
+    partition: u16,
+    pub(crate) keys: KeyList,
+    /// The partition's replicas, in order of preference.
+    replicas: Vec<u16>,
+    /// Indexed by `retry`: the position in `replicas` and the send time.
+    requests: Vec<(usize, Timestamp)>,
+    /// When the wait for the latest request began. `None` while the read may be parked.
+    waiting_since: Option<Timestamp>,
+    /// Present once the read is complete.
+    pub(crate) values: Option<ValueList>,
+}
+
+impl PartitionRead {
+    /// Prefers the `advised` replicas, rotated by `rotation` to spread the slices over them.
+    pub(crate) fn new(
+        partition: u16,
+        keys: KeyList,
+        replica_count: u16,
+        advised: &[u16],
+        rotation: usize,
+    ) -> Self {
+        let (mut replicas, others): (Vec<_>, Vec<_>) =
+            (0..replica_count).partition(|replica| advised.contains(replica));
+        let shift = rotation.checked_rem(replicas.len()).unwrap_or(0);
+        replicas.rotate_left(shift);
+        replicas.extend(others);
+        Self {
+            partition,
+            values: keys.is_empty().then(ValueList::default),
+            keys,
+            replicas,
+            requests: Vec::new(),
+            waiting_since: None,
+        }
+    }
+
+    fn get_node(&self, position: usize) -> NodeId {
+        NodeId::State {
+            partition: self.partition,
+            replica: self.replicas[position],
+        }
+    }
+
+    /// Returns the replica of request `retry`.
+    pub(crate) fn get_target(&self, retry: u8) -> Option<NodeId> {
+        let &(position, _) = self.requests.get(usize::from(retry))?;
+        Some(self.get_node(position))
+    }
+
+    /// Returns whether another request may be sent. After 256, the coordinator's retry takes over.
+    fn is_retryable(&self) -> bool {
+        self.values.is_none() && self.requests.len() <= usize::from(u8::MAX)
+    }
+
+    /// Returns the position of the first reachable replica after the latest one asked, or of that
+    /// replica's successor if none is reachable.
+    fn select_position(&self, unreachable: &BTreeSet<NodeId>) -> usize {
+        let start = self.requests.last().map_or(0, |(position, _)| position + 1);
+        let count = self.replicas.len();
+        (start..start + count)
+            .map(|position| position % count)
+            .find(|&position| !unreachable.contains(&self.get_node(position)))
+            .unwrap_or(start % count)
+    }
+
+    /// Records a request to the next replica, and returns that replica and the `retry` number.
+    pub(crate) fn start_request(
+        &mut self,
+        now: Timestamp,
+        unreachable: &BTreeSet<NodeId>,
+    ) -> Option<(NodeId, u8)> {
+        if !self.is_retryable() {
+            return None;
+        }
+        let position = self.select_position(unreachable);
+        self.requests.push((position, now));
+        self.waiting_since = self.waiting_since.and(Some(now));
+        Some((self.get_node(position), (self.requests.len() - 1) as u8))
+    }
+
+    /// Starts the hedge timer, unless it runs.
+    pub(crate) fn start_timer(&mut self, now: Timestamp) {
+        self.waiting_since.get_or_insert(now);
+    }
+
+    /// Handles a refusal by, or the loss of, `replica`. Returns whether to hedge at once, which is
+    /// so if it had the latest request and a reachable replica has had none; else the timer hedges.
+    pub(crate) fn handle_failure(
+        &mut self,
+        now: Timestamp,
+        replica: NodeId,
+        unreachable: &BTreeSet<NodeId>,
+    ) -> bool {
+        let latest = self.requests.last().map(|&(last, _)| self.get_node(last));
+        if latest != Some(replica) {
+            return false;
+        }
+        let next = self.select_position(unreachable);
+        let is_untried = self.requests.iter().all(|&(position, _)| position != next);
+        let is_hedged = is_untried && !unreachable.contains(&self.get_node(next));
+        if !is_hedged {
+            self.start_timer(now);
+        }
+        is_hedged
+    }
+
+    /// Completes the read with the reply to request `retry`, which must exist.
+    pub(crate) fn complete_read(
+        &mut self,
+        now: Timestamp,
+        retry: u8,
+        values: ValueList,
+        policy: &mut HedgePolicy,
+    ) {
+        if let Some(waiting_since) = self.waiting_since {
+            // The time that a first request spent parked is not latency.
+            let start = match self.requests[..] {
+                [_] => waiting_since,
+                _ => self.requests[usize::from(retry)].1,
+            };
+            policy.record_latency(now.saturating_sub(start));
+        }
+        self.values = Some(values);
+    }
+
+    /// Returns when the next hedge is due. The delay doubles with each request.
+    pub(crate) fn get_deadline(&self, policy: &HedgePolicy) -> Option<Timestamp> {
+        let waiting_since = self.waiting_since.filter(|_| self.is_retryable())?;
+        let count = self.requests.len();
+        let mut multiple = 1 << count.saturating_sub(1).min(16);
+        if count >= self.replicas.len() {
+            multiple *= REPEAT_MULTIPLE;
+        }
+        Some(waiting_since + policy.get_delay(multiple))
+    }
+}
