@@ -2,7 +2,9 @@
 
 mod commands;
 mod faults;
+mod harness;
 mod layout;
+mod top;
 
 use std::{
     io::{self, IsTerminal},

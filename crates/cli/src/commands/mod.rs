@@ -1,27 +1,42 @@
 //! One module for each subcommand, each with `Arguments` and `run`.
 
+mod bench;
+mod demo;
+mod get;
 mod init;
 mod node;
 mod status;
+mod submit;
+mod top;
 mod up;
 
 /// The subcommands. The documentation of each `Arguments` is its help text.
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
+    Demo(demo::Arguments),
     Init(init::Arguments),
     Up(up::Arguments),
     Node(node::Arguments),
     Status(status::Arguments),
+    Submit(submit::Arguments),
+    Get(get::Arguments),
+    Top(top::Arguments),
+    Bench(bench::Arguments),
 }
 
 impl Command {
     /// Runs the command. One that needs tokio marks its `run` with `#[tokio::main]`.
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Up(arguments) => up::run(arguments),
             Self::Node(arguments) => node::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Submit(arguments) => submit::run(arguments),
+            Self::Get(arguments) => get::run(arguments),
+            Self::Top(arguments) => top::run(arguments),
+            Self::Bench(arguments) => bench::run(arguments),
         }
     }
 }

@@ -1,10 +1,118 @@
 //! `kiroa status`.
 
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use kiroa_api::proto;
+use kiroa_client::{Client, ClientOptions, ClusterStatus};
+use kiroa_types::NodeId;
+use serde_json::{Value, json};
+
+use crate::harness::format_standing;
+
 /// Print the committed height and root; exit 0 only if the cluster can take blocks.
 #[derive(Debug, clap::Args)]
-pub(crate) struct Arguments {}
+pub(crate) struct Arguments {
+    /// The cluster directory or a client bundle.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    /// First wait up to this long, such as 30s, until the cluster can take blocks.
+    #[arg(long, value_name = "TIMEOUT", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
+}
 
-#[tokio::main]
-pub(crate) async fn run(_arguments: Arguments) -> anyhow::Result<()> {
-    anyhow::bail!("not implemented yet")
+fn format_json(coordinator: NodeId, status: &ClusterStatus) -> Value {
+    let replicas = status.replicas.iter().map(|replica| {
+        json!({
+            "node": replica.node.to_string(),
+            "standing": format_standing(replica.standing),
+            "durable_height": replica.durable_height,
+        })
+    });
+    let problem = status.problem.as_ref().map(proto::Error::from);
+    json!({
+        "committed_height": status.committed.version.height,
+        "state_root": status.committed.state_root,
+        "lineage": status.committed.version.lineage,
+        "is_ready": problem.is_none(),
+        "problem": problem.map(|problem| json!({"kind": problem.kind, "message": problem.message})),
+        "coordinator": coordinator.to_string(),
+        "is_active": status.is_active,
+        "epoch": status.epoch,
+        "usable_shards": status.usable_shards,
+        "replicas": replicas.collect::<Vec<_>>(),
+    })
+}
+
+fn write_text(
+    output: &mut impl Write,
+    coordinator: NodeId,
+    status: &ClusterStatus,
+    shard_count: u16,
+) -> io::Result<()> {
+    let activity = if status.is_active {
+        "active"
+    } else {
+        "not active"
+    };
+    writeln!(
+        output,
+        "committed height  {}",
+        status.committed.version.height
+    )?;
+    writeln!(output, "state root        {}", status.committed.state_root)?;
+    writeln!(
+        output,
+        "lineage           {}",
+        status.committed.version.lineage
+    )?;
+    writeln!(output, "{coordinator:18}{activity}, epoch {}", status.epoch)?;
+    writeln!(
+        output,
+        "usable shards     {} of {shard_count}",
+        status.usable_shards.len()
+    )?;
+    status.replicas.iter().try_for_each(|replica| {
+        let standing = format_standing(replica.standing);
+        writeln!(
+            output,
+            "{:18}{standing}, durable height {}",
+            replica.node, replica.durable_height
+        )
+    })
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let options = ClientOptions {
+        timeout: arguments.wait.unwrap_or_default(),
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&arguments.dir, options)?;
+    if arguments.wait.is_some() {
+        // After a failure, the status below describes the problem.
+        client.wait_until_ready().await.ok();
+    }
+    let (index, status) = client.get_status().await?;
+    let (coordinator, mut output) = (NodeId::Coordinator(index), io::stdout());
+    match arguments.json {
+        true => writeln!(output, "{}", format_json(coordinator, &status))?,
+        false => write_text(
+            &mut output,
+            coordinator,
+            &status,
+            client.topology().shard_count,
+        )?,
+    }
+    match status.problem {
+        None => Ok(()),
+        Some(problem) => bail!("the cluster cannot take blocks: {problem}"),
+    }
 }

@@ -1,0 +1,147 @@
+//! `kiroa get`.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use kiroa_client::{Client, ClientOptions};
+use kiroa_ledger::{AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen};
+use kiroa_types::{Hash, Key};
+use serde_json::{Value, json};
+
+/// Query one record and verify its proof against the state root.
+#[derive(Debug, clap::Args)]
+#[command(
+    subcommand_value_name = "RECORD",
+    subcommand_help_heading = "Records",
+    disable_help_subcommand = true
+)]
+pub(crate) struct Arguments {
+    /// The cluster directory or a client bundle.
+    #[arg(long)]
+    dir: PathBuf,
+    /// A retained committed height [default: the latest].
+    #[arg(long, global = true)]
+    height: Option<u64>,
+    /// Print one JSON object, with the proof.
+    #[arg(long, global = true)]
+    json: bool,
+    /// Fail if no coordinator answers for this long.
+    #[arg(long, global = true, default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(subcommand)]
+    record: RecordName,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum RecordName {
+    /// The balance of an address.
+    Balance(AccountArguments),
+    /// The nonce that an address's next transaction must have.
+    Nonce {
+        /// The address, in hex.
+        address: Hash,
+    },
+    /// Whether an address is frozen.
+    Frozen(AccountArguments),
+    /// The issuer and supply of an asset.
+    Asset {
+        /// The asset's id.
+        asset: u32,
+    },
+    /// The chain id and minimum fee.
+    Config,
+    /// The bytes stored under a key.
+    Key {
+        /// The key, in hex.
+        key: Key,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+struct AccountArguments {
+    /// The address, in hex.
+    address: Hash,
+    /// The asset's id.
+    #[arg(long, default_value_t = 0)]
+    asset: u32,
+}
+
+impl RecordName {
+    fn derive_key(&self) -> Key {
+        let record = match self {
+            Self::Balance(account) => RecordId::Balance(account.asset, &account.address.0),
+            Self::Nonce { address } => RecordId::Nonce(&address.0),
+            Self::Frozen(account) => RecordId::Frozen(account.asset, &account.address.0),
+            Self::Asset { asset } => RecordId::Asset(*asset),
+            Self::Config => RecordId::Config,
+            Self::Key { key } => return *key,
+        };
+        record.derive_key()
+    }
+
+    /// Returns the record's named fields; `None` if `bytes` is not a record of this kind.
+    fn decode_fields(&self, bytes: &[u8]) -> Option<Value> {
+        Some(match self {
+            Self::Balance(_) => json!({"balance": decode_counter(bytes)?}),
+            Self::Nonce { .. } => json!({"nonce": decode_counter(bytes)?}),
+            Self::Frozen(_) => json!({"frozen": decode_frozen(bytes)?}),
+            Self::Asset { .. } | Self::Key { .. } if bytes.is_empty() => json!({}),
+            Self::Asset { .. } => {
+                let asset = AssetRecord::decode(bytes)?;
+                json!({"issuer": Hash(asset.issuer), "supply": asset.supply})
+            }
+            Self::Config => {
+                let config = ChainConfig::decode(bytes)?;
+                json!({"chain_id": config.chain_id, "min_fee": config.min_fee})
+            }
+            Self::Key { .. } => json!({"value": hex::encode(bytes)}),
+        })
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let options = ClientOptions {
+        timeout: arguments.timeout,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&arguments.dir, options)?;
+    let key = arguments.record.derive_key();
+    let (header, mut records) = client.get_records(&[key], arguments.height).await?;
+    let record = records.pop().context("the response has no record")?;
+    let value = hex::encode(&record.value);
+    let fields = (arguments.record.decode_fields(&record.value))
+        .with_context(|| format!("key {key} holds {value}, which is not a record of this kind"))?;
+    let mut output = io::stdout();
+    if arguments.json {
+        let object = json!({
+            "height": header.version.height,
+            "state_root": header.state_root,
+            "key": key,
+            "value": (!value.is_empty()).then_some(value),
+            "record": fields,
+            "proof": record.proof,
+        });
+        return Ok(writeln!(output, "{object}")?);
+    }
+    for (name, field) in fields.as_object().into_iter().flatten() {
+        writeln!(output, "{name:12}{}", field.to_string().trim_matches('"'))?;
+    }
+    let proof_kind = if value.is_empty() {
+        "exclusion (the key is absent)"
+    } else {
+        "inclusion"
+    };
+    writeln!(output, "key         {key}")?;
+    writeln!(output, "height      {}", header.version.height)?;
+    writeln!(output, "state root  {}", header.state_root)?;
+    Ok(writeln!(
+        output,
+        "proof       {proof_kind}, {} siblings, verified",
+        record.proof.siblings.len()
+    )?)
+}

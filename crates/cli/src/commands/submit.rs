@@ -1,0 +1,127 @@
+//! `kiroa submit`.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Read, Seek, Write},
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    thread,
+};
+
+use anyhow::{Context, Result};
+use futures::{Stream, stream};
+use kiroa_client::{Client, ClientOptions};
+use kiroa_types::{Block, BlockReader};
+use serde::Serialize;
+use tokio::sync::mpsc;
+
+use crate::harness::{
+    BlockLine, BlockRecord, LoadArguments, convert_to_ms, create_progress_bar, drive_load,
+};
+
+/// Blocks that are read ahead of their submission.
+const READ_AHEAD_BLOCK_COUNT: usize = 4;
+
+/// Submit the blocks of a file, and print one line for each once it is committed.
+///
+/// The command follows the active coordinator and resubmits after a failure. Repeating it is
+/// harmless: a committed block returns its original result.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The cluster directory or a client bundle.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The block file, a pipe, or `-` for standard input. A regular file is checked in full before
+    /// its first block is submitted.
+    #[arg(long, value_name = "FILE")]
+    blocks: PathBuf,
+    /// Print JSON lines.
+    #[arg(long)]
+    json: bool,
+    /// The highest height that an earlier run saw committed. A cluster below it refuses the blocks.
+    #[arg(long, default_value_t = 0, value_name = "HEIGHT")]
+    acknowledged_height: u64,
+    #[command(flatten)]
+    load: LoadArguments,
+}
+
+#[derive(Serialize)]
+struct OutputLine {
+    #[serde(flatten)]
+    block: BlockLine,
+    latency_ms: f64,
+}
+
+/// Opens `path` and, if it can be read twice, validates all its blocks.
+fn open_blocks(path: &Path) -> Result<BlockReader<BufReader<File>>> {
+    let mut file = match path == Path::new("-") {
+        true => io::stdin().as_fd().try_clone_to_owned()?.into(),
+        false => File::open(path)?,
+    };
+    let metadata = file.metadata()?;
+    if metadata.is_file() {
+        let position = file.stream_position()?;
+        let progress = create_progress_bar("checking the file", metadata.len());
+        BlockReader::new(BufReader::new(progress.wrap_read(&file)))?
+            .try_for_each(|block| block.map(drop))?;
+        file.seek(io::SeekFrom::Start(position))?;
+    }
+    Ok(BlockReader::new(BufReader::new(file))?)
+}
+
+/// Reads on a thread of its own, which may stay blocked on a pipe when the command ends.
+fn read_ahead(
+    reader: BlockReader<impl Read + Send + 'static>,
+    description: String,
+) -> impl Stream<Item = Result<Block>> {
+    let (sender, mut receiver) = mpsc::channel(READ_AHEAD_BLOCK_COUNT);
+    thread::spawn(move || {
+        for block in reader {
+            let is_failure = block.is_err();
+            let block = block.with_context(|| description.clone());
+            if sender.blocking_send(block).is_err() || is_failure {
+                return;
+            }
+        }
+    });
+    stream::poll_fn(move |context| receiver.poll_recv(context))
+}
+
+fn format_line(record: &BlockRecord, is_json: bool) -> Result<String> {
+    let block = BlockLine::from(&record.commit.result.header);
+    let latency_ms = convert_to_ms(record.get_latency());
+    Ok(match is_json {
+        true => serde_json::to_string(&OutputLine { block, latency_ms })?,
+        false => format!(
+            "height {}  state root {}  {} transactions  {latency_ms:.1} ms",
+            block.height, block.state_root, record.transaction_count
+        ),
+    })
+}
+
+#[tokio::main(worker_threads = 2)]
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let options = ClientOptions {
+        timeout: arguments.load.timeout,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&arguments.dir, options)?;
+    client.acknowledge_height(arguments.acknowledged_height);
+    let description = format!("cannot read the blocks of {}", arguments.blocks.display());
+    let reader = open_blocks(&arguments.blocks).with_context(|| description.clone())?;
+    // Standard output is line-buffered, so each line is flushed.
+    let print_record = |record| {
+        Ok(writeln!(
+            io::stdout(),
+            "{}",
+            format_line(&record, arguments.json)?
+        )?)
+    };
+    drive_load(
+        &client,
+        read_ahead(reader, description),
+        arguments.load,
+        print_record,
+    )
+    .await
+}

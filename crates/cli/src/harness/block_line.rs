@@ -1,0 +1,42 @@
+//! The JSON line that describes one block.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result};
+use kiroa_types::{Hash, Header};
+use serde::{Deserialize, Serialize};
+
+/// The fields that every executor of a block must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BlockLine {
+    pub(crate) height: u64,
+    /// Absent from the line of height 0, like `receipts_root`.
+    #[serde(default)]
+    pub(crate) block_hash: Hash,
+    pub(crate) state_root: Hash,
+    #[serde(default)]
+    pub(crate) receipts_root: Hash,
+}
+
+impl From<&Header> for BlockLine {
+    fn from(header: &Header) -> Self {
+        Self {
+            height: header.version.height,
+            block_hash: header.block_hash,
+            state_root: header.state_root,
+            receipts_root: header.receipts_root,
+        }
+    }
+}
+
+impl BlockLine {
+    /// Reads the output of `kiroa reference --json` or `kiroa submit --json`.
+    pub(crate) fn read_file(path: &Path) -> Result<Vec<Self>> {
+        let parse = || {
+            let text = fs::read(path)?;
+            let lines = serde_json::Deserializer::from_slice(&text).into_iter();
+            anyhow::Ok(lines.collect::<Result<_, _>>()?)
+        };
+        parse().with_context(|| format!("cannot read the results in {}", path.display()))
+    }
+}
