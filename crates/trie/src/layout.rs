@@ -1,14 +1,18 @@
 //! The key range of a store and its division into segments and stripes.
 
 use kiroa_types::{Key, Partitioning};
+use rayon::prelude::*;
 
-use crate::StoreError;
+use crate::{StoreError, shape::PrefixRange};
 
 /// Maximum number of segments in a partition.
 pub const MAX_SEGMENTS: usize = 1 << 16;
 
 /// A partition has at most `2^MAX_STRIPE_BITS` stripes. See `journal/trie-layout.md`.
 const MAX_STRIPE_BITS: u32 = 5;
+
+/// Work on fewer records than this stays on the calling thread.
+const MIN_PARALLEL_RECORDS: usize = 128;
 
 const RECORDS_PER_SEGMENT: u64 = 1 << 16;
 
@@ -83,4 +87,93 @@ impl Layout {
         self.check_key(key)?;
         Ok(self.find_prefix_segment(key.get_prefix()))
     }
+
+    #[inline]
+    pub(crate) fn check_key(&self, key: &Key) -> Result<(), StoreError> {
+        if self.partitioning.find_partition(key) == self.partition {
+            Ok(())
+        } else {
+            Err(StoreError::ForeignKey {
+                key: *key,
+                partition: self.partition,
+            })
+        }
+    }
+
+    #[inline]
+    pub(crate) fn find_prefix_segment(&self, prefix: u64) -> usize {
+        extract_bits(prefix, self.partitioning.prefix_bits(), self.segment_bits)
+    }
+
+    pub(crate) fn get_partition_range(&self) -> PrefixRange {
+        PrefixRange::ALL.select_part(self.partitioning.prefix_bits(), self.partition.into())
+    }
+
+    pub(crate) fn get_segment_range(
+        &self,
+        segment_index: usize,
+    ) -> Result<PrefixRange, StoreError> {
+        let segment_count = self.segment_count();
+        if segment_index >= segment_count {
+            return Err(StoreError::UnknownSegment {
+                segment_index,
+                segment_count,
+            });
+        }
+        Ok(self
+            .get_partition_range()
+            .select_part(self.segment_bits, segment_index))
+    }
+
+    #[inline]
+    fn stripe_bits(&self) -> u32 {
+        self.segment_bits.min(MAX_STRIPE_BITS)
+    }
+
+    pub(crate) fn stripe_count(&self) -> usize {
+        1 << self.stripe_bits()
+    }
+
+    #[inline]
+    pub(crate) fn find_stripe(&self, prefix: u64) -> usize {
+        extract_bits(prefix, self.partitioning.prefix_bits(), self.stripe_bits())
+    }
+
+    pub(crate) fn get_stripe_range(&self, stripe_index: usize) -> PrefixRange {
+        self.get_partition_range()
+            .select_part(self.stripe_bits(), stripe_index)
+    }
+
+    /// Divides about `item_count` items, each with the prefix of its key, among the stripes.
+    pub(crate) fn group_by_stripe<T>(
+        &self,
+        item_count: usize,
+        items: impl Iterator<Item = Result<(u64, T), StoreError>>,
+    ) -> Result<Vec<Vec<T>>, StoreError> {
+        let mean_count = item_count >> self.stripe_bits();
+        let capacity = mean_count + 4 * mean_count.isqrt();
+        let mut groups: Vec<_> = (0..self.stripe_count())
+            .map(|_| Vec::with_capacity(capacity))
+            .collect();
+        for item in items {
+            let (prefix, item) = item?;
+            groups[self.find_stripe(prefix)].push(item);
+        }
+        Ok(groups)
+    }
+}
+
+/// Calls `task` with the index and value of each of `inputs`, in parallel if they involve enough
+/// records. The error is that of the lowest index, whatever the scheduling.
+pub(crate) fn run_tasks<I: Send, O: Send>(
+    inputs: Vec<I>,
+    record_count: usize,
+    task: impl Fn(usize, I) -> Result<O, StoreError> + Sync,
+) -> Result<Vec<O>, StoreError> {
+    let run_task = |(index, input)| task(index, input);
+    if record_count < MIN_PARALLEL_RECORDS || inputs.len() < 2 {
+        return inputs.into_iter().enumerate().map(run_task).collect();
+    }
+    let results: Vec<_> = inputs.into_par_iter().enumerate().map(run_task).collect();
+    results.into_iter().collect()
 }

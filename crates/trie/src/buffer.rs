@@ -1,0 +1,148 @@
+//! A growable array that is never copied once it is large, on huge pages where they waste little.
+
+use std::{
+    alloc::{Layout, handle_alloc_error},
+    ops::{Deref, DerefMut},
+    slice,
+};
+
+use memmap2::{MmapMut, MmapOptions};
+use zerocopy::{FromBytes, IntoBytes};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Smaller buffers live on the heap.
+const MIN_MAPPED_BYTES: usize = 256 << 10;
+/// Address space that a mapping reserves. Only touched pages use memory.
+const MIN_RESERVED_BYTES: usize = 1 << 30;
+
+/// Asks the processor to start loading the cache lines of `items`.
+#[inline(always)]
+pub(crate) fn prefetch<T>(items: &[T]) {
+    let start = items.as_ptr().cast::<i8>();
+    let skipped_bytes = start.addr() % 64;
+    for offset in (0..skipped_bytes + size_of_val(items)).step_by(64) {
+        prefetch_line(start.wrapping_add(offset).wrapping_sub(skipped_bytes));
+    }
+}
+
+/// Asks the processor to start loading the cache line of `address`, which may be invalid.
+#[inline(always)]
+pub(crate) fn prefetch_line<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch never faults.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch never faults and changes no state.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+/// An array of plain data that only grows.
+#[derive(Debug)]
+pub(crate) struct Buffer<T> {
+    /// The items, until there is a mapping.
+    heap: Vec<T>,
+    mapping: Option<MmapMut>,
+    length: usize,
+}
+
+impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
+    pub(crate) fn new() -> Self {
+        Self {
+            heap: Vec::new(),
+            mapping: None,
+            length: 0,
+        }
+    }
+
+    /// Appends zeroed items until there are at least `length`.
+    #[inline]
+    pub(crate) fn grow(&mut self, length: usize) {
+        if length <= self.length {
+            return;
+        }
+        let byte_count = length * size_of::<T>();
+        if byte_count < MIN_MAPPED_BYTES {
+            self.heap.resize(length, T::new_zeroed());
+        } else if self
+            .mapping
+            .as_ref()
+            .is_none_or(|mapping| mapping.len() < byte_count)
+        {
+            self.move_to_mapping(byte_count);
+        } else if byte_count / HUGE_PAGE_BYTES > self.length * size_of::<T>() / HUGE_PAGE_BYTES {
+            self.mapping
+                .iter()
+                .for_each(|mapping| advise_huge_pages(mapping, byte_count));
+        }
+        self.length = length;
+    }
+
+    #[cold]
+    fn move_to_mapping(&mut self, byte_count: usize) {
+        let reserved_bytes = (2 * byte_count).next_multiple_of(MIN_RESERVED_BYTES);
+        let mut mapping = MmapOptions::new()
+            .len(reserved_bytes)
+            .no_reserve_swap()
+            .map_anon()
+            .unwrap_or_else(|_| {
+                handle_alloc_error(
+                    Layout::array::<u8>(reserved_bytes).expect("the size fits isize"),
+                )
+            });
+        advise_huge_pages(&mapping, byte_count);
+        let old_bytes = self[..].as_mut_bytes();
+        mapping[..old_bytes.len()].copy_from_slice(old_bytes);
+        (self.heap, self.mapping) = (Vec::new(), Some(mapping));
+    }
+}
+
+/// Requests huge pages for the first `byte_count` bytes. The partly used last one is left out until
+/// the buffer is large enough for its waste not to matter.
+#[cold]
+fn advise_huge_pages(mapping: &MmapMut, byte_count: usize) {
+    let is_large = byte_count >= 4 * HUGE_PAGE_BYTES;
+    let advised_bytes = if is_large {
+        mapping.len()
+    } else {
+        byte_count - byte_count % HUGE_PAGE_BYTES
+    };
+    // A kernel without transparent huge pages refuses, which only costs speed.
+    #[cfg(target_os = "linux")]
+    let _ = mapping.advise_range(memmap2::Advice::HugePage, 0, advised_bytes);
+    #[cfg(not(target_os = "linux"))]
+    let _ = advised_bytes;
+}
+
+impl<T: FromBytes> Deref for Buffer<T> {
+    type Target = [T];
+
+    #[inline(always)]
+    fn deref(&self) -> &[T] {
+        let start = self
+            .mapping
+            .as_ref()
+            .map_or(self.heap.as_ptr(), |mapping| mapping.as_ptr().cast());
+        // SAFETY: `grow` keeps `length` initialized items in the vector or page-aligned mapping,
+        // and any bytes are a valid `T`.
+        unsafe { slice::from_raw_parts(start, self.length) }
+    }
+}
+
+impl<T: FromBytes> DerefMut for Buffer<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        let start = self
+            .mapping
+            .as_mut()
+            .map_or(self.heap.as_mut_ptr(), |mapping| {
+                mapping.as_mut_ptr().cast()
+            });
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe { slice::from_raw_parts_mut(start, self.length) }
+    }
+}

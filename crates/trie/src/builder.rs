@@ -1,0 +1,210 @@
+//! Loading of genesis, checkpoints and snapshots.
+
+use std::sync::OnceLock;
+
+use kiroa_types::{GenesisSource, Key, StateVersion, Value};
+use parking_lot::Mutex;
+
+use crate::{
+    Layout, Store, StoreError,
+    changes::StripeChanges,
+    decode_records,
+    encoding::{parse_entries, resolve_entries},
+    layout::run_tasks,
+    record::{RecordRef, compare_keys},
+    shape::PrefixRange,
+    table::{Table, UnsortedRecords},
+    view::View,
+};
+
+/// A stripe's records: unsorted until the first write set needs to find them.
+#[derive(Debug)]
+enum Loader {
+    Unsorted(UnsortedRecords),
+    Sorted(Table),
+    /// Records were lost to this error, so the stripe must never become part of a store.
+    Failed(StoreError),
+}
+
+impl Loader {
+    fn count_records(&self) -> usize {
+        match self {
+            Self::Unsorted(records) => records.record_count(),
+            Self::Sorted(table) => table.record_count(),
+            Self::Failed(_) => 0,
+        }
+    }
+
+    fn into_table(self, range: PrefixRange) -> Result<Table, StoreError> {
+        match self {
+            Self::Unsorted(records) => records.into_table(range),
+            Self::Sorted(table) => Ok(table),
+            Self::Failed(error) => Err(error),
+        }
+    }
+
+    /// Applies the changes that `resolve` derives from the current records.
+    fn apply_changes(
+        &mut self,
+        range: PrefixRange,
+        resolve: impl FnOnce(&View<'_>) -> Result<StripeChanges, StoreError>,
+    ) -> Result<(), StoreError> {
+        let loader = std::mem::replace(self, Self::Unsorted(UnsortedRecords::default()));
+        let result = loader.into_table(range).and_then(|mut table| {
+            let changes = resolve(&View {
+                table: &table,
+                deltas: Vec::new(),
+            })?;
+            table.apply_delta(changes.to_delta(false), &mut Vec::new());
+            Ok(table)
+        });
+        *self = Self::Sorted(result.inspect_err(|error| *self = Self::Failed(error.clone()))?);
+        Ok(())
+    }
+
+    fn add_records(
+        &mut self,
+        range: PrefixRange,
+        mut records: Vec<RecordRef<'_>>,
+    ) -> Result<(), StoreError> {
+        if let Self::Unsorted(unsorted) = self {
+            unsorted.append_records(&records);
+            return Ok(());
+        }
+        records.sort_unstable_by(|left, right| compare_keys(left.0, right.0));
+        self.apply_changes(range, |view| {
+            let (mut changes, mut previous_key) =
+                (StripeChanges::with_capacity(records.len()), None);
+            for &(key, value) in &records {
+                if previous_key.replace(key) == Some(key) || !view.get_value(key).is_empty() {
+                    return Err(StoreError::DuplicateKey(*key));
+                }
+                changes.push_change(key, &[], value, None);
+            }
+            Ok(changes.finish(range))
+        })
+    }
+}
+
+/// Loads records, then becomes a [`Store`]. A key that is loaded twice is an error, at the latest
+/// from [`Self::finish`]. A refused `load_segment` input changes nothing; after any other error,
+/// drop the builder.
+#[derive(Debug)]
+pub struct StoreBuilder {
+    layout: Layout,
+    stripes: Vec<Mutex<Loader>>,
+}
+
+impl StoreBuilder {
+    /// Creates a builder without records.
+    pub fn new(layout: Layout) -> Self {
+        let create_loader = |_| Mutex::new(Loader::Unsorted(UnsortedRecords::default()));
+        Self {
+            layout,
+            stripes: (0..layout.stripe_count()).map(create_loader).collect(),
+        }
+    }
+
+    /// Adds the partition's genesis records.
+    pub fn load_genesis(&self, source: &dyn GenesisSource) -> Result<(), StoreError> {
+        let first_error = OnceLock::new();
+        source.emit_records(
+            self.layout.partitioning(),
+            self.layout.partition(),
+            &|records| {
+                if let Err(error) = self.load_records(records) {
+                    first_error.get_or_init(|| error);
+                }
+            },
+        );
+        first_error.into_inner().map_or(Ok(()), Err)
+    }
+
+    /// Adds records of the partition in any order, from any thread. Absent values are skipped.
+    pub fn load_records(&self, records: &[(Key, Value)]) -> Result<(), StoreError> {
+        let present_records =
+            records
+                .iter()
+                .filter(|(_, value)| !value.is_absent())
+                .map(|(key, value)| {
+                    self.layout.check_key(key)?;
+                    Ok((key.get_prefix(), (key, value.as_bytes())))
+                });
+        let mut groups = self
+            .layout
+            .group_by_stripe(records.len(), present_records)?;
+        // Starting at a stripe that depends on the batch keeps threads from queueing on one lock.
+        let first_index = records.first().map_or(0, |(key, _)| usize::from(key.0[31]));
+        for index in (0..groups.len()).map(|offset| (first_index + offset) % self.stripes.len()) {
+            self.add_records(index, std::mem::take(&mut groups[index]))?;
+        }
+        Ok(())
+    }
+
+    fn add_records(
+        &self,
+        stripe_index: usize,
+        records: Vec<RecordRef<'_>>,
+    ) -> Result<(), StoreError> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.stripes[stripe_index]
+            .lock()
+            .add_records(self.layout.get_stripe_range(stripe_index), records)
+    }
+
+    /// Validates and adds the result of [`Store::export_segment`], in any order, from any thread.
+    pub fn load_segment(&self, segment_index: usize, records: &[u8]) -> Result<(), StoreError> {
+        let range = self.layout.get_segment_range(segment_index)?;
+        let mut decoded: Vec<RecordRef<'_>> = Vec::with_capacity(records.len() / 41);
+        let mut offset = 0;
+        for record in decode_records(records) {
+            let (key, value) = record?;
+            let reject = |reason| Err(StoreError::Malformed { offset, reason });
+            if !range.contains(key.get_prefix()) {
+                return reject("the key is outside the segment");
+            }
+            if decoded
+                .last()
+                .is_some_and(|(previous_key, _)| compare_keys(previous_key, key).is_ge())
+            {
+                return reject("the keys are not ascending");
+            }
+            decoded.push((key, value));
+            offset += size_of::<Key>() + 1 + value.len();
+        }
+        self.add_records(self.layout.find_stripe(range.first), decoded)
+    }
+
+    /// Applies the result of [`WriteSet::encode`](crate::WriteSet::encode), without hashing, to the
+    /// segments whose index `is_selected` accepts. Those must be at the write set's base version.
+    pub fn apply_write_set(
+        &self,
+        encoded: &[u8],
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Result<(), StoreError> {
+        let groups = parse_entries(&self.layout, encoded, is_selected)?;
+        let entry_count = groups.iter().map(Vec::len).sum();
+        run_tasks(groups, entry_count, |index, entries| {
+            if entries.is_empty() {
+                return Ok(());
+            }
+            let range = self.layout.get_stripe_range(index);
+            self.stripes[index]
+                .lock()
+                .apply_changes(range, |view| resolve_entries(view, entries))
+        })?;
+        Ok(())
+    }
+
+    /// Hashes all records and returns a store whose only version is `version`.
+    pub fn finish(self, version: StateVersion) -> Result<Store, StoreError> {
+        let loaders: Vec<_> = self.stripes.into_iter().map(Mutex::into_inner).collect();
+        let record_count = loaders.iter().map(Loader::count_records).sum();
+        let tables = run_tasks(loaders, record_count, |index, loader| {
+            loader.into_table(self.layout.get_stripe_range(index))
+        })?;
+        Store::from_tables(self.layout, tables, version)
+    }
+}

@@ -1,0 +1,204 @@
+//! The reversible changes of one write set in one stripe.
+
+use kiroa_types::Key;
+
+use crate::{
+    buffer::prefetch_line,
+    layout::extract_bits,
+    record::{Slot, ValuePool, compare_keys},
+    shape::PrefixRange,
+};
+
+/// An existing record is named by this many leading key bits, and its rank among the records of
+/// the base version that share them.
+pub(crate) const REFERENCE_BITS: u32 = 40;
+
+/// The rank of a key that the base version lacks, or whose rank does not fit a byte.
+pub(crate) const NO_RANK: u8 = u8::MAX;
+
+/// The values of one key before and after a write set. They differ.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    pub(crate) key: Key,
+    old_slot: Slot,
+    new_slot: Slot,
+    /// See [`REFERENCE_BITS`].
+    pub(crate) rank: u8,
+}
+
+/// Summarizes the changes in one of a power-of-two number of equal parts of the stripe.
+#[derive(Clone, Copy, Debug, Default)]
+struct IndexEntry {
+    /// Has a bit set for each of the 32 subdivisions of the part that holds a change.
+    occupancy: u32,
+    /// Index of the part's first change, if it has one.
+    start: u32,
+}
+
+/// Sorted changes, with an index that rejects most other keys by one memory access.
+#[derive(Debug, Default)]
+pub(crate) struct StripeChanges {
+    changes: Vec<Change>,
+    pool: ValuePool,
+    added_count: isize,
+    index: Vec<IndexEntry>,
+    stripe_depth: u32,
+}
+
+impl StripeChanges {
+    pub(crate) fn with_capacity(capacity: usize) -> Self {
+        Self {
+            changes: Vec::with_capacity(capacity),
+            ..Self::default()
+        }
+    }
+
+    /// Appends a change, unless the values are equal. `key` is above all earlier keys.
+    #[inline]
+    pub(crate) fn push_change(
+        &mut self,
+        key: &Key,
+        old_value: &[u8],
+        new_value: &[u8],
+        rank: Option<usize>,
+    ) {
+        let is_unchanged = match (
+            <&[u8; 8]>::try_from(old_value),
+            <&[u8; 8]>::try_from(new_value),
+        ) {
+            (Ok(old_counter), Ok(new_counter)) => old_counter == new_counter,
+            _ => old_value == new_value,
+        };
+        if is_unchanged {
+            return;
+        }
+        self.added_count += isize::from(old_value.is_empty()) - isize::from(new_value.is_empty());
+        self.changes.push(Change {
+            key: *key,
+            old_slot: self.pool.store_value(old_value),
+            new_slot: self.pool.store_value(new_value),
+            rank: rank
+                .and_then(|rank| rank.try_into().ok())
+                .unwrap_or(NO_RANK),
+        });
+    }
+
+    /// Builds the index, after the last change.
+    pub(crate) fn finish(mut self, stripe_range: PrefixRange) -> Self {
+        if self.changes.len() < self.changes.capacity() / 8 * 7 {
+            self.changes.shrink_to_fit();
+        }
+        self.stripe_depth = stripe_range.depth;
+        if !self.changes.is_empty() {
+            self.index =
+                vec![IndexEntry::default(); self.changes.len().div_ceil(2).next_power_of_two()];
+        }
+        for start in (0..self.changes.len()).rev() {
+            let (part, bit) = self.locate_prefix(self.changes[start].key.get_prefix());
+            self.index[part] = IndexEntry {
+                occupancy: self.index[part].occupancy | bit,
+                start: start as u32,
+            };
+        }
+        self
+    }
+
+    #[inline]
+    fn locate_prefix(&self, prefix: u64) -> (usize, u32) {
+        let bit_count = self.index.len().max(1).trailing_zeros() + 5;
+        let position = extract_bits(prefix, self.stripe_depth, bit_count);
+        (position / 32, 1 << (position % 32))
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_index(&self, prefix: u64) {
+        prefetch_line(
+            self.index
+                .as_ptr()
+                .wrapping_add(self.locate_prefix(prefix).0),
+        );
+    }
+
+    /// Returns the changes that may share `REFERENCE_BITS` with `prefix`: usually none.
+    #[inline]
+    pub(crate) fn find_candidates(&self, prefix: u64) -> &[Change] {
+        let (part, bit) = self.locate_prefix(prefix);
+        let Some(entry) = self
+            .index
+            .get(part)
+            .filter(|entry| entry.occupancy & bit != 0)
+        else {
+            return &[];
+        };
+        let next_entry = self.index[part + 1..]
+            .iter()
+            .take(4)
+            .find(|entry| entry.occupancy != 0);
+        &self.changes[entry.start as usize
+            ..next_entry.map_or(self.changes.len(), |entry| entry.start as usize)]
+    }
+
+    /// Returns the view that yields the new values, or the old ones if `is_undo`.
+    #[inline]
+    pub(crate) fn to_delta(&self, is_undo: bool) -> Delta<'_> {
+        Delta {
+            changes: self,
+            is_undo,
+        }
+    }
+}
+
+/// Changes with the direction in which they apply.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Delta<'a> {
+    pub(crate) changes: &'a StripeChanges,
+    is_undo: bool,
+}
+
+impl<'a> Delta<'a> {
+    #[inline]
+    pub(crate) fn list_changes(self) -> &'a [Change] {
+        &self.changes.changes
+    }
+
+    pub(crate) fn count_added_records(self) -> isize {
+        if self.is_undo {
+            -self.changes.added_count
+        } else {
+            self.changes.added_count
+        }
+    }
+
+    /// Returns the value after `change`, which is one of this delta's.
+    #[inline]
+    pub(crate) fn get_value(self, change: &'a Change) -> &'a [u8] {
+        self.changes.pool.get_value(if self.is_undo {
+            &change.old_slot
+        } else {
+            &change.new_slot
+        })
+    }
+
+    /// Returns the value of `key` after the delta, if it changes.
+    #[inline]
+    pub(crate) fn find_value(self, key: &Key) -> Option<&'a [u8]> {
+        let candidates = self.changes.find_candidates(key.get_prefix());
+        let index = candidates
+            .binary_search_by(|change| compare_keys(&change.key, key))
+            .ok()?;
+        Some(self.get_value(&candidates[index]))
+    }
+
+    /// Returns the changes in `range`.
+    #[inline]
+    pub(crate) fn select_changes(self, range: PrefixRange) -> &'a [Change] {
+        let index_depth =
+            self.changes.stripe_depth + self.changes.index.len().max(1).trailing_zeros() + 5;
+        let candidates = if range.depth >= index_depth {
+            self.changes.find_candidates(range.first)
+        } else {
+            self.list_changes()
+        };
+        range.select_items(candidates, |change| change.key.get_prefix())
+    }
+}

@@ -1,0 +1,223 @@
+//! The compact encoding of a write set, relative to its base version.
+//!
+//! A format byte is followed by one entry for each change, in key order. Numbers are LEB128.
+//!
+//! ```text
+//! entry:  gap << 3 | is_difference << 2 | key_form,  key part,  value part
+//! ```
+//!
+//! `gap` is the difference between the first 40 bits of the key and of the previous key (or 0).
+//!
+//! | `key_form` | key part | the key is |
+//! |---|---|---|
+//! | 0 | nothing | the base version's first key with those 40 bits |
+//! | 1 | `rank u8` | the base version's key number `rank` among those |
+//! | 2 | the 32-byte key | given; `gap` must match it |
+//!
+//! If `is_difference` is set, the value part is the zigzag-encoded amount to add to the base
+//! version's counter. Otherwise it is a length byte and the value, with length 0 for a deletion.
+
+use kiroa_types::{Key, Value};
+
+use crate::{
+    Layout, StoreError,
+    changes::{NO_RANK, REFERENCE_BITS, StripeChanges},
+    record::{append_value, compare_keys, copy_value, take_key, take_value},
+    resolve::NeighborCache,
+    view::View,
+};
+
+const FORMAT_VERSION: u8 = 1;
+const PREFIX_SHIFT: u32 = 64 - REFERENCE_BITS;
+const FIRST_KEY: u64 = 0;
+const RANKED_KEY: u64 = 1;
+const FULL_KEY: u64 = 2;
+const KEY_FORM_MASK: u64 = 3;
+const DIFFERENCE_FLAG: u64 = 4;
+const GAP_SHIFT: u32 = 3;
+
+#[derive(Clone, Copy)]
+enum KeyPart<'a> {
+    Rank(u8),
+    Full(&'a Key),
+}
+
+#[derive(Clone, Copy)]
+enum ValuePart<'a> {
+    Difference(u64),
+    Full(&'a [u8]),
+}
+
+/// One parsed entry, not yet compared with the base version.
+pub(crate) struct Entry<'a> {
+    offset: usize,
+    /// The key's first `REFERENCE_BITS`, followed by zeros.
+    prefix: u64,
+    key: KeyPart<'a>,
+    value: ValuePart<'a>,
+}
+
+#[inline]
+fn append_number(bytes: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline]
+fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f).checked_mul(1 << shift)?;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+/// Returns the zigzag-encoded difference between two counters, if it is shorter than a counter.
+#[inline]
+fn encode_difference(old_value: &[u8], new_value: &[u8]) -> Option<u64> {
+    let old_counter = if old_value.is_empty() {
+        0
+    } else {
+        u64::from_le_bytes(old_value.try_into().ok()?)
+    };
+    let difference =
+        u64::from_le_bytes(new_value.try_into().ok()?).wrapping_sub(old_counter) as i64;
+    Some((difference << 1 ^ difference >> 63) as u64).filter(|zigzag| zigzag >> 56 == 0)
+}
+
+pub(crate) fn encode_changes(stripes: &[StripeChanges], change_count: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(1 + 10 * change_count);
+    bytes.push(FORMAT_VERSION);
+    let mut previous_reference = 0;
+    for stripe in stripes {
+        let (redo, undo) = (stripe.to_delta(false), stripe.to_delta(true));
+        for change in redo.list_changes() {
+            let reference = change.key.get_prefix() >> PREFIX_SHIFT;
+            let gap = reference - std::mem::replace(&mut previous_reference, reference);
+            let difference = encode_difference(undo.get_value(change), redo.get_value(change));
+            let header = gap << GAP_SHIFT | difference.map_or(0, |_| DIFFERENCE_FLAG);
+            match change.rank {
+                0 => append_number(&mut bytes, header | FIRST_KEY),
+                NO_RANK => {
+                    append_number(&mut bytes, header | FULL_KEY);
+                    bytes.extend_from_slice(&change.key.0);
+                }
+                rank => {
+                    append_number(&mut bytes, header | RANKED_KEY);
+                    bytes.push(rank);
+                }
+            }
+            match difference {
+                Some(zigzag) => append_number(&mut bytes, zigzag),
+                None => append_value(&mut bytes, redo.get_value(change)),
+            }
+        }
+    }
+    bytes
+}
+
+#[inline]
+fn take_entry<'a>(bytes: &mut &'a [u8], offset: usize, previous_prefix: u64) -> Option<Entry<'a>> {
+    let header = take_number(bytes)?;
+    let prefix =
+        previous_prefix.checked_add((header >> GAP_SHIFT).checked_mul(1 << PREFIX_SHIFT)?)?;
+    let key = match header & KEY_FORM_MASK {
+        FIRST_KEY => KeyPart::Rank(0),
+        RANKED_KEY => KeyPart::Rank(*bytes.split_off_first()?),
+        FULL_KEY => KeyPart::Full(
+            take_key(bytes).filter(|key| (key.get_prefix() ^ prefix) >> PREFIX_SHIFT == 0)?,
+        ),
+        _ => return None,
+    };
+    let value = if header & DIFFERENCE_FLAG == 0 {
+        ValuePart::Full(take_value(bytes)?)
+    } else {
+        let zigzag = take_number(bytes)?;
+        ValuePart::Difference(zigzag >> 1 ^ (zigzag & 1).wrapping_neg())
+    };
+    Some(Entry {
+        offset,
+        prefix,
+        key,
+        value,
+    })
+}
+
+/// Parses `encoded`, and returns for each stripe the entries of the selected segments.
+pub(crate) fn parse_entries<'a>(
+    layout: &Layout,
+    encoded: &'a [u8],
+    is_selected: impl Fn(usize) -> bool,
+) -> Result<Vec<Vec<Entry<'a>>>, StoreError> {
+    let Some((&FORMAT_VERSION, mut rest)) = encoded.split_first() else {
+        return Err(StoreError::Malformed {
+            offset: 0,
+            reason: "the write set's format version is not 1",
+        });
+    };
+    let partition_range = layout.get_partition_range();
+    let mut groups: Vec<_> = (0..layout.stripe_count()).map(|_| Vec::new()).collect();
+    let mut prefix = 0;
+    while !rest.is_empty() {
+        let offset = encoded.len() - rest.len();
+        let reject = |reason| StoreError::Malformed { offset, reason };
+        let entry = take_entry(&mut rest, offset, prefix)
+            .ok_or_else(|| reject("the entry is truncated or invalid"))?;
+        prefix = entry.prefix;
+        if !partition_range.contains(prefix) {
+            return Err(reject("the key is outside the partition"));
+        }
+        if is_selected(layout.find_prefix_segment(prefix)) {
+            groups[layout.find_stripe(prefix)].push(entry);
+        }
+    }
+    Ok(groups)
+}
+
+/// Resolves one stripe's `entries` against the base version in `view`.
+pub(crate) fn resolve_entries(
+    view: &View<'_>,
+    entries: Vec<Entry<'_>>,
+) -> Result<StripeChanges, StoreError> {
+    let mut changes = StripeChanges::with_capacity(entries.len());
+    let mut neighbors = NeighborCache::new(view);
+    let mut previous_key = None;
+    for entry in view.iter_prefetched(&entries, |entry| entry.prefix) {
+        let reject = |reason| StoreError::Malformed {
+            offset: entry.offset,
+            reason,
+        };
+        let (key, (old_value, rank)) = match entry.key {
+            KeyPart::Full(key) => (key, neighbors.find_record(key)),
+            KeyPart::Rank(rank) => match neighbors
+                .list_neighbors(entry.prefix)
+                .get(usize::from(rank))
+            {
+                Some(&(key, old_value)) => (key, (old_value, Some(rank.into()))),
+                None => return Err(reject("the base version lacks the referenced key")),
+            },
+        };
+        if previous_key
+            .replace(key)
+            .is_some_and(|previous_key| compare_keys(previous_key, key).is_ge())
+        {
+            return Err(reject("the keys are not ascending"));
+        }
+        let new_value = match entry.value {
+            ValuePart::Full(value) => copy_value(value),
+            ValuePart::Difference(difference) => match copy_value(old_value).to_counter() {
+                Some(counter) => Value::from_counter(counter.wrapping_add(difference)),
+                None => return Err(reject("the base version's value is not a counter")),
+            },
+        };
+        changes.push_change(key, old_value, new_value.as_bytes(), rank);
+    }
+    Ok(changes.finish(view.table.shape().range))
+}

@@ -1,0 +1,129 @@
+//! The stored trie nodes of one stripe: every node from its root down to its buckets.
+
+use std::cell::RefCell;
+
+use kiroa_types::{Hash, hash_pairs};
+
+use crate::{
+    buffer::{Buffer, prefetch_line},
+    node::{find_trivial_parent, tag_digest},
+    subtree_hasher::SubtreeHasher,
+    table::Table,
+};
+
+/// Buckets or parents hashed together: enough to fill the lanes, few enough to stay in cache.
+const BATCH_SIZE: usize = 128;
+
+#[derive(Default)]
+struct Scratch {
+    hasher: SubtreeHasher,
+    parents: Vec<usize>,
+    pairs: Vec<[Hash; 2]>,
+    digests: Vec<Hash>,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// The nodes of a table's shape, in heap order. Two siblings share a cache line, which is exactly
+/// their parent's preimage.
+#[derive(Debug)]
+pub(crate) struct HashTree {
+    nodes: Buffer<Hash>,
+}
+
+impl HashTree {
+    /// Hashes all of `table`.
+    pub(crate) fn build(table: &Table) -> Self {
+        let bucket_count = table.shape().bucket_count;
+        let mut tree = Self {
+            nodes: Buffer::new(),
+        };
+        tree.update_buckets(table, (bucket_count..2 * bucket_count).collect());
+        tree
+    }
+
+    /// Returns the nodes. Those beyond the table's shape are stale.
+    pub(crate) fn as_nodes(&self) -> &[Hash] {
+        &self.nodes
+    }
+
+    /// Rehashes the buckets that hold `dirty_prefixes`, and their ancestors.
+    pub(crate) fn update_prefixes(&mut self, table: &Table, dirty_prefixes: &[u64]) {
+        let mut buckets: Vec<_> = dirty_prefixes
+            .iter()
+            .map(|&prefix| table.shape().find_bucket(prefix))
+            .collect();
+        // The input is a few sorted runs, which the stable sort merges in linear time.
+        buckets.sort();
+        buckets.dedup();
+        self.update_buckets(table, buckets);
+    }
+
+    /// Rehashes `buckets`, which are ascending, and their ancestors.
+    fn update_buckets(&mut self, table: &Table, mut buckets: Vec<usize>) {
+        let bucket_count = table.shape().bucket_count;
+        self.nodes.grow(2 * bucket_count);
+        SCRATCH.with_borrow_mut(|scratch| {
+            for batch in buckets.chunks(BATCH_SIZE) {
+                self.hash_buckets(table, batch, &mut scratch.hasher);
+            }
+            // Buckets are on two levels. The parents of the deeper ones precede the others.
+            let upper_count = buckets.partition_point(|&node| node < 2 << bucket_count.ilog2());
+            let mut level = buckets.split_off(upper_count);
+            self.hash_parents(&mut level, scratch);
+            level.append(&mut buckets);
+            while level.first().is_some_and(|&node| node > 1) {
+                self.hash_parents(&mut level, scratch);
+            }
+        });
+    }
+
+    fn hash_buckets(&mut self, table: &Table, buckets: &[usize], hasher: &mut SubtreeHasher) {
+        for &node in buckets {
+            for ancestor_level in 0..8 {
+                prefetch_line(&self.nodes[node >> ancestor_level]);
+            }
+            let records = table
+                .get_bucket(node)
+                .iter()
+                .map(|record| table.borrow_record(record));
+            hasher.push_subtree(table.shape().get_range(node).depth, records);
+        }
+        for (&node, hash) in buckets.iter().zip(hasher.hash_subtrees()) {
+            self.nodes[node] = *hash;
+        }
+    }
+
+    /// Replaces the ascending nodes of `level` with their parents, and rehashes those.
+    fn hash_parents(&mut self, level: &mut Vec<usize>, scratch: &mut Scratch) {
+        level.iter_mut().for_each(|node| *node /= 2);
+        level.dedup();
+        let Scratch {
+            parents,
+            pairs,
+            digests,
+            ..
+        } = scratch;
+        let nodes = &mut self.nodes[..];
+        for batch in level.chunks(BATCH_SIZE) {
+            parents.clear();
+            pairs.clear();
+            for &parent in batch {
+                let children = &nodes.as_chunks().0[parent];
+                if let Some(hash) = find_trivial_parent(children) {
+                    nodes[parent] = hash;
+                } else {
+                    pairs.push(*children);
+                    parents.push(parent);
+                }
+            }
+            digests.resize(pairs.len(), Hash::ZERO);
+            hash_pairs(pairs, digests);
+            for (&parent, digest) in parents.iter().zip(&*digests) {
+                nodes[parent] = tag_digest(*digest, false);
+            }
+        }
+    }
+}

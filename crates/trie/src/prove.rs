@@ -1,0 +1,121 @@
+//! Proofs at any retained version. Stored nodes are used wherever the version agrees with the
+//! cursor; the others are recomputed from records.
+
+use kiroa_types::{Hash, Key, StateVersion, SubtreeRoot};
+
+use crate::{
+    PartialProof, Proof, ProofLeaf, Store, StoreError,
+    node::{get_bit, hash_parent, is_leaf},
+    record::RecordRef,
+    store::list_stripe_roots,
+    stripe::Reader,
+    subtree_hasher::SubtreeHasher,
+    view::View,
+};
+
+impl Store {
+    /// Returns the path from the partition's root towards `key` at `version`, which it hashes if
+    /// necessary. The cost grows with the distance from the version hashed last.
+    pub fn prove(&self, version: StateVersion, key: &Key) -> Result<PartialProof, StoreError> {
+        self.layout.check_key(key)?;
+        let version = self.find_version(version)?;
+        self.hash_lineage(&version)?;
+        let stripe_index = self.layout.find_stripe(key.get_prefix());
+        let top_nodes = version.summaries[stripe_index]
+            .get()
+            .map_or(&[][..], |summary| &summary.top_nodes);
+        let mut proof =
+            Reader::new(&version).view_nodes(&self.stripes[stripe_index], |view, nodes| {
+                let hasher = SubtreeHasher::default();
+                Prover {
+                    view,
+                    nodes,
+                    top_nodes,
+                    hasher,
+                    records: Vec::new(),
+                }
+                .prove_key(key)
+            })?;
+        proof.prepend_subtrees(&list_stripe_roots(&version), stripe_index);
+        Ok(PartialProof(proof))
+    }
+}
+
+/// Proves a key within one stripe.
+struct Prover<'a> {
+    view: &'a View<'a>,
+    /// The hash tree at the cursor.
+    nodes: &'a [Hash],
+    /// The first entries of the hash tree at the proof's version.
+    top_nodes: &'a [Hash],
+    hasher: SubtreeHasher,
+    records: Vec<RecordRef<'a>>,
+}
+
+impl Prover<'_> {
+    fn prove_key(mut self, key: &Key) -> Proof {
+        let shape = self.view.table.shape();
+        let mut node = shape.find_bucket(key.get_prefix());
+        let mut proof = self.prove_in_bucket(key, node);
+        while node > 1 {
+            proof.prepend_sibling(&self.compute_subtree(node ^ 1));
+            node /= 2;
+        }
+        proof
+    }
+
+    fn prove_in_bucket(&mut self, key: &Key, node: usize) -> Proof {
+        let range = self.view.table.shape().get_range(node);
+        self.view.collect_records(range, &mut self.records);
+        let (mut records, mut depth) = (&self.records[..], range.depth);
+        while records.len() > 1 {
+            let left_count = records.partition_point(|(key, _)| get_bit(key, depth as usize) == 0);
+            let children = [&records[..left_count], &records[left_count..]];
+            let bit = get_bit(key, depth as usize);
+            (records, depth) = (children[bit], depth + 1);
+            self.hasher
+                .push_subtree(depth, children[1 - bit].iter().copied());
+        }
+        Proof {
+            siblings: self.hasher.hash_subtrees().to_vec(),
+            leaf: records.first().map(|&(&key, value)| ProofLeaf {
+                key,
+                value_hash: Hash::digest(value),
+            }),
+        }
+    }
+
+    fn compute_subtree(&mut self, node: usize) -> SubtreeRoot {
+        let hash = self.compute_hash(node);
+        if is_leaf(&hash) {
+            self.view
+                .collect_records(self.view.table.shape().get_range(node), &mut self.records);
+            let (&key, value) = self.records[0];
+            SubtreeRoot::Leaf {
+                key,
+                value_hash: Hash::digest(value),
+            }
+        } else if hash == Hash::ZERO {
+            SubtreeRoot::Empty
+        } else {
+            SubtreeRoot::Internal(hash)
+        }
+    }
+
+    fn compute_hash(&mut self, node: usize) -> Hash {
+        let shape = self.view.table.shape();
+        let range = shape.get_range(node);
+        if let Some(hash) = self.top_nodes.get(node) {
+            *hash
+        } else if !self.view.has_changes(range) {
+            self.nodes[node]
+        } else if node < shape.bucket_count {
+            hash_parent(&[self.compute_hash(2 * node), self.compute_hash(2 * node + 1)])
+        } else {
+            self.view.collect_records(range, &mut self.records);
+            self.hasher
+                .push_subtree(range.depth, self.records.iter().copied());
+            self.hasher.hash_subtrees()[0]
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Fixed-size records in memory, and packed records in segments.
+
+use kiroa_types::{Key, Value, limits::MAX_VALUE_BYTES};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::StoreError;
+
+/// A key with a value that is not absent.
+pub(crate) type RecordRef<'a> = (&'a Key, &'a [u8]);
+
+/// A value of up to 8 bytes, zero-padded, or the index of a longer one in a [`ValuePool`].
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Slot {
+    length: u8,
+    payload: [u8; 8],
+}
+
+impl Slot {
+    #[inline]
+    pub(crate) fn is_absent(&self) -> bool {
+        self.length == 0
+    }
+
+    #[inline]
+    fn get_pool_index(&self) -> Option<usize> {
+        (self.length > 8).then(|| u64::from_le_bytes(self.payload) as usize)
+    }
+}
+
+/// A key and its value in 41 bytes.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Record {
+    pub(crate) key: Key,
+    pub(crate) slot: Slot,
+}
+
+/// Compares keys, usually by one integer comparison.
+#[inline]
+pub(crate) fn compare_keys(left: &Key, right: &Key) -> std::cmp::Ordering {
+    left.get_prefix().cmp(&right.get_prefix()).then_with(|| {
+        let get_words = |key: &Key| {
+            let words: [[u8; 16]; 2] = zerocopy::transmute!(key.0);
+            words.map(u128::from_be_bytes)
+        };
+        get_words(left).cmp(&get_words(right))
+    })
+}
+
+/// Holds the values that do not fit a [`Slot`].
+#[derive(Debug, Default)]
+pub(crate) struct ValuePool {
+    values: Vec<[u8; MAX_VALUE_BYTES]>,
+    free_indexes: Vec<usize>,
+}
+
+impl ValuePool {
+    /// Stores `value`, which has at most [`MAX_VALUE_BYTES`].
+    #[inline]
+    pub(crate) fn store_value(&mut self, value: &[u8]) -> Slot {
+        let payload = value
+            .try_into()
+            .unwrap_or_else(|_| self.store_other_length(value));
+        Slot {
+            length: value.len() as u8,
+            payload,
+        }
+    }
+
+    fn store_other_length(&mut self, value: &[u8]) -> [u8; 8] {
+        let mut payload = [0; 8];
+        if value.len() <= payload.len() {
+            payload[..value.len()].copy_from_slice(value);
+            return payload;
+        }
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.values.push([0; MAX_VALUE_BYTES]);
+            self.values.len() - 1
+        });
+        self.values[index][..value.len()].copy_from_slice(value);
+        (index as u64).to_le_bytes()
+    }
+
+    #[inline]
+    pub(crate) fn get_value<'a>(&'a self, slot: &'a Slot) -> &'a [u8] {
+        match slot.get_pool_index() {
+            None => &slot.payload[..slot.length.into()],
+            Some(index) => &self.values[index][..slot.length.into()],
+        }
+    }
+
+    #[inline]
+    pub(crate) fn release_value(&mut self, slot: Slot) {
+        if let Some(index) = slot.get_pool_index() {
+            self.free_indexes.push(index);
+        }
+    }
+}
+
+/// Appends a length byte and `value`.
+#[inline]
+pub(crate) fn append_value(bytes: &mut Vec<u8>, value: &[u8]) {
+    bytes.push(value.len() as u8);
+    // A copy of constant size is one instruction instead of a call.
+    match <&[u8; 8]>::try_from(value) {
+        Ok(counter) => bytes.extend_from_slice(counter),
+        Err(_) => bytes.extend_from_slice(value),
+    }
+}
+
+#[inline]
+pub(crate) fn append_record(bytes: &mut Vec<u8>, (key, value): RecordRef<'_>) {
+    bytes.extend_from_slice(&key.0);
+    append_value(bytes, value);
+}
+
+/// Removes a length byte and a value in the normal form of [`Value`] from the front of `bytes`.
+#[inline]
+pub(crate) fn take_value<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = *bytes.split_off_first()?;
+    let value = bytes.split_off(..usize::from(length))?;
+    (value.len() <= MAX_VALUE_BYTES && *value != [0; 8]).then_some(value)
+}
+
+#[inline]
+pub(crate) fn take_key<'a>(bytes: &mut &'a [u8]) -> Option<&'a Key> {
+    Key::ref_from_bytes(bytes.split_off(..size_of::<Key>())?).ok()
+}
+
+/// Copies a value that a list or the store has already validated.
+#[inline]
+pub(crate) fn copy_value(value: &[u8]) -> Value {
+    Value::new(value).expect("stored values have at most MAX_VALUE_BYTES")
+}
+
+/// Iterates over packed records, such as an exported segment. It ends after the first error.
+pub fn decode_records(records: &[u8]) -> impl Iterator<Item = Result<(&Key, &[u8]), StoreError>> {
+    let mut rest = records;
+    std::iter::from_fn(move || {
+        if rest.is_empty() {
+            return None;
+        }
+        let offset = records.len() - rest.len();
+        let record = take_key(&mut rest).zip(take_value(&mut rest));
+        Some(
+            record
+                .filter(|(_, value)| !value.is_empty())
+                .ok_or_else(|| {
+                    rest = &[];
+                    StoreError::Malformed {
+                        offset,
+                        reason: "the record is truncated or its value is invalid",
+                    }
+                }),
+        )
+    })
+}

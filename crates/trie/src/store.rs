@@ -1,0 +1,210 @@
+//! The store and the life cycle of its versions.
+
+use std::{fmt, sync::Arc};
+
+use kiroa_types::{StateVersion, SubtreeRoot};
+use parking_lot::RwLock;
+
+use crate::{
+    Layout, StoreError, WriteSet,
+    layout::run_tasks,
+    node::fold_subtrees,
+    stripe::Stripe,
+    table::Table,
+    version::{Edge, Version},
+};
+
+/// A tree of versions above an oldest retained one. Share it in an `Arc`.
+///
+/// Reads are fastest within a few versions of the one hashed last: each version in between adds
+/// a lookup.
+pub struct Store {
+    pub(crate) layout: Layout,
+    pub(crate) stripes: Vec<Stripe>,
+    /// The retained versions in staging order, so a parent precedes its children.
+    versions: RwLock<Vec<Arc<Version>>>,
+}
+
+fn find_position(versions: &[Arc<Version>], id: StateVersion) -> Result<usize, StoreError> {
+    versions
+        .iter()
+        .rposition(|version| version.id == id)
+        .ok_or(StoreError::UnknownVersion(id))
+}
+
+/// Lists the roots of the stripes of `version`, which are all hashed.
+pub(crate) fn list_stripe_roots(version: &Version) -> Vec<SubtreeRoot> {
+    version
+        .summaries
+        .iter()
+        .map(|summary| summary.get().expect("every stripe is hashed").root)
+        .collect()
+}
+
+impl Store {
+    /// Hashes `tables`, one for each stripe.
+    pub(crate) fn from_tables(
+        layout: Layout,
+        tables: Vec<Table>,
+        id: StateVersion,
+    ) -> Result<Self, StoreError> {
+        let record_count = tables.iter().map(Table::record_count).sum();
+        let version = Version::new(id, record_count as u64, tables.len(), None);
+        let stripes = run_tasks(tables, record_count, |index, table| {
+            Ok(Stripe::new(index, table, &version))
+        })?;
+        Ok(Self {
+            layout,
+            stripes,
+            versions: RwLock::new(vec![version]),
+        })
+    }
+
+    /// Returns the key range and segments.
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// Returns the oldest retained version.
+    pub fn get_oldest_version(&self) -> StateVersion {
+        self.versions.read()[0].id
+    }
+
+    /// Returns whether `version` is retained.
+    pub fn contains_version(&self, version: StateVersion) -> bool {
+        find_position(&self.versions.read(), version).is_ok()
+    }
+
+    /// Returns the number of records at `version`.
+    pub fn count_records(&self, version: StateVersion) -> Result<u64, StoreError> {
+        Ok(self.find_version(version)?.record_count)
+    }
+
+    pub(crate) fn find_version(&self, id: StateVersion) -> Result<Arc<Version>, StoreError> {
+        let versions = self.versions.read();
+        Ok(versions[find_position(&versions, id)?].clone())
+    }
+
+    /// Adds `version` as a child of `base`, in constant time. It serves reads at once.
+    pub fn stage(
+        &self,
+        base: StateVersion,
+        version: StateVersion,
+        write_set: WriteSet,
+    ) -> Result<(), StoreError> {
+        let mut versions = self.versions.write();
+        let parent = versions[find_position(&versions, base)?].clone();
+        if write_set.base() != base || write_set.layout() != self.layout {
+            return Err(StoreError::WrongBase(base));
+        }
+        if find_position(&versions, version).is_ok() {
+            return Err(StoreError::AlreadyStaged(version));
+        }
+        let record_count = parent
+            .record_count
+            .saturating_add_signed(write_set.count_added_records());
+        versions.push(Version::new(
+            version,
+            record_count,
+            self.stripes.len(),
+            Some(Edge { parent, write_set }),
+        ));
+        Ok(())
+    }
+
+    /// Returns the root at `version`, hashing it and its unhashed ancestors on the first call.
+    pub fn compute_root(&self, version: StateVersion) -> Result<SubtreeRoot, StoreError> {
+        self.hash_lineage(&self.find_version(version)?)
+    }
+
+    pub(crate) fn hash_lineage(&self, version: &Arc<Version>) -> Result<SubtreeRoot, StoreError> {
+        if let Some(root) = version.root.get() {
+            return Ok(*root);
+        }
+        // Ancestors go first: hashing one later would move every cursor back and forth.
+        let get_unhashed_parent = |child: &Arc<Version>| {
+            child
+                .get_edge()
+                .map(|edge| edge.parent)
+                .filter(|parent| parent.root.get().is_none())
+        };
+        let ancestors: Vec<_> =
+            std::iter::successors(get_unhashed_parent(version), get_unhashed_parent).collect();
+        for ancestor in ancestors.iter().rev() {
+            // The only failure is the ancestor's removal, after which its root is not needed.
+            let _ = self.hash_version(ancestor);
+        }
+        self.hash_version(version)
+    }
+
+    fn hash_version(&self, version: &Arc<Version>) -> Result<SubtreeRoot, StoreError> {
+        let change_count = version.get_edge().map_or(0, |edge| edge.write_set.len());
+        run_tasks(self.stripes.iter().collect(), change_count, |_, stripe| {
+            stripe.hash_version(version)
+        })?;
+        Ok(*version
+            .root
+            .get_or_init(|| fold_subtrees(&list_stripe_roots(version))))
+    }
+
+    /// Removes `version` and its descendants. Cheap.
+    pub fn discard(&self, version: StateVersion) -> Result<(), StoreError> {
+        let mut versions = self.versions.write();
+        match find_position(&versions, version)? {
+            0 => return Err(StoreError::OldestVersion(version)),
+            position => versions[position].mark_removed(),
+        }
+        remove_orphans(&mut versions, 0);
+        Ok(())
+    }
+
+    /// Makes `version` the oldest retained one and removes all that do not descend from it.
+    /// Cheap if the version hashed last is `version` or a descendant; otherwise it hashes.
+    pub fn prune(&self, version: StateVersion) -> Result<(), StoreError> {
+        let oldest = {
+            let mut versions = self.versions.write();
+            let position = find_position(&versions, version)?;
+            versions[..position]
+                .iter()
+                .for_each(|older| older.mark_removed());
+            remove_orphans(&mut versions, position);
+            versions[0].clone()
+        };
+        let stripes = self
+            .stripes
+            .iter()
+            .filter(|stripe| stripe.has_removed_cursor())
+            .collect();
+        let change_count = oldest.get_edge().map_or(0, |edge| edge.write_set.len());
+        // A failure means that a concurrent call pruned `oldest` as well; that call finishes the job.
+        if run_tasks(stripes, change_count, |_, stripe| {
+            stripe.reset_cursor(&oldest)
+        })
+        .is_ok()
+        {
+            oldest.cut_edge();
+        }
+        Ok(())
+    }
+}
+
+/// Drops the marked versions from `versions`, with those of their descendants that do not descend
+/// from the one at `oldest_position`.
+fn remove_orphans(versions: &mut Vec<Arc<Version>>, oldest_position: usize) {
+    for version in &versions[oldest_position + 1..] {
+        if !version.has_retained_parent() {
+            version.mark_removed();
+        }
+    }
+    versions.retain(|version| !version.is_removed());
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Store")
+            .field("layout", &self.layout)
+            .field("oldest_version", &self.get_oldest_version())
+            .finish_non_exhaustive()
+    }
+}

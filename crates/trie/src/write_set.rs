@@ -1,0 +1,103 @@
+//! The canonical changes of one block.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use kiroa_types::{Hash, Key, StateVersion};
+
+use crate::{
+    Layout,
+    changes::StripeChanges,
+    encoding::encode_changes,
+    record::{Record, append_record},
+};
+
+struct Contents {
+    layout: Layout,
+    base: StateVersion,
+    stripes: Vec<StripeChanges>,
+}
+
+/// The canonical changes of one block in one partition. Cloning is cheap.
+#[derive(Clone)]
+pub struct WriteSet(Arc<Contents>);
+
+impl WriteSet {
+    pub(crate) fn new(layout: Layout, base: StateVersion, stripes: Vec<StripeChanges>) -> Self {
+        Self(Arc::new(Contents {
+            layout,
+            base,
+            stripes,
+        }))
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        self.0.layout
+    }
+
+    pub(crate) fn stripes(&self) -> &[StripeChanges] {
+        &self.0.stripes
+    }
+
+    pub(crate) fn count_added_records(&self) -> i64 {
+        self.stripes()
+            .iter()
+            .map(|stripe| stripe.to_delta(false).count_added_records() as i64)
+            .sum()
+    }
+
+    /// Returns the version that the changes apply to.
+    pub fn base(&self) -> StateVersion {
+        self.0.base
+    }
+
+    /// Returns the number of changed keys.
+    pub fn len(&self) -> usize {
+        self.stripes()
+            .iter()
+            .map(|stripe| stripe.to_delta(false).list_changes().len())
+            .sum()
+    }
+
+    /// Returns whether no key changes.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Iterates over the changed keys, ascending, with their new values; empty means deleted.
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &[u8])> {
+        self.stripes().iter().flat_map(|stripe| {
+            let delta = stripe.to_delta(false);
+            delta
+                .list_changes()
+                .iter()
+                .map(move |change| (&change.key, delta.get_value(change)))
+        })
+    }
+
+    /// Computes the digest of the changes, each as `key, length u8, new value`.
+    pub fn digest(&self) -> Hash {
+        let mut bytes = Vec::with_capacity(self.len() * size_of::<Record>());
+        self.iter()
+            .for_each(|record| append_record(&mut bytes, record));
+        Hash::digest(&bytes)
+    }
+
+    /// Encodes the changes relative to the base version, in about 7 bytes for an existing counter.
+    /// The bytes depend only on the base version's records and the changes. They do not name the
+    /// base version, and decoding them against another one can succeed with other values.
+    pub fn encode(&self) -> Bytes {
+        encode_changes(self.stripes(), self.len()).into()
+    }
+}
+
+impl fmt::Debug for WriteSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "WriteSet({} changes on {})",
+            self.len(),
+            self.base()
+        )
+    }
+}

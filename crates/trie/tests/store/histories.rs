@@ -1,0 +1,204 @@
+//! Random histories of staging, forks, hashing, discarding and pruning (P1, P2).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiroa_trie::{Store, StoreError};
+use kiroa_types::{Hash, Key, StateVersion, Value};
+use proptest::prelude::{ProptestConfig, proptest};
+use proptest::sample::select;
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use crate::model::*;
+
+struct History {
+    rng: StdRng,
+    keys: Vec<Key>,
+    stores: Vec<Store>,
+    /// The records and the ancestors, itself included, of each retained version.
+    versions: BTreeMap<StateVersion, (Records, BTreeSet<StateVersion>)>,
+}
+
+impl History {
+    fn stage_child(&mut self, base: StateVersion) {
+        let block = draw_block(&mut self.rng, &self.keys);
+        let version = base.derive_child(&Hash(self.rng.random()));
+        let (base_records, ancestors) = &self.versions[&base];
+        let records = apply_block(base_records, &block);
+        for store in &self.stores {
+            let write_set = store
+                .resolve(base, &list_updates(store.layout(), &block))
+                .unwrap();
+            let changed_keys = block.keys().filter(|key| {
+                store.layout().find_segment(key).is_ok()
+                    && records.get(key) != base_records.get(key)
+            });
+            let expected =
+                changed_keys.map(|key| (key, records.get(key).map_or(&[][..], Value::as_bytes)));
+            assert!(write_set.iter().eq(expected));
+            let decoded = store.decode_write_set(base, &write_set.encode()).unwrap();
+            assert_eq!(
+                (decoded.digest(), decoded.encode()),
+                (write_set.digest(), write_set.encode())
+            );
+            store
+                .stage(
+                    base,
+                    version,
+                    if self.rng.random() {
+                        decoded
+                    } else {
+                        write_set
+                    },
+                )
+                .unwrap();
+        }
+        self.versions
+            .insert(version, (records, ancestors | &[version].into()));
+    }
+
+    /// Keeps the descendants of `version` if `is_prune`, and otherwise the other versions.
+    fn remove_versions(&mut self, version: StateVersion, is_prune: bool) {
+        for store in &self.stores {
+            if is_prune {
+                store.prune(version)
+            } else {
+                store.discard(version)
+            }
+            .unwrap();
+        }
+        self.versions.retain(|&other, (_, ancestors)| {
+            let is_retained = ancestors.contains(&version) == is_prune;
+            let error = self.stores[0].read(other, &[]).err();
+            assert_eq!(
+                error,
+                (!is_retained).then_some(StoreError::UnknownVersion(other))
+            );
+            is_retained
+        });
+    }
+
+    fn run_step(&mut self) {
+        let version = *self.versions.keys().choose(&mut self.rng).unwrap();
+        let records = &self.versions[&version].0;
+        match self.rng.random_range(0..14) {
+            0..3 => self.stage_child(version),
+            3..6 => self.stage_child(*self.versions.keys().last().unwrap()),
+            6 if version != self.stores[0].get_oldest_version() => {
+                self.remove_versions(version, false)
+            }
+            7 => self.remove_versions(version, true),
+            8..11 => self
+                .stores
+                .iter()
+                .for_each(|store| check_records(store, version, records, &self.keys)),
+            _ => {
+                let mut keys: Vec<_> = self
+                    .keys
+                    .choose_multiple(&mut self.rng, 8)
+                    .copied()
+                    .collect();
+                keys.push(Hash(self.rng.random()));
+                check_proofs(&self.stores, version, records, &keys);
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 200, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn every_version_of_a_random_history_matches_the_model_and_nomt(
+        seed: u64,
+        partition_count in select(&[1, 1, 2, 4, 16, 256][..]),
+        segment_count in select(&[1, 2, 64][..]),
+        key_count in select(&[1, 2, 3, 12, 100, 700][..]),
+        shared_probability in select(&[0.0, 0.3, 1.0][..]),
+    ) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let keys = draw_keys(&mut rng, key_count, shared_probability);
+        let genesis_count = rng.random_range(0..=key_count);
+        let records = draw_records(&mut rng, &keys[..genesis_count]);
+        let segment_count = usize::min(segment_count, 512 / partition_count);
+        let stores = (0..partition_count as u16)
+            .map(|partition| create_store(create_layout(partition_count, partition, segment_count), &records))
+            .collect();
+        let versions = [(GENESIS, (records, [GENESIS].into()))].into();
+        let mut history = History { rng, keys, stores, versions };
+        (0..40).for_each(|_| history.run_step());
+    }
+}
+
+/// Runs `blocks` on an empty store, then checks every version.
+fn check_chain(keys: &[Key], blocks: impl Iterator<Item = Block>) {
+    let stores = [create_store(create_layout(1, 0, 1), &Records::new())];
+    let mut chain = vec![(GENESIS, Records::new())];
+    for block in blocks {
+        let (base, records) = chain.last().unwrap();
+        let (version, encoded) = stage_block(&stores[0], *base, &block);
+        assert_eq!(
+            base.derive_child(
+                &stores[0]
+                    .decode_write_set(*base, &encoded)
+                    .unwrap()
+                    .digest()
+            ),
+            version
+        );
+        chain.push((version, apply_block(records, &block)));
+    }
+    for (version, records) in chain.iter().rev() {
+        check_proofs(&stores, *version, records, &keys[..2]);
+        check_records(&stores[0], *version, records, keys);
+    }
+}
+
+/// Blocks that create all of `keys`, credit them, delete most, and create them again.
+fn list_life_cycle_blocks(keys: &[Key]) -> impl Iterator<Item = Block> {
+    let (create, credit, delete) = (
+        (Some(Value::from_counter(5)), 0),
+        (None, 1),
+        (Some(Value::ABSENT), 0),
+    );
+    let phases = [(0, create), (1, credit), (3, delete), (0, credit)];
+    phases
+        .into_iter()
+        .map(|(start, update)| keys[start..].iter().map(|&key| (key, update)).collect())
+}
+
+#[test]
+fn a_stripe_grows_onto_mapped_memory_shrinks_and_grows_again() {
+    let keys = draw_keys(&mut StdRng::seed_from_u64(1), 70_000, 0.0);
+    check_chain(&keys, list_life_cycle_blocks(&keys));
+}
+
+/// A pass over the bucket for each key would take this test 10^10 steps.
+#[test]
+fn many_keys_that_share_232_bits_form_one_working_bucket() {
+    let create_key = |index: u32| {
+        let mut key = Hash([0xa5; 32]);
+        key.0[28..].copy_from_slice(&(index * 101).to_be_bytes());
+        key
+    };
+    let keys: Vec<_> = (0..100_000).map(create_key).collect();
+    check_chain(&keys, list_life_cycle_blocks(&keys));
+}
+
+#[test]
+fn pruning_a_long_unhashed_chain_keeps_its_last_version() {
+    let stores = [create_store(create_layout(1, 0, 1), &Records::new())];
+    let key = Hash::digest(b"key");
+    let block = Block::from([(key, (None, 1))]);
+    let version = (0..3000).fold(GENESIS, |base, _| stage_block(&stores[0], base, &block).0);
+    stores[0].prune(version).unwrap();
+    check_proofs(
+        &stores,
+        version,
+        &[(key, Value::from_counter(3000))].into(),
+        &[key],
+    );
+}
