@@ -1,0 +1,114 @@
+//! The backend for every CPU, on `curve25519-dalek`.
+
+use std::ops::Range;
+
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY,
+    traits::VartimeMultiscalarMul,
+};
+use sha2::{Digest, Sha512};
+
+use crate::{
+    SignedMessage,
+    search::Batch,
+    weights::{derive_weights, has_canonical_response, sum_responses},
+};
+
+pub(crate) fn hash_message(parts: &[&[u8]; 4]) -> [u8; 64] {
+    parts
+        .iter()
+        .fold(Sha512::new(), Digest::chain_update)
+        .finalize()
+        .into()
+}
+
+pub(crate) fn encode_base_multiple(scalar: &Scalar) -> [u8; 32] {
+    EdwardsPoint::mul_base(scalar).compress().0
+}
+
+struct Equation {
+    public_key: EdwardsPoint,
+    commitment: EdwardsPoint,
+    challenge: Scalar,
+}
+
+impl Equation {
+    fn decode(item: &SignedMessage<'_>, digest: &[u8; 64]) -> Option<Self> {
+        has_canonical_response(item).then_some(())?;
+        Some(Self {
+            public_key: CompressedEdwardsY(*item.public_key)
+                .decompress()
+                .filter(|point| !point.is_small_order())?,
+            commitment: CompressedEdwardsY(*item.get_commitment()).decompress()?,
+            challenge: Scalar::from_bytes_mod_order_wide(digest),
+        })
+    }
+}
+
+pub(crate) struct PortableBatch<'a> {
+    items: &'a [SignedMessage<'a>],
+    equations: Vec<Option<Equation>>,
+    weights: Vec<u128>,
+}
+
+impl<'a> PortableBatch<'a> {
+    /// Decodes `items` and sets each verdict to whether its item decoded.
+    pub(crate) fn decode(items: &'a [SignedMessage<'a>], verdicts: &mut [bool]) -> Self {
+        let digests: Vec<_> = items
+            .iter()
+            .map(|item| hash_message(&item.get_challenge_input()))
+            .collect();
+        let equations: Vec<_> = items
+            .iter()
+            .zip(&digests)
+            .map(|(item, digest)| Equation::decode(item, digest))
+            .collect();
+        let mut weights = derive_weights(items, &digests);
+        for (index, equation) in equations.iter().enumerate() {
+            verdicts[index] = equation.is_some();
+            weights[index] *= u128::from(verdicts[index]);
+        }
+        Self {
+            items,
+            equations,
+            weights,
+        }
+    }
+
+    fn test_group(&self, group: Range<usize>) -> bool {
+        let weights = &self.weights[group.clone()];
+        let mut scalars = vec![-sum_responses(&self.items[group.clone()], weights)];
+        let mut points = vec![ED25519_BASEPOINT_POINT];
+        for (equation, weight) in self.equations[group].iter().zip(weights) {
+            if let Some(equation) = equation {
+                let weight = Scalar::from(*weight);
+                scalars.extend([weight, weight * equation.challenge]);
+                points.extend([equation.commitment, equation.public_key]);
+            }
+        }
+        EdwardsPoint::vartime_multiscalar_mul(scalars, points).is_small_order()
+    }
+}
+
+impl Batch for PortableBatch<'_> {
+    fn test_groups(&mut self, groups: &[Range<usize>]) -> Vec<bool> {
+        groups
+            .iter()
+            .map(|group| self.test_group(group.clone()))
+            .collect()
+    }
+
+    fn test_signatures(&self, range: Range<usize>, verdicts: &mut [bool]) {
+        for index in range {
+            verdicts[index] = self.equations[index].as_ref().is_some_and(|equation| {
+                let response = Scalar::from_bytes_mod_order(*self.items[index].get_response());
+                let product = EdwardsPoint::vartime_double_scalar_mul_basepoint(
+                    &equation.challenge,
+                    &equation.public_key,
+                    &-response,
+                );
+                (product + equation.commitment).is_small_order()
+            });
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The weights of the random linear combination.
+
+use curve25519_dalek::Scalar;
+
+use crate::SignedMessage;
+
+/// Two bits below 128, so that signed digits need no extra window.
+pub(crate) const WEIGHT_BITS: u32 = 126;
+
+/// The order of the base point, as little-endian words.
+pub(crate) const GROUP_ORDER: [u64; 4] = [0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60];
+
+/// Decodes 32 little-endian bytes.
+#[inline]
+pub(crate) fn decode_words(bytes: &[u8; 32]) -> [u64; 4] {
+    let chunks = bytes.as_chunks().0;
+    std::array::from_fn(|index| u64::from_le_bytes(chunks[index]))
+}
+
+/// Returns whether the signature's scalar is below the group order.
+pub(crate) fn has_canonical_response(item: &SignedMessage<'_>) -> bool {
+    decode_words(item.get_response())
+        .iter()
+        .rev()
+        .lt(GROUP_ORDER.iter().rev())
+}
+
+/// Derives one weight for each item. `digests` are the SHA-512 challenges, which bind the public
+/// key, commitment and message, so no input can be chosen after the weights are known.
+pub(crate) fn derive_weights(items: &[SignedMessage<'_>], digests: &[[u8; 64]]) -> Vec<u128> {
+    let responses: Vec<_> = items.iter().map(|item| *item.get_response()).collect();
+    let mut bytes = vec![[0; 16]; items.len()];
+    blake3::Hasher::new_derive_key("kiroa/ed25519/batch-weights/v1")
+        .update(digests.as_flattened())
+        .update(responses.as_flattened())
+        .finalize_xof()
+        .fill(bytes.as_flattened_mut());
+    bytes
+        .into_iter()
+        .map(|bytes| u128::from_le_bytes(bytes) >> (128 - WEIGHT_BITS))
+        .collect()
+}
+
+/// Returns the sum of weight times response, modulo the group order.
+pub(crate) fn sum_responses(items: &[SignedMessage<'_>], weights: &[u128]) -> Scalar {
+    let mut columns = [0u128; 8];
+    for (item, weight) in items.iter().zip(weights) {
+        for (index, word) in decode_words(item.get_response()).into_iter().enumerate() {
+            for (offset, half) in [*weight as u64, (weight >> 64) as u64]
+                .into_iter()
+                .enumerate()
+            {
+                let product = u128::from(word) * u128::from(half);
+                columns[index + offset] += u128::from(product as u64);
+                columns[index + offset + 1] += product >> 64;
+            }
+        }
+    }
+    let (mut bytes, mut carry) = ([0; 64], 0);
+    for (chunk, column) in bytes.as_chunks_mut().0.iter_mut().zip(columns) {
+        carry += column;
+        *chunk = (carry as u64).to_le_bytes();
+        carry >>= 64;
+    }
+    Scalar::from_bytes_mod_order_wide(&bytes)
+}
