@@ -306,15 +306,16 @@ impl Storage {
     }
 
     /// Closes this handle and deletes its state, for a replica that is too far behind its peers'
-    /// logs. Only the promised epoch is kept. After a crash the directory opens either unchanged
-    /// or as [`Opened::Empty`](crate::Opened::Empty).
+    /// logs. Only the promised epoch and the header file are kept. After a crash the directory
+    /// opens either unchanged or as [`Opened::Empty`](crate::Opened::Empty).
     pub fn begin_transfer(&self) -> Result<TransferReceiver> {
-        let _locks = (self.checkpoints.lock(), self.writer.lock());
+        let (checkpoints, _writer) = (self.checkpoints.lock(), self.writer.lock());
         if self.is_closed.swap(true, SeqCst) {
             return Err(self.context.report_closed());
         }
         let manifest = Manifest {
             promised_epoch: self.index.read().promised_epoch,
+            header_count: checkpoints.manifest.header_count,
             ..Manifest::default()
         };
         manifest.write_to(&self.context.directory)?;

@@ -308,10 +308,8 @@ fn main() {
         coordinator.receive_status(Duration::from_millis(100));
     }
     coordinator.run_phase("steady", |state, count| count >= state.arguments.blocks);
-    if last == 0 {
-        return;
-    }
-    for (name, missed_count, is_wiped) in [("old disk", 200, false), ("empty disk", 20, true)] {
+    let failures = [("old disk", 200, false), ("empty disk", 20, true)];
+    for (name, missed_count, is_wiped) in failures.into_iter().filter(|_| last > 0) {
         _ = coordinator.replicas[last].send(Command::Stop);
         coordinator.run_phase("one replica stopped", |_, count| count >= missed_count);
         if is_wiped {
@@ -319,5 +317,8 @@ fn main() {
         }
         coordinator.start_replica(last);
         coordinator.run_phase(name, |state, count| count > 0 && state.is_current(last));
+    }
+    for replica in &coordinator.replicas {
+        _ = replica.send(Command::Stop);
     }
 }

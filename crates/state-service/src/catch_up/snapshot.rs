@@ -7,6 +7,8 @@ use kiroa_storage::{
     AcceptOutcome, StorageError, TransferPiece, TransferReceiver, TransferRequest,
 };
 
+use kiroa_types::StateVersion;
+
 use super::message::Request;
 use crate::{
     Replica,
@@ -27,6 +29,8 @@ pub(crate) struct Snapshot {
     pieces: VecDeque<TransferPiece>,
     /// The request that follows the last received piece, if that piece determines it.
     predicted_request: Option<TransferRequest>,
+    /// The version of the last header on the disk.
+    stored_version: Option<StateVersion>,
 }
 
 /// The result of a job that used the receiver.
@@ -37,10 +41,14 @@ pub(crate) enum SnapshotStep {
 
 impl Snapshot {
     pub(crate) fn new(receiver: Box<TransferReceiver>) -> Self {
-        Self {
-            receiver: Some(receiver),
-            ..Self::default()
-        }
+        let mut snapshot = Self::default();
+        snapshot.set_receiver(receiver);
+        snapshot
+    }
+
+    fn set_receiver(&mut self, receiver: Box<TransferReceiver>) {
+        self.stored_version = receiver.get_last_header().map(|last| last.header.version);
+        self.receiver = Some(receiver);
     }
 
     fn find_next_request(&self) -> Option<TransferRequest> {
@@ -84,7 +92,7 @@ fn step_receiver(
             }
             Err(error @ StorageError::InvalidTransfer(_)) => {
                 tracing::warn!(%error, "restarting the snapshot transfer");
-                AcceptOutcome::Restarted
+                AcceptOutcome::Ignored
             }
             Err(error) => return Err(error.into()),
         },
@@ -134,14 +142,17 @@ impl Replica {
             return;
         };
         snapshot.start_step(context, self.epochs.promise);
-        // Without a leader's target, the source could be an old disk. Copying it would make that
-        // disk count twice in an election.
-        if let (Some(leader), Some(request)) = (self.epochs.leader, snapshot.find_next_request())
+        // A blank disk waits for a leader's target: any source could be an old disk, which would
+        // then count twice in an election. A transfer that has begun needs no leader, because an
+        // election may in turn need this replica's state.
+        let leader_target = self.epochs.leader.map(|leader| leader.get_target());
+        if let Some(target) = leader_target.or(snapshot.stored_version)
+            && let Some(request) = snapshot.find_next_request()
             && self.peers.poll_ready(context)
         {
             self.counters.catch_up_requests += 1;
             self.peers
-                .send_request(context, leader.get_target(), Request::Piece(request));
+                .send_request(context, target, Request::Piece(request));
         }
     }
 
@@ -162,13 +173,16 @@ impl Replica {
         match step {
             SnapshotStep::Continued(receiver, outcome) => {
                 self.epochs.durable_promise = receiver.get_promised_epoch();
-                snapshot.receiver = Some(receiver);
-                if outcome == AcceptOutcome::Accepted {
-                    self.peers.record_success();
-                } else {
+                snapshot.set_receiver(receiver);
+                if outcome != AcceptOutcome::Accepted {
                     snapshot.pieces.clear();
                     snapshot.predicted_request = None;
-                    self.peers.fail_request(context.now);
+                }
+                match outcome {
+                    AcceptOutcome::Accepted => self.peers.record_success(),
+                    AcceptOutcome::Ignored => self.peers.fail_request(context.now),
+                    // The peer is ahead of the received segments, so it stays the source.
+                    AcceptOutcome::Restarted => self.peers.cancel_request(),
                 }
             }
             SnapshotStep::Finished(loaded) => {

@@ -112,6 +112,25 @@ fn empty_replica_copies_nothing_without_a_leader() {
 }
 
 #[test]
+fn replica_that_gave_up_its_state_finishes_the_transfer_without_a_leader() {
+    let mut cluster = create_lagging_cluster(300, true);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.run_heartbeats(300);
+    assert_eq!(cluster.get_standing(0), Standing::Empty);
+    for job in std::mem::take(&mut cluster.nodes[0].deferred_jobs) {
+        job();
+    }
+    cluster.nodes[0].deferred_classes.clear();
+    cluster.nodes[1].disk.wipe_contents();
+    cluster.restart_node(1);
+    cluster.restart_node(0);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_standing(1), Standing::Empty);
+    assert_eq!(cluster.get_standing(0), Standing::Unverified);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 302);
+}
+
+#[test]
 fn unverified_peers_serve_after_a_restart_of_the_whole_cluster() {
     let mut cluster = Cluster::create_voting(3);
     cluster.commit_blocks(5);

@@ -93,6 +93,11 @@ impl TransferReceiver {
         self.manifest.promised_epoch
     }
 
+    /// Returns the last stored header. The transferred state will be at least as recent.
+    pub fn get_last_header(&self) -> Option<CommittedHeader> {
+        self.last_header
+    }
+
     /// Durably raises the promised epoch to `epoch`. After an error the receiver is closed.
     pub fn promise_epoch(&mut self, epoch: u64) -> Result<()> {
         if matches!(self.phase, Phase::Closed) {
