@@ -1,6 +1,6 @@
 //! A [`Disk`] whose errors name the operation and the file.
 
-use std::{fmt::Display, io, sync::Arc};
+use std::{fmt::Display, fs::File, io, path::Path, sync::Arc};
 
 use crate::{Disk, DiskFile, StorageError, error::Result};
 
@@ -43,7 +43,7 @@ impl Directory {
         self.disk.describe_location()
     }
 
-    pub(crate) fn format_path(&self, name: &str) -> String {
+    fn format_path(&self, name: &str) -> String {
         format!("{}/{name}", self.get_path())
     }
 
@@ -103,6 +103,17 @@ impl Directory {
 }
 
 impl NamedFile {
+    pub(crate) fn new(path: &Path, file: File) -> Self {
+        Self {
+            path: path.display().to_string(),
+            file: Arc::new(file),
+        }
+    }
+
+    pub(crate) fn get_path(&self) -> String {
+        self.path.clone()
+    }
+
     pub(crate) fn report_damage(&self, reason: impl Display) -> StorageError {
         report_damage(self.path.clone(), reason)
     }

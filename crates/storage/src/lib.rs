@@ -16,6 +16,7 @@ mod manifest;
 mod options;
 mod recovery;
 mod sealed;
+mod snapshot;
 mod startup;
 mod storage;
 mod transfer;
@@ -28,6 +29,9 @@ pub use identity::Identity;
 pub use log::{BlockRecord, LogEntry};
 pub use options::Options;
 pub use recovery::{RECOVERED_HEADER_COUNT, Recovered, UncommittedBlock};
+pub use snapshot::{
+    BASE_SNAPSHOT_NAME, PieceSource, Progress, Snapshot, SnapshotError, export_snapshot,
+};
 pub use startup::{
     Opened, has_bootstrap_marker, open, quarantine_damaged_files, write_bootstrap_marker,
 };

@@ -62,8 +62,19 @@ pub(crate) fn recover(
         .filter(|&end| end > base_height && manifest.checkpoint.has_all_segments())
         .ok_or_else(|| directory.report_damage("the manifest lacks headers or segments"))?;
     let header_file = HeaderFile::open(directory, base_height)?;
-    let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
+    let first_height = header_end
+        .saturating_sub(RECOVERED_HEADER_COUNT)
+        .max(base_height);
+    let mut recent_headers = header_file.read_headers(first_height..header_end)?;
+    let last_filed_header = recent_headers[recent_headers.len() - 1];
     let (index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+
+    recent_headers.extend(index.get_headers().iter().skip(1));
+    recent_headers.drain(
+        ..recent_headers
+            .len()
+            .saturating_sub(RECOVERED_HEADER_COUNT as usize),
+    );
 
     let committed = index.get_committed();
     let store = match loaded_store {
@@ -85,8 +96,6 @@ pub(crate) fn recover(
     let writer = tail.repair(directory, options)?;
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
     let storage = Storage::new(context.clone(), manifest, header_file, writer, index);
-    let first_height = next_height.saturating_sub(RECOVERED_HEADER_COUNT);
-    let recent_headers = storage.read_headers(first_height.max(base_height)..next_height)?;
     Ok(Recovered {
         storage: storage.into(),
         store: store.into(),

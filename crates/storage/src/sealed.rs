@@ -2,7 +2,11 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{StorageError, directory::Directory, error::Result};
+use crate::{
+    StorageError,
+    directory::{Directory, NamedFile},
+    error::Result,
+};
 
 /// The version of every file in a data directory.
 pub(crate) const FORMAT_VERSION: u32 = 1;
@@ -23,15 +27,40 @@ pub(crate) fn append_encoding(value: &impl Serialize, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("stored types have a postcard encoding");
 }
 
+/// Encodes `value` with a magic number, the format version and a checksum.
+pub(crate) fn seal_value(magic: &[u8; 8], value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = [&magic[..], &FORMAT_VERSION.to_le_bytes()].concat();
+    append_encoding(value, &mut bytes);
+    append_checksum(&mut bytes);
+    bytes
+}
+
+/// Decodes the result of [`seal_value`], which was read from `file`.
+pub(crate) fn unseal_value<T: DeserializeOwned>(
+    magic: &[u8; 8],
+    bytes: &[u8],
+    file: &NamedFile,
+) -> Result<T> {
+    let (version, body) = strip_checksum(bytes)
+        .and_then(|rest| rest.strip_prefix(magic)?.split_first_chunk())
+        .ok_or_else(|| file.report_damage("wrong checksum or magic number"))?;
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => postcard::from_bytes(body).map_err(|error| file.report_damage(error)),
+        found => Err(StorageError::UnsupportedVersion {
+            path: file.get_path(),
+            expected: FORMAT_VERSION,
+            found,
+        }),
+    }
+}
+
 pub(crate) trait SealedFile: Serialize + DeserializeOwned {
     const NAME: &'static str;
     const MAGIC: &'static [u8; 8];
 
     /// Durably replaces the file. After a crash it is either the old or the new one.
     fn write_to(&self, directory: &Directory) -> Result<()> {
-        let mut bytes = [&Self::MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        append_encoding(self, &mut bytes);
-        append_checksum(&mut bytes);
+        let bytes = seal_value(Self::MAGIC, self);
         let temporary_name = format!("{}.tmp", Self::NAME);
         let file = directory.create_file(&temporary_name)?;
         file.write_at(0, &bytes)?;
@@ -47,19 +76,6 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
             return Ok(None);
         }
         let file = directory.open_file(Self::NAME)?;
-        let bytes = file.read_all()?;
-        let (version, body) = strip_checksum(&bytes)
-            .and_then(|rest| rest.strip_prefix(Self::MAGIC)?.split_first_chunk())
-            .ok_or_else(|| file.report_damage("wrong checksum or magic number"))?;
-        match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => postcard::from_bytes(body)
-                .map(Some)
-                .map_err(|error| file.report_damage(error)),
-            found => Err(StorageError::UnsupportedVersion {
-                path: directory.format_path(Self::NAME),
-                expected: FORMAT_VERSION,
-                found,
-            }),
-        }
+        unseal_value(Self::MAGIC, &file.read_all()?, &file).map(Some)
     }
 }

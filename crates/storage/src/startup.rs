@@ -6,7 +6,8 @@ use kiroa_trie::{Layout, Store, StoreBuilder};
 use kiroa_types::GenesisSource;
 
 use crate::{
-    CommittedHeader, Disk, Identity, Options, Recovered, StorageError, TransferReceiver,
+    BASE_SNAPSHOT_NAME, CommittedHeader, Disk, Identity, Options, Recovered, Snapshot,
+    StorageError, TransferReceiver,
     checkpoint::{CHECKPOINT_FILE_NAMES, Checkpoint, export_segments},
     directory::Directory,
     error::Result,
@@ -91,7 +92,8 @@ pub fn has_bootstrap_marker(disk: Arc<dyn Disk>) -> Result<bool> {
 }
 
 /// Opens a replica's directory after any crash. `genesis` supplies the records of
-/// `identity.base`, and is used only if the directory has a bootstrap marker.
+/// `identity.base`, and is used only if the directory has a bootstrap marker and no
+/// [`BASE_SNAPSHOT_NAME`] file.
 pub fn open(
     disk: Arc<dyn Disk>,
     identity: &Identity,
@@ -121,6 +123,7 @@ pub fn open(
         None => (Manifest::default(), None),
     };
     if has_marker {
+        directory.remove_files(|name| name == BASE_SNAPSHOT_NAME)?;
         directory.remove_files(|name| name == MARKER_NAME)?;
     }
     Ok(match manifest.is_complete {
@@ -129,19 +132,39 @@ pub fn open(
     })
 }
 
-fn load_base_state(context: &Context, genesis: &dyn GenesisSource) -> Result<Store> {
+/// Loads the directory's base snapshot if it has one, or else `genesis`.
+fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Result<Store> {
     let Context {
-        identity, options, ..
+        directory,
+        identity,
+        options,
     } = context;
+    let create_layout = |record_count| {
+        let default_segment_count = Layout::choose_segment_count(record_count);
+        identity.create_layout(options.segment_count.unwrap_or(default_segment_count))
+    };
+    if directory.contains_file(BASE_SNAPSHOT_NAME)? {
+        let snapshot = Snapshot::read_index(directory.open_file(BASE_SNAPSHOT_NAME)?)?;
+        if snapshot.get_header() != identity.base {
+            let reason = format!(
+                "{BASE_SNAPSHOT_NAME} is not of version {}",
+                identity.base.version
+            );
+            return Err(report_bootstrap_error(directory, reason));
+        }
+        return snapshot.load_partition(create_layout(snapshot.count_records())?);
+    }
+    let genesis =
+        genesis.ok_or_else(|| report_bootstrap_error(directory, "no genesis is given"))?;
     let record_count = genesis.estimate_record_count() / u64::from(identity.partition_count);
-    let default_segment_count = Layout::choose_segment_count(record_count);
-    let layout = identity.create_layout(options.segment_count.unwrap_or(default_segment_count))?;
-    let builder = StoreBuilder::new(layout);
-    builder.load_genesis(genesis)?;
-    Ok(builder.finish(identity.base.version)?)
+    let builder = StoreBuilder::new(create_layout(record_count)?);
+    let result = builder
+        .load_genesis(genesis)
+        .and_then(|()| builder.finish(identity.base.version));
+    result.map_err(|error| report_bootstrap_error(directory, error))
 }
 
-/// Loads `genesis` and saves it as the first checkpoint, replacing any interrupted attempt.
+/// Loads the base state and saves it as the first checkpoint, replacing any interrupted attempt.
 fn write_base_state(
     context: &Context,
     genesis: Option<&dyn GenesisSource>,
@@ -151,10 +174,7 @@ fn write_base_state(
         identity,
         options,
     } = context;
-    let genesis =
-        genesis.ok_or_else(|| report_bootstrap_error(directory, "no genesis is given"))?;
-    let store = load_base_state(context, genesis)
-        .map_err(|error| report_bootstrap_error(directory, error))?;
+    let store = load_base_state(context, genesis)?;
     let base = CommittedHeader {
         header: identity.base,
         subtree_root: store.compute_root(identity.base.version)?,
@@ -203,7 +223,7 @@ pub fn quarantine_damaged_files(disk: Arc<dyn Disk>) -> Result<()> {
     let stages: [fn(&str) -> bool; 3] = [
         |name| name == Manifest::NAME,
         is_data_file,
-        |name| name == Identity::NAME,
+        |name| name == Identity::NAME || name == BASE_SNAPSHOT_NAME,
     ];
     for is_selected in stages {
         for name in names.iter().filter(|name| is_selected(name)) {

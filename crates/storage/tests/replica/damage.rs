@@ -1,0 +1,137 @@
+//! Corrupt or missing data is reported, never read as an earlier or different state.
+
+use kiroa_storage::*;
+
+use crate::harness::*;
+
+/// Returns whether opening reports damage; otherwise the state must be complete.
+fn is_damage_reported(disk: &MemoryDisk, expected_height: u64) -> bool {
+    let files = disk.export_files();
+    match Replica::open(disk) {
+        Ok(replica) => assert_eq!(replica.get_height(), expected_height),
+        Err(error) => {
+            assert!(error.is_damage(), "{error}");
+            assert_eq!(disk.export_files(), files, "a failed open changes nothing");
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn flipped_bit_anywhere_in_the_log_is_damage_even_in_the_last_frame() {
+    let (disk, _) = create_replica(3);
+    for (name, bytes) in disk.export_files() {
+        for bit_index in (0..bytes.len() as u64 * 8).step_by(331) {
+            let copy = disk.copy_contents();
+            copy.corrupt_bit(&name, bit_index);
+            assert!(is_damage_reported(&copy, 3), "bit {bit_index} of {name}");
+        }
+    }
+}
+
+#[test]
+fn random_flipped_bit_is_damage_or_harmless() {
+    let (disk, _) = create_replica(30);
+    let run = |&seed: &u64| {
+        let copy = disk.copy_contents();
+        copy.corrupt_random_bit(seed).unwrap();
+        is_damage_reported(&copy, 30)
+    };
+    assert!((0..400).filter(run).count() > 200);
+}
+
+#[test]
+fn zeroed_sector_is_damage_if_a_later_frame_proves_that_it_was_synced() {
+    let options = Options::default();
+    let disk = create_marked_disk();
+    let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+    replica.commit_through(5).unwrap();
+    let files = disk.export_files();
+    let name = find_last_segment(&files);
+    // The last frame holds the unsynced header of block 5.
+    let last_frame = files[&name].len() - 4096;
+    for offset in (0..files[&name].len()).step_by(512) {
+        let mut files = files.clone();
+        files.get_mut(&name).unwrap()[offset..offset + 512].fill(0);
+        disk.replace_files(files);
+        assert_eq!(
+            is_damage_reported(&disk, 4),
+            offset < last_frame,
+            "offset {offset}"
+        );
+    }
+}
+
+#[test]
+fn missing_or_halved_file_is_damage_unless_it_is_unused() {
+    let (disk, replica) = create_replica(20);
+    replica.complete_checkpoint();
+    // Recovery removes the spare segments.
+    Replica::open(&disk).unwrap();
+    let files = disk.export_files();
+    let mut unused_names = Vec::new();
+    for (name, bytes) in &files {
+        let (mut without, mut halved) = (files.clone(), files.clone());
+        without.remove(name);
+        halved.insert(name.clone(), bytes[..bytes.len() / 2].to_vec());
+        for files in [without, halved] {
+            disk.replace_files(files);
+            if !is_damage_reported(&disk, 20) {
+                unused_names.push(name);
+            }
+        }
+    }
+    unused_names.dedup();
+    assert!(
+        matches!(unused_names[..], [name] if name.starts_with("checkpoint-")),
+        "{unused_names:?}"
+    );
+}
+
+#[test]
+fn wrong_recorded_root_is_damage() {
+    let (disk, replica) = create_replica(1);
+    let header = CommittedHeader {
+        subtree_root: CHAIN.headers[0].subtree_root,
+        ..CHAIN.headers[2]
+    };
+    replica
+        .0
+        .storage
+        .append(&[create_block_entry(2), LogEntry::Commit(header)], true)
+        .unwrap();
+    let error = open_disk(&disk).unwrap_err();
+    assert!(
+        error.is_damage() && error.to_string().contains("recovered root"),
+        "{error}"
+    );
+}
+
+#[test]
+fn quarantine_survives_a_power_loss_at_every_operation_and_keeps_one_copy() {
+    let (original, _) = create_replica(12);
+    original.corrupt_bit("manifest", 100);
+    let mut files = original.export_files();
+    let mut expected_names: Vec<_> = files.keys().map(|name| format!("damaged.{name}")).collect();
+    expected_names.push("identity".to_owned());
+    files.insert("damaged.log-ffff000000000000".to_owned(), vec![1]);
+    for seed in 0..200 {
+        let disk = MemoryDisk::new();
+        disk.replace_files(files.clone());
+        disk.fail_after(seed % 20);
+        let is_finished = quarantine_damaged_files(share_disk(&disk)).is_ok();
+        disk.lose_power(seed);
+        if let Err(error) = open_receiver(&disk) {
+            assert!(error.is_damage() && !is_finished, "{error}");
+            quarantine_damaged_files(share_disk(&disk)).unwrap();
+            open_receiver(&disk).unwrap();
+        }
+        let mut names = disk.list_files().unwrap();
+        // An intact identity may stay in place.
+        names.push("damaged.identity".to_owned());
+        names.sort();
+        names.dedup();
+        assert_eq!(names, expected_names);
+    }
+}

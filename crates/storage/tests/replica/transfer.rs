@@ -1,0 +1,173 @@
+//! Copying a partition from a replica that keeps committing.
+
+use kiroa_storage::*;
+
+use crate::harness::*;
+
+fn serve_request(source: &Replica, request: &TransferRequest) -> TransferPiece {
+    let piece = source.0.storage.serve(&source.0.store, request).unwrap();
+    postcard::from_bytes(&postcard::to_stdvec(&piece).unwrap()).unwrap()
+}
+
+/// Runs `receiver` to the end while `source` commits one block for each piece of segments.
+fn run_transfer(mut receiver: TransferReceiver, source: &Replica) -> Result<Replica> {
+    while let Some(request) = receiver.next_request() {
+        if matches!(request, TransferRequest::Segments { .. }) {
+            source.commit_through(source.get_height() + 1).unwrap();
+        }
+        let piece = serve_request(source, &request);
+        assert_ne!(receiver.accept(piece.clone())?, AcceptOutcome::Ignored);
+        if matches!(
+            request,
+            TransferRequest::Segments { .. } | TransferRequest::Blocks { .. }
+        ) {
+            assert_eq!(
+                receiver.accept(piece)?,
+                AcceptOutcome::Ignored,
+                "a duplicate"
+            );
+        }
+    }
+    Replica::verify(receiver.finish()?)
+}
+
+fn accept_until(receiver: &mut TransferReceiver, source: &Replica, last: TransferRequest) {
+    while let Some(request) = receiver.next_request().filter(|request| *request != last) {
+        receiver.accept(serve_request(source, &request)).unwrap();
+    }
+}
+
+#[test]
+fn empty_replica_copies_a_moving_source_and_then_follows_the_chain() {
+    for source_height in [0, 1, 17, 100] {
+        let (_, source) = create_replica(source_height);
+        let disk = MemoryDisk::new();
+        let replica = run_transfer(open_receiver(&disk).unwrap(), &source).unwrap();
+        assert_eq!(replica.get_height(), source.get_height());
+        let receipts = replica
+            .0
+            .storage
+            .read_receipts(replica.get_height() - 3)
+            .unwrap();
+        assert_eq!(
+            receipts.unwrap(),
+            CHAIN.blocks[replica.get_height() as usize - 3].receipts
+        );
+        replica.commit_through(130).unwrap();
+        assert_eq!(Replica::open(&disk).unwrap().get_height(), 130);
+    }
+}
+
+#[test]
+fn idle_source_without_any_block_is_copied() {
+    let (_, source) = create_replica(0);
+    let mut receiver = open_receiver(&MemoryDisk::new()).unwrap();
+    while let Some(request) = receiver.next_request() {
+        receiver.accept(serve_request(&source, &request)).unwrap();
+    }
+    Replica::verify(receiver.finish().unwrap())
+        .unwrap()
+        .commit_through(9)
+        .unwrap();
+}
+
+#[test]
+fn far_behind_replica_survives_two_power_losses_at_any_operations_and_keeps_its_promise() {
+    let (old_disk, old_replica) = create_replica(2);
+    old_replica
+        .0
+        .storage
+        .append(&[LogEntry::PromisedEpoch(5)], true)
+        .unwrap();
+    let (source_disk, _) = create_replica(30);
+    let rejoin = |disk: &MemoryDisk, source: &Replica| match open_disk(disk)? {
+        Opened::Empty(receiver) => run_transfer(*receiver, source),
+        Opened::Recovered(recovered) if recovered.committed.get_height() == 2 => run_transfer(
+            Replica::verify(*recovered)?.0.storage.begin_transfer()?,
+            source,
+        ),
+        Opened::Recovered(recovered) => Replica::verify(*recovered),
+    };
+    let mut finished_count = 0;
+    for seed in 0..900 {
+        let source = Replica::open(&source_disk.copy_contents()).unwrap();
+        let disk = old_disk.copy_contents();
+        for operation_count in [seed % 150, seed % 37] {
+            disk.fail_after(operation_count);
+            match rejoin(&disk, &source) {
+                Ok(_) => finished_count += u64::from(operation_count == 149),
+                Err(error) => assert!(matches!(error, StorageError::Io { .. }), "{error}"),
+            }
+            disk.lose_power(seed + operation_count);
+        }
+        let replica = rejoin(&disk, &source).unwrap();
+        assert!(replica.get_height() > 30);
+        assert_eq!(replica.0.promised_epoch, 5);
+    }
+    assert_eq!(
+        finished_count, 6,
+        "the crashes cover every operation of a transfer"
+    );
+}
+
+#[test]
+fn transfer_resumes_after_a_crash_and_restarts_if_the_source_dropped_its_log() {
+    let (_, source) = create_replica(10);
+    let (disk, request) = (
+        MemoryDisk::new(),
+        TransferRequest::Segments { first_index: 2 },
+    );
+    accept_until(&mut open_receiver(&disk).unwrap(), &source, request);
+    disk.lose_power(0);
+    let mut receiver = open_receiver(&disk).unwrap();
+    assert_eq!(receiver.next_request(), Some(request));
+
+    source.commit_through(80).unwrap();
+    let mut outcomes = Vec::new();
+    while let Some(request) = receiver.next_request() {
+        outcomes.push(receiver.accept(serve_request(&source, &request)).unwrap());
+    }
+    assert!(outcomes.contains(&AcceptOutcome::Restarted));
+    assert_eq!(
+        Replica::verify(receiver.finish().unwrap())
+            .unwrap()
+            .get_height(),
+        80
+    );
+}
+
+#[test]
+fn wrong_segment_fails_verification_and_the_transfer_begins_again() {
+    let (_, source) = create_replica(10);
+    let (disk, request) = (
+        MemoryDisk::new(),
+        TransferRequest::Segments { first_index: 1 },
+    );
+    let mut receiver = open_receiver(&disk).unwrap();
+    accept_until(&mut receiver, &source, request);
+    let mut piece = serve_request(&source, &request);
+    if let TransferPiece::Segments { segments, .. } = &mut piece {
+        segments[0].records.clear();
+    }
+    receiver.accept(piece).unwrap();
+    accept_until(&mut receiver, &source, request);
+    let error = receiver.finish().unwrap_err();
+    assert!(matches!(error, StorageError::InvalidTransfer(_)), "{error}");
+    open_receiver(&disk.copy_contents()).unwrap();
+    run_transfer(receiver, &source).unwrap();
+}
+
+#[test]
+fn handle_is_closed_once_a_transfer_begins() {
+    let (_, replica) = create_replica(3);
+    replica.0.storage.begin_transfer().unwrap();
+    let errors = [
+        replica.0.storage.append(&[], true).unwrap_err(),
+        replica.0.storage.read_blocks(2..3, 1).unwrap_err(),
+    ];
+    assert!(
+        errors
+            .iter()
+            .all(|error| matches!(error, StorageError::Closed { .. }))
+    );
+}

@@ -1,0 +1,306 @@
+//! Export from moving partitions, verification, and bootstrap with another partition count.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kiroa_storage::*;
+use kiroa_trie::{Layout, StoreBuilder, fold_roots};
+use kiroa_types::*;
+use parking_lot::Mutex;
+use proptest::{collection::vec, prelude::*, sample::Index};
+
+struct Genesis(BTreeMap<Key, Value>);
+
+impl GenesisSource for Genesis {
+    fn estimate_record_count(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    fn emit_records(&self, partitioning: Partitioning, partition: u16, sink: &RecordSink<'_>) {
+        let mut records: Vec<_> = self.0.clone().into_iter().collect();
+        records.retain(|(key, _)| partitioning.find_partition(key) == partition);
+        sink(&records);
+    }
+}
+
+fn create_key(index: u64) -> Key {
+    Hash::digest(&index.to_le_bytes())
+}
+
+fn open_partition(
+    disk: Arc<dyn Disk>,
+    identity: Identity,
+    genesis: Option<&dyn GenesisSource>,
+) -> Recovered {
+    write_bootstrap_marker(disk.clone(), &identity).unwrap();
+    let options = Options {
+        retained_block_count: 8,
+        ..Options::for_tests()
+    };
+    match open(disk, &identity, &options, genesis).unwrap() {
+        Opened::Recovered(recovered) => *recovered,
+        Opened::Empty(_) => panic!("expected a bootstrap"),
+    }
+}
+
+fn create_identity(partitioning: Partitioning, partition: u16, base: Header) -> Identity {
+    Identity {
+        cluster_id: Hash::ZERO,
+        partition,
+        replica: 0,
+        partition_count: partitioning.partition_count(),
+        base,
+    }
+}
+
+/// One replica of each partition. If `is_moving`, each request for segments commits a block.
+struct Cluster {
+    partitioning: Partitioning,
+    replicas: Vec<Recovered>,
+    headers: Mutex<Vec<Header>>,
+    is_moving: bool,
+    is_corrupt: bool,
+}
+
+impl Cluster {
+    fn create(partition_count: usize, record_count: u64) -> Self {
+        let records =
+            (0..record_count).map(|index| (create_key(index), Value::from_counter(index + 1)));
+        let genesis = Genesis(records.collect());
+        let builder = StoreBuilder::new(Layout::new(Partitioning::new(1).unwrap(), 0, 1).unwrap());
+        builder.load_genesis(&genesis).unwrap();
+        let version = StateVersion::default();
+        let root = builder
+            .finish(version)
+            .unwrap()
+            .compute_root(version)
+            .unwrap();
+        let base = Header::from_genesis_root(fold_roots(&[root]).unwrap());
+        let partitioning = Partitioning::new(partition_count).unwrap();
+        let create_replica = |partition| {
+            let identity = create_identity(partitioning, partition, base);
+            open_partition(Arc::new(MemoryDisk::new()), identity, Some(&genesis))
+        };
+        Self {
+            partitioning,
+            replicas: (0..partition_count as u16).map(create_replica).collect(),
+            headers: vec![base].into(),
+            is_moving: false,
+            is_corrupt: false,
+        }
+    }
+
+    fn commit_block(&self) {
+        let mut headers = self.headers.lock();
+        let base_version = headers.last().unwrap().version;
+        let block_hash = create_key(base_version.height);
+        let version = base_version.derive_child(&block_hash);
+        let mut roots = Vec::new();
+        for (Recovered { store, storage, .. }, partition) in self.replicas.iter().zip(0..) {
+            let mut updates = UpdateListBuilder::default();
+            for index in (0..30).map(|index| index * 11 + version.height) {
+                if self.partitioning.find_partition(&create_key(index)) == partition {
+                    updates.push_set(
+                        &create_key(index),
+                        &Value::from_counter(index % 3 * version.height),
+                    );
+                }
+            }
+            let write_set = store.resolve(base_version, &[updates.finish()]).unwrap();
+            let record = BlockRecord {
+                version,
+                base_version,
+                block_hash,
+                epoch: 1,
+                write_set: write_set.encode(),
+                write_set_digest: write_set.digest(),
+                receipts: Default::default(),
+            };
+            storage.append(&[LogEntry::Block(record)], true).unwrap();
+            store.stage(base_version, version, write_set).unwrap();
+            roots.push(store.compute_root(version).unwrap());
+        }
+        let header = Header {
+            version,
+            block_hash,
+            state_root: fold_roots(&roots).unwrap(),
+            receipts_root: Hash::ZERO,
+        };
+        for (replica, subtree_root) in self.replicas.iter().zip(roots) {
+            let entry = LogEntry::Commit(CommittedHeader {
+                header,
+                subtree_root,
+            });
+            replica.storage.append(&[entry], false).unwrap();
+            replica.store.prune(version).unwrap();
+        }
+        headers.push(header);
+    }
+
+    fn export_to(&self, path: &Path) -> Result<Header, SnapshotError> {
+        export_snapshot(self, self.partitioning, path, &|_, _, _| ())
+    }
+}
+
+impl PieceSource for Cluster {
+    fn fetch_piece(
+        &self,
+        partition: u16,
+        request: TransferRequest,
+        is_usable: &dyn Fn(&TransferPiece) -> bool,
+    ) -> Result<TransferPiece, String> {
+        if self.is_moving && matches!(request, TransferRequest::Segments { .. }) {
+            self.commit_block();
+        }
+        let _headers = self.headers.lock();
+        let replica = &self.replicas[usize::from(partition)];
+        let mut piece = replica.storage.serve(&replica.store, &request).unwrap();
+        if let (TransferPiece::Segments { segments, .. }, true) = (&mut piece, self.is_corrupt) {
+            segments[0].records.clear();
+        }
+        Some(piece)
+            .filter(is_usable)
+            .ok_or("unusable piece".to_owned())
+    }
+}
+
+fn verify_file(path: &Path, header: Header) -> Result<Snapshot, SnapshotError> {
+    let snapshot = Snapshot::open(path)?;
+    snapshot.verify(header.version, header.state_root, &|_, _, _| ())?;
+    Ok(snapshot)
+}
+
+fn get_fixture_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/snapshot-v1.bin")
+}
+
+#[test]
+fn snapshot_of_a_moving_cluster_bootstraps_any_partition_count() {
+    for (old_count, new_count) in [(1, 4), (4, 1), (2, 16)] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut cluster, path) = (
+            Cluster::create(old_count, 300),
+            directory.path().join("snapshot"),
+        );
+        cluster.is_moving = true;
+        let header = cluster.export_to(&path).unwrap();
+        assert!(header.version.height >= 4 && cluster.headers.lock().contains(&header));
+        let snapshot = verify_file(&path, header).unwrap();
+
+        let partitioning = Partitioning::new(new_count).unwrap();
+        let bootstrap_partition = |partition: u16| {
+            let data_directory = directory.path().join(partition.to_string());
+            let disk = Arc::new(FileDisk::open(&data_directory).unwrap());
+            let path = data_directory.join(BASE_SNAPSHOT_NAME);
+            snapshot
+                .write_partition(partitioning, partition, &path)
+                .unwrap();
+            let recovered =
+                open_partition(disk, create_identity(partitioning, partition, header), None);
+            assert!(!path.exists());
+            assert_eq!(recovered.recent_headers, [header]);
+            assert_eq!(recovered.storage.read_header(0).unwrap(), None);
+            recovered.committed.subtree_root
+        };
+        let roots: Vec<_> = (0..new_count as u16).map(bootstrap_partition).collect();
+        assert_eq!(fold_roots(&roots).unwrap(), header.state_root);
+    }
+}
+
+#[test]
+fn every_partition_count_writes_the_fixture() {
+    for partition_count in [1, 4, 256] {
+        let directory = tempfile::tempdir().unwrap();
+        let (cluster, path) = (
+            Cluster::create(partition_count, 10),
+            directory.path().join("snapshot"),
+        );
+        cluster.commit_block();
+        verify_file(&get_fixture_path(), cluster.export_to(&path).unwrap()).unwrap();
+        assert!(fs::read(path).unwrap() == fs::read(get_fixture_path()).unwrap());
+    }
+}
+
+#[test]
+fn untrusted_height_lineage_or_root_is_named() {
+    let header = Snapshot::open(&get_fixture_path()).unwrap().get_header();
+    let mut wrong = [header; 3];
+    wrong[0].version.height = 7;
+    wrong[1].version.lineage = Hash::ZERO;
+    wrong[2].state_root = Hash::ZERO;
+    for (trusted, field) in
+        wrong
+            .into_iter()
+            .zip(["height is 7", "lineage is 00", "state root is 00"])
+    {
+        let error = verify_file(&get_fixture_path(), trusted).err().unwrap();
+        assert!(error.to_string().contains(field), "{error}");
+    }
+}
+
+#[test]
+fn file_with_valid_checksums_but_missing_records_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (snapshot, path) = (
+        Snapshot::open(&get_fixture_path()).unwrap(),
+        directory.path().join("half"),
+    );
+    snapshot
+        .write_partition(Partitioning::new(2).unwrap(), 0, &path)
+        .unwrap();
+    let result = verify_file(&path, snapshot.get_header());
+    assert!(matches!(result, Err(SnapshotError::WrongRoot { .. })));
+}
+
+#[test]
+fn failed_export_leaves_no_file_and_overwrites_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, path) = (Cluster::create(2, 100), directory.path().join("snapshot"));
+    cluster.is_corrupt = true;
+    assert!(matches!(
+        cluster.export_to(&path),
+        Err(SnapshotError::WrongRoot { .. })
+    ));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+
+    cluster.is_corrupt = false;
+    fs::write(&path, "earlier").unwrap();
+    assert!(
+        cluster
+            .export_to(&path)
+            .unwrap_err()
+            .to_string()
+            .contains("already exists")
+    );
+    assert_eq!(fs::read(path).unwrap(), b"earlier");
+}
+
+proptest! {
+    #[test]
+    fn mutated_or_truncated_file_never_verifies_with_other_records(
+        offset: Index,
+        replacement in vec(any::<u8>(), 0..9),
+        is_truncated: bool,
+    ) {
+        let original = fs::read(get_fixture_path()).unwrap();
+        let (mut bytes, offset) = (original.clone(), offset.index(original.len()));
+        bytes[offset..].iter_mut().zip(replacement).for_each(|(byte, new)| *byte = new);
+        // With a correct checksum, mutations of the index reach its decoder.
+        let index_start = u64::from_le_bytes(*original.last_chunk().unwrap()) as usize;
+        let index_end = bytes.len() - 12;
+        let checksum = crc32fast::hash(&bytes[index_start..index_end]);
+        bytes[index_end..][..4].copy_from_slice(&checksum.to_le_bytes());
+        bytes.truncate(if is_truncated { offset } else { usize::MAX });
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, &bytes).unwrap();
+        let header = Snapshot::open(&get_fixture_path()).unwrap().get_header();
+        if verify_file(file.path(), header).is_ok() {
+            prop_assert_eq!(&bytes[..index_start], &original[..index_start]);
+        }
+    }
+}
