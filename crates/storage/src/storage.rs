@@ -15,10 +15,11 @@ use crate::{
     checkpoint::{Checkpoint, export_segments},
     directory::Directory,
     error::Result,
-    headers::HeaderFile,
+    headers::{HEADER_FILE_NAME, HeaderFile},
     log::{self, LogIndex, LogWriter},
     manifest::Manifest,
     sealed::SealedFile,
+    startup::is_data_file,
 };
 
 /// What every part of the crate knows about the directory.
@@ -319,6 +320,8 @@ impl Storage {
             ..Manifest::default()
         };
         manifest.write_to(&self.context.directory)?;
+        let is_obsolete = |name: &str| is_data_file(name) && name != HEADER_FILE_NAME;
+        self.context.directory.remove_files(is_obsolete)?;
         TransferReceiver::resume(self.context.clone(), manifest)
     }
 }
