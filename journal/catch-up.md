@@ -1,0 +1,63 @@
+# Catch-up of a replica
+
+## Problem
+
+A replica falls behind in three ways: it misses one contribution, it is away for hundreds of blocks,
+or it has no state. It must rejoin within 30 s while its peers keep committing, and must never
+vote with less than it acknowledged before.
+
+## Decisions
+
+**One target rule.** Every request names a version that is committed or is the epoch's `start`, and
+a peer serves only if its durable log holds it. Alignment after an election, a single gap and a long
+absence are then one code path. The request lists the versions that the replica holds and the peer
+continues from the last one on the target's lineage, so a conflicting suffix needs no extra round trip.
+
+**Fetched records take the live path.** They are decoded, staged, hashed and logged like the shards'
+output. Each is checked for lineage and digest, and the root of each committed one is compared with
+the peer's. A conflicting record is truncated only when its replacement is staged.
+
+**Complete outputs wait for their base.** The replica follows the target down through the outputs
+that it has collected and fetches only below the first missing one. A replica that missed one
+contribution fetches one record, and one that catches up joins the stream without a final race.
+
+**Late contributions.** The first design only delayed the fetch. That cannot help: the directive
+that shows the gap also retires the attempt, so the fence drops the contribution that is still on
+its way. The replica now keeps a committed, incomplete attempt in its own view, and fetches after
+twice the average lateness, between 2 and 20 ms. Without such an attempt it fetches at once.
+
+**Admission has a fixed height.** The replica votes when its watermark reaches that of the first
+directive that admitted it. Under load it might never hold the latest one.
+
+**Snapshots without a leader.** The first rule was that a replica without state copies nothing until
+a leader names a target, since a copy of an old disk would count twice in an election. Reading it
+against the quorum rule showed a deadlock: one replica is wiped, a second gives up a state that no
+log reaches, the coordinator restarts, and the election needs two replicas with state. Now only a
+blank disk waits. A replica that gives up its state keeps its headers, and any disk with headers
+continues from a peer that holds the last of them.
+
+**Pipelining.** One request is outstanding, and the next leaves when its reply arrives, while
+earlier data is staged or written (at most 16 MiB of records or two pieces). The source does one
+2 MiB background job at a time for each peer. A window of requests was not built, because hashing
+and the disk limit the rate before the round trip does.
+
+## Measurements
+
+`cargo bench -p kiroa-state-service -- --interval-ms N`: 3 replicas of one partition of 12.5 million
+keys in one process, 20,000 changed keys a block, 4 hashing threads each, real files, channels
+instead of sockets. Times run from the restart to a voting replica at the watermark, loading
+included. Single runs on a 32-core machine that other builds were using.
+
+| blocks/s | disk | rejoin | commit p50 / p99 / max meanwhile | the same before the failure |
+|---|---|---|---|---|
+| 50 | 200 blocks old | 4.7 s | 9.6 / 12.2 / 18.6 ms | 9.0 / 15.1 / 19.3 ms |
+| 50 | empty | 3.0 s | 10.4 / 13.5 / 15.6 ms | |
+| 100 | 200 blocks old | 12.2 s | 8.7 / 16.3 / 25.4 ms | 9.7 / 18.4 / 19.7 ms |
+| 100 | empty | 10.8 s | 423 / 3,700 / 3,700 ms | |
+
+The last row ran while other work raised the load average from 25 to over 60. Just before it, a
+single replica without any transfer also fell seconds behind, so it does not isolate the transfer's cost.
+
+A wrong guess: log catch-up would be faster than a snapshot. It hashes every block, at about the
+speed of the live path (roughly 120 blocks/s here, loading included), whereas recovery from a
+snapshot replays blocks without hashing. Near a partition's peak rate a lagging replica gains slowly.
