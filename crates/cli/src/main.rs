@@ -24,7 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "kiroa", version)]
 struct Cli {
     /// Write logs as JSON lines. KIROA_LOG sets the level, such as `debug`.
-    #[arg(long, global = true, env = "KIROA_LOG_JSON")]
+    #[arg(long, global = true, env = "KIROA_LOG_JSON", help_heading = "Logging")]
     log_json: bool,
     #[command(subcommand)]
     command: commands::Command,

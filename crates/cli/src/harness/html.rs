@@ -16,7 +16,10 @@ type Timelines = BTreeMap<u64, Vec<(usize, usize, i64)>>;
 
 /// Selects the slowest blocks and an even sample of the rest.
 fn select_heights(report: &Report) -> Timelines {
-    let sample_step = report.blocks.len().div_ceil(MAX_TIMELINE_COUNT / 2).max(1);
+    let sample_step = match report.blocks.len() {
+        ..=MAX_TIMELINE_COUNT => 1,
+        block_count => block_count.div_ceil(MAX_TIMELINE_COUNT / 2),
+    };
     let mut by_latency: Vec<_> = report.blocks.iter().collect();
     by_latency.sort_by(|left, right| right.latency_ms.total_cmp(&left.latency_ms));
     by_latency.truncate(MAX_TIMELINE_COUNT / 2);

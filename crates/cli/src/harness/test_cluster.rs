@@ -43,6 +43,9 @@ pub(crate) struct ClusterArguments {
     /// Keep the cluster directory, with the nodes' logs, after the run.
     #[arg(long)]
     pub(crate) keep: bool,
+    /// Whether the nodes permit `Client::block_peers`.
+    #[arg(skip)]
+    pub(crate) is_fault_control_enabled: bool,
     #[command(flatten)]
     pub(crate) faults: FaultArguments,
 }
@@ -106,8 +109,14 @@ impl TestCluster {
             tuning,
         };
         kiroa_node::create_cluster(path, &spec)?;
+        let mut node_arguments = arguments.faults.to_node_arguments()?;
+        node_arguments.extend(
+            arguments
+                .is_fault_control_enabled
+                .then(|| "--enable-fault-control".into()),
+        );
         let supervisor_options = SupervisorOptions {
-            arguments: arguments.faults.to_node_arguments()?,
+            arguments: node_arguments,
             log_directory: Some(path.join("logs")),
             ..SupervisorOptions::default()
         };
