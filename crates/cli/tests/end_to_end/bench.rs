@@ -1,0 +1,153 @@
+//! `kiroa bench`, and the clean-up of the commands that start nodes.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use kiroa_workload::{WorkloadConfig, WorkloadKind};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::fixture::{
+    Fixture, Process, Vector, assert_refused, create_command, parse_lines, run_successfully,
+    wait_until,
+};
+
+fn create_bench(directory: &Path, arguments: &str) -> Command {
+    let mut command = create_command(&format!(
+        "bench --json --shards 2 --partitions 2 --accounts 1000 --transactions 200 --set coordinator.min_slice_transactions=1 {arguments}"
+    ));
+    command
+        .current_dir(directory)
+        .arg("--temp-dir")
+        .arg(directory.join("clusters"));
+    command
+}
+
+/// Lists the direct children of `process`.
+fn list_children(process: &Process) -> Vec<String> {
+    let tasks = fs::read_dir(format!("/proc/{}/task", process.0.id())).unwrap();
+    let lists =
+        tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok());
+    lists
+        .collect::<String>()
+        .split_whitespace()
+        .map(str::to_owned)
+        .collect()
+}
+
+/// Sends SIGINT to `command` alone once it has `node_count` children, and asserts that none remains.
+fn assert_interrupt_ends_nodes(command: &mut Command, node_count: usize) {
+    let mut process = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    wait_until("every node runs", || {
+        list_children(&process).len() == node_count
+    });
+    let children = list_children(&process);
+    kill_process(Pid::from_child(&process.0), Signal::INT).unwrap();
+    wait_until("the command ends", || {
+        process.0.try_wait().unwrap().is_some()
+    });
+    for child in children {
+        assert!(
+            !Path::new("/proc").join(&child).exists(),
+            "process {child} remains"
+        );
+    }
+}
+
+#[test]
+fn bench_verifies_every_root_and_reports_every_shard_with_and_without_its_cache() {
+    let directory = TempDir::new().unwrap();
+    let arguments = "--workload skewed --blocks 5 --cache cache --report report.html";
+    let reports = [(); 2].map(|()| {
+        parse_lines(&run_successfully(&mut create_bench(
+            directory.path(),
+            arguments,
+        )))
+        .remove(0)
+    });
+    assert_eq!(reports[0]["state_root"], reports[1]["state_root"]);
+    for report in reports {
+        assert_eq!(
+            (&report["block_count"], &report["verified_block_count"]),
+            (&json!(5), &json!(5))
+        );
+        assert_eq!(report["counters"]["committed_transactions"], 1000);
+        let shards = report["shards"].as_array().unwrap();
+        assert_eq!(
+            shards
+                .iter()
+                .filter(|shard| shard["prefetched_keys"] != 0)
+                .count(),
+            2
+        );
+    }
+    let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
+    assert!(page.contains("5 of 5 roots"));
+}
+
+#[test]
+fn bench_fails_when_a_root_differs_from_the_expected_file() {
+    let directory = TempDir::new().unwrap();
+    let line = json!({"height": 2, "state_root": kiroa_types::Hash::ZERO});
+    fs::write(directory.path().join("expected.jsonl"), line.to_string()).unwrap();
+    let mut bench = create_bench(directory.path(), "--blocks 2 --expected expected.jsonl");
+    assert!(
+        assert_refused(&mut bench, "wrong result at height 2")
+            .stdout
+            .is_empty()
+    );
+}
+
+#[test]
+fn bench_continues_a_running_cluster_only_with_the_same_workload() {
+    let directory = TempDir::new().unwrap();
+    let genesis_path = directory.path().join("genesis.json");
+    let genesis = WorkloadConfig::new(WorkloadKind::Uniform, 9, 500, 0)
+        .build_genesis()
+        .unwrap();
+    fs::write(&genesis_path, genesis.to_json()).unwrap();
+    let mut fixture = Fixture::create_with_genesis(
+        Vector::load("tiny"),
+        &genesis_path,
+        "--shards 2 --partitions 1",
+    );
+    fixture.start_all_nodes();
+    let arguments = "bench --json --blocks 3 --transactions 50 --preload";
+    for height in [3, 6] {
+        let report =
+            parse_lines(&run_successfully(&mut fixture.create_command(arguments))).remove(0);
+        assert_eq!(
+            (&report["committed_height"], &report["verified_block_count"]),
+            (&json!(height), &json!(3))
+        );
+    }
+    assert_refused(
+        fixture.create_command(arguments).arg("--workload=chain"),
+        "do not come from the same",
+    );
+}
+
+#[test]
+fn interrupting_bench_leaves_no_process_and_no_file() {
+    let directory = TempDir::new().unwrap();
+    assert_interrupt_ends_nodes(
+        &mut create_bench(directory.path(), "--blocks 2 --interval 1h"),
+        5,
+    );
+    assert_eq!(
+        fs::read_dir(directory.path().join("clusters"))
+            .unwrap()
+            .count(),
+        0
+    );
+}
+
+#[test]
+fn interrupting_up_leaves_no_process() {
+    let fixture = Fixture::create("tiny", "--shards 2 --partitions 2");
+    assert_interrupt_ends_nodes(&mut fixture.create_command("up"), 5);
+}

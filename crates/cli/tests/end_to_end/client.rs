@@ -1,0 +1,116 @@
+//! The client library against a running cluster.
+
+use futures::{StreamExt, TryStreamExt};
+use kiroa_client::{ApiError, Client, ClientError, Commit, Submission, SubmitOptions};
+use kiroa_ledger::RecordId;
+use kiroa_types::{Block, BlockContext, Hash, NodeId};
+use serde_json::json;
+
+use crate::fixture::Fixture;
+
+const CLUSTER: &str = "--shards 2 --partitions 2";
+
+async fn commit_block(client: &Client, submission: Submission) -> Commit {
+    let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
+    blocks.send(submission).await.unwrap();
+    commits.recv().await.unwrap().unwrap()
+}
+
+#[tokio::test]
+async fn preloaded_block_is_resubmitted_whole_only_after_its_shards_lose_the_batches() {
+    let mut fixture = Fixture::start("dense", CLUSTER);
+    let client = fixture.open_client();
+    for (height, are_batches_lost) in [(1, false), (2, true)] {
+        let block = fixture.vector.blocks[height - 1].clone();
+        let submission = client.preload_block(block, &[0, 1]).await;
+        assert!(submission.references.is_some());
+        for shard in (0..2).filter(|_| are_batches_lost) {
+            fixture
+                .supervisor
+                .restart_node(NodeId::Shard(shard))
+                .unwrap();
+        }
+        assert_eq!(
+            commit_block(&client, submission).await.is_preloaded,
+            !are_batches_lost
+        );
+        fixture.assert_height(height);
+    }
+}
+
+#[tokio::test]
+async fn records_have_valid_inclusion_and_exclusion_proofs_at_a_retained_height() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    fixture.submit_prefix(3);
+    let (client, keys) = (
+        fixture.open_client(),
+        [RecordId::Config.derive_key(), Hash([0xee; 32])],
+    );
+    for (requested_height, height) in [(None, 3), (Some(2), 2)] {
+        let (header, records) = client.get_records(&keys, requested_height).await.unwrap();
+        assert_eq!(
+            json!(header.state_root),
+            fixture.vector.expected[height]["state_root"]
+        );
+        assert_eq!((records[0].value.len(), records[1].value.len()), (12, 0));
+    }
+    let error = client.get_records(&keys, Some(4)).await.unwrap_err();
+    assert!(
+        matches!(
+            error,
+            ClientError::Api(ApiError::NotCommitted { height: 4, .. })
+        ),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn result_stream_continues_with_receipts_across_a_coordinator_restart() {
+    let mut fixture = Fixture::start("tiny", CLUSTER);
+    fixture.submit_prefix(2);
+    let mut stream = Box::pin(fixture.open_client().stream_results(1));
+    let mut results: Vec<_> = stream.by_ref().take(2).try_collect().await.unwrap();
+    fixture
+        .supervisor
+        .restart_node(NodeId::Coordinator(0))
+        .unwrap();
+    fixture.submit_prefix(4);
+    results.extend(stream.take(2).try_collect::<Vec<_>>().await.unwrap());
+    for (result, expected) in results.iter().zip(&fixture.vector.expected[1..]) {
+        assert_eq!(json!(result.header.state_root), expected["state_root"]);
+        assert_eq!(json!(result.receipts.as_deref()), expected["statuses"]);
+    }
+}
+
+#[tokio::test]
+async fn finalizing_one_of_two_rival_proposals_commits_only_that_one() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    let (client, blocks) = (fixture.open_client(), &fixture.vector.blocks);
+    let context = BlockContext {
+        height: 1,
+        fee_recipient: [7; 32],
+    };
+    let rival =
+        Block::from_batches(context, &blocks[0].iter_batches().collect::<Vec<_>>()).unwrap();
+    let rival = client.speculate_block(rival, None).await.unwrap();
+    let proposal = client
+        .speculate_block(blocks[0].clone(), None)
+        .await
+        .unwrap();
+    assert_ne!(rival.header.version, proposal.header.version);
+    fixture.assert_height(0);
+    assert_eq!(
+        client
+            .finalize_version(proposal.header.version)
+            .await
+            .unwrap(),
+        proposal
+    );
+    assert!(client.finalize_version(rival.header.version).await.is_err());
+    client
+        .speculate_block(blocks[1].clone(), None)
+        .await
+        .unwrap();
+    assert_eq!(client.abandon_proposals(2).await.unwrap(), 1);
+    fixture.assert_height(1);
+}

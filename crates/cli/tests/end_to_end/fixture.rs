@@ -1,0 +1,320 @@
+//! Test vectors, commands and clusters of child processes.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Lines, Write},
+    path::{Path, PathBuf},
+    process::{Child, ChildStdout, Command, Output, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use kiroa_client::{Client, ClientOptions};
+use kiroa_config::{Cluster, PortReservation};
+use kiroa_node::{Supervisor, SupervisorOptions};
+use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockReader, NodeId};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
+/// Only a hung test reaches it.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns `kiroa` with `arguments`, which are separated by spaces.
+pub(crate) fn create_command(arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(arguments.split_whitespace())
+        .stdin(Stdio::null());
+    command
+}
+
+pub(crate) fn parse_lines(text: &[u8]) -> Vec<Value> {
+    text.lines()
+        .map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+        .collect()
+}
+
+/// Runs `command`, which must succeed, and returns its standard output.
+#[track_caller]
+pub(crate) fn run_successfully(command: &mut Command) -> Vec<u8> {
+    let output = command.output().unwrap();
+    assert!(
+        output.status.success(),
+        "{command:?}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    output.stdout
+}
+
+/// Runs `command`, which must fail with an error that contains `cause`.
+#[track_caller]
+pub(crate) fn assert_refused(command: &mut Command, cause: &str) -> Output {
+    let output = command.output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code().is_some_and(|code| code != 0),
+        "{command:?}: {}: {log}",
+        output.status
+    );
+    assert!(log.contains(cause), "expected {cause:?} in: {log}");
+    output
+}
+
+#[track_caller]
+pub(crate) fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_satisfied() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub(crate) fn encode_block_file<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Vec<u8> {
+    let mut bytes = BLOCK_FILE_MAGIC.to_vec();
+    blocks
+        .into_iter()
+        .for_each(|block| bytes.extend(block.as_bytes()));
+    bytes
+}
+
+/// A directory of `testdata/vectors`.
+pub(crate) struct Vector {
+    pub(crate) directory: PathBuf,
+    pub(crate) blocks: Vec<Block>,
+    /// Indexed by height.
+    pub(crate) expected: Vec<Value>,
+}
+
+impl Vector {
+    pub(crate) fn load(name: &str) -> Self {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../../testdata/vectors")
+            .join(name);
+        let reader = BlockReader::new(File::open(directory.join("blocks.bin")).unwrap());
+        Self {
+            blocks: reader.unwrap().map(Result::unwrap).collect(),
+            expected: parse_lines(&fs::read(directory.join("expected.jsonl")).unwrap()),
+            directory,
+        }
+    }
+
+    /// Asserts that `line`, from `kiroa submit --json`, is the expected one of `height`.
+    #[track_caller]
+    pub(crate) fn assert_line(&self, line: &Value, height: usize) {
+        for field in ["height", "block_hash", "state_root", "receipts_root"] {
+            assert_eq!(
+                line[field], self.expected[height][field],
+                "{field} at height {height}"
+            );
+        }
+        assert!(line["latency_ms"].as_f64().unwrap() > 0.0);
+    }
+}
+
+/// A child process that is killed when the test ends.
+pub(crate) struct Process(pub(crate) Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+/// `kiroa submit` reading from a pipe, so that a test decides when each block is submitted.
+pub(crate) struct PipedSubmit {
+    process: Process,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl PipedSubmit {
+    pub(crate) fn write_bytes(&mut self, bytes: &[u8]) {
+        self.process
+            .0
+            .stdin
+            .as_mut()
+            .unwrap()
+            .write_all(bytes)
+            .unwrap();
+    }
+
+    pub(crate) fn read_line(&mut self) -> Value {
+        serde_json::from_str(&self.lines.next().expect("submit ended early").unwrap()).unwrap()
+    }
+
+    /// Closes the pipe, and returns whether the command succeeds and its remaining lines.
+    pub(crate) fn finish(mut self) -> (bool, Vec<Value>) {
+        self.process.0.stdin.take();
+        let lines = self
+            .lines
+            .map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+            .collect();
+        (self.process.0.wait().unwrap().success(), lines)
+    }
+}
+
+/// A cluster over the genesis of a vector.
+pub(crate) struct Fixture {
+    pub(crate) vector: Vector,
+    pub(crate) cluster: Cluster,
+    pub(crate) supervisor: Supervisor,
+    pub(crate) directory: TempDir,
+    _ports: PortReservation,
+}
+
+impl Fixture {
+    /// Runs `kiroa init` with `init_arguments`, without starting a node.
+    pub(crate) fn create(vector_name: &str, init_arguments: &str) -> Self {
+        let vector = Vector::load(vector_name);
+        let genesis_path = vector.directory.join("genesis.json");
+        Self::create_with_genesis(vector, &genesis_path, init_arguments)
+    }
+
+    pub(crate) fn create_with_genesis(
+        vector: Vector,
+        genesis_path: &Path,
+        init_arguments: &str,
+    ) -> Self {
+        let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(40).unwrap());
+        let path = directory.path().join("cluster");
+        let mut command = create_command(&format!(
+            "init --base-port {} --set coordinator.min_slice_transactions=1 {init_arguments}",
+            ports.base_port
+        ));
+        run_successfully(
+            command
+                .arg("--dir")
+                .arg(&path)
+                .arg("--genesis")
+                .arg(genesis_path),
+        );
+        let options = SupervisorOptions {
+            program: Some(PROGRAM.into()),
+            log_directory: Some(directory.path().join("logs")),
+            ..SupervisorOptions::default()
+        };
+        Self {
+            vector,
+            cluster: Cluster::open(&path).unwrap(),
+            supervisor: Supervisor::new(&path, options).unwrap(),
+            directory,
+            _ports: ports,
+        }
+    }
+
+    pub(crate) fn start(vector_name: &str, init_arguments: &str) -> Self {
+        let mut fixture = Self::create(vector_name, init_arguments);
+        fixture.start_all_nodes();
+        fixture
+    }
+
+    pub(crate) fn list_nodes(&self) -> Vec<NodeId> {
+        self.cluster.config.topology.list_nodes().collect()
+    }
+
+    /// Starts every node and waits until all take part.
+    pub(crate) fn start_all_nodes(&mut self) {
+        self.supervisor.start_nodes(self.list_nodes()).unwrap();
+        let shard_count = usize::from(self.cluster.config.topology.shard_count);
+        wait_until("the cluster is healthy", || {
+            self.supervisor.check_running().unwrap();
+            let output = self.create_command("status --json").output().unwrap();
+            output.status.success() && {
+                let status = &parse_lines(&output.stdout)[0];
+                let mut replicas = status["replicas"].as_array().unwrap().iter();
+                status["usable_shards"].as_array().unwrap().len() == shard_count
+                    && replicas.all(|replica| replica["standing"] == "voting")
+            }
+        });
+    }
+
+    /// Returns a command with `--dir` after the first word of `arguments`.
+    pub(crate) fn create_command(&self, arguments: &str) -> Command {
+        let (subcommand, rest) = arguments.split_once(' ').unwrap_or((arguments, ""));
+        let mut command = create_command(subcommand);
+        command
+            .arg("--dir")
+            .arg(&self.cluster.directory)
+            .args(rest.split_whitespace());
+        command
+    }
+
+    pub(crate) fn open_client(&self) -> Client {
+        Client::open(&self.cluster.directory, ClientOptions::default()).unwrap()
+    }
+
+    pub(crate) fn get_status(&self) -> Value {
+        parse_lines(&run_successfully(
+            &mut self.create_command("status --json --wait 120s"),
+        ))
+        .remove(0)
+    }
+
+    /// Asserts that the cluster is ready at exactly `height` of the vector.
+    #[track_caller]
+    pub(crate) fn assert_height(&self, height: usize) {
+        let status = self.get_status();
+        assert_eq!(status["committed_height"], height);
+        assert_eq!(
+            status["state_root"],
+            self.vector.expected[height]["state_root"]
+        );
+    }
+
+    /// Returns `kiroa submit` for a regular file with `content`.
+    pub(crate) fn create_submit(&self, content: &[u8]) -> Command {
+        let path = self.directory.path().join("blocks.bin");
+        fs::write(&path, content).unwrap();
+        let mut command = self.create_command("submit --json --blocks");
+        command.arg(path);
+        command
+    }
+
+    /// Submits the vector's blocks from height 1 to `last_height` and checks every line.
+    #[track_caller]
+    pub(crate) fn submit_prefix(&self, last_height: usize) {
+        let content = encode_block_file(&self.vector.blocks[..last_height]);
+        let lines = parse_lines(&run_successfully(&mut self.create_submit(&content)));
+        assert_eq!(lines.len(), last_height);
+        (1..)
+            .zip(&lines)
+            .for_each(|(height, line)| self.vector.assert_line(line, height));
+    }
+
+    pub(crate) fn start_piped_submit(&self) -> PipedSubmit {
+        let mut command = self.create_command("submit --json --blocks -");
+        let mut child = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let mut submit = PipedSubmit {
+            process: Process(child),
+            lines,
+        };
+        submit.write_bytes(BLOCK_FILE_MAGIC);
+        submit
+    }
+}
+
+impl Drop for Fixture {
+    /// Shows the nodes' logs after a failure.
+    fn drop(&mut self) {
+        for node in self
+            .list_nodes()
+            .into_iter()
+            .filter(|_| thread::panicking())
+        {
+            let log = self
+                .supervisor
+                .get_log_path(node)
+                .and_then(|path| fs::read_to_string(path).ok());
+            eprintln!("--- {node}\n{}", log.unwrap_or_default());
+        }
+    }
+}

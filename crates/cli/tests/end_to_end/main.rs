@@ -1,0 +1,8 @@
+//! Tests of the `kiroa` binary and the client library against real processes, sockets and disks.
+
+mod bad_input;
+mod bench;
+mod client;
+mod failures;
+mod fixture;
+mod vectors;
