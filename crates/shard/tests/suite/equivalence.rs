@@ -11,8 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::support::{
-    check_contributions,
-    pipeline::Pipeline,
+    pipeline::{Pipeline, check_contributions},
     toy::{self, CREDIT, READ, Toy, UPDATE},
 };
 
@@ -42,7 +41,12 @@ impl Scenario {
         block: &Block,
     ) -> Plan {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
-        let mut pipeline = Pipeline::new(runtime, block, self.slice_count, self.fingerprint_bits);
+        let mut pipeline = Pipeline::new(
+            runtime.clone(),
+            block,
+            self.slice_count,
+            self.fingerprint_bits,
+        );
         for slice in 0..self.slice_count {
             pipeline.run_slice(slice, reference).unwrap();
         }
@@ -65,6 +69,7 @@ impl Scenario {
             "{self:?}"
         );
         check_contributions(
+            &*runtime,
             reference,
             block,
             &pipeline.contributions,

@@ -1,4 +1,8 @@
 //! Tests of the planner and the executor together, and of the shard state machine.
 
 mod equivalence;
+mod fuzzing;
+mod machine;
+mod reads;
 mod support;
+mod verification;

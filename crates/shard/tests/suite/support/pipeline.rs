@@ -1,13 +1,16 @@
 //! Plans and executes a block on one thread, without the state machine.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_planner::{Fingerprinter, TaskId};
 use kiroa_protocol::{Contribution, SlicePlacement};
 use kiroa_reference::Reference;
-use kiroa_shard::{ExecutionError, ExecutorInput, Progress, SliceContext, SliceExecutor};
-use kiroa_types::{Block, KeyList, Partitioning, Runtime, ValueList, ValueListBuilder};
+use kiroa_shard::{DependencyMessage, ExecutorInput, Progress, SliceContext, SliceExecutor};
+use kiroa_types::{
+    AccessSets, Block, Key, KeyList, Partitioning, Runtime, Update, Value, ValueList,
+    ValueListBuilder,
+};
 
 /// Cuts `transaction_count` transactions into equal slices, one for each shard.
 pub(crate) fn cut_slices(transaction_count: usize, slice_count: usize) -> Vec<SlicePlacement> {
@@ -94,34 +97,77 @@ impl Pipeline {
             self.inputs
                 .push((slice, ExecutorInput::Values(values.collect())));
         }
-        for message in progress.messages {
-            let source = TaskId {
-                round: message.round,
-                slice: slice as u8,
-            };
-            let payload = message.payload;
-            let input = ExecutorInput::Dependency { source, payload };
-            self.inputs.push((message.destination.into(), input));
-        }
+        let messages = progress.messages.into_iter();
+        self.inputs
+            .extend(messages.map(|message| convert_message(slice, message)));
         self.contributions.extend(progress.contributions);
-    }
-
-    /// Runs `slice` until it lacks an input.
-    pub(crate) fn run_slice(
-        &mut self,
-        slice: usize,
-        reference: &Reference,
-    ) -> Result<(), ExecutionError> {
-        while self.executors[slice].is_runnable() {
-            let progress = self.executors[slice].run_steps()?;
-            self.route_progress(slice, progress, reference);
-        }
-        Ok(())
     }
 
     /// Adds `programs` to the undelivered inputs.
     pub(crate) fn push_programs(&mut self, programs: &[Bytes]) {
         let inputs = programs.iter().cloned().map(ExecutorInput::Program);
         self.inputs.extend(inputs.enumerate());
+    }
+}
+
+/// Returns the destination slice and the input for a `message` of `slice`.
+pub(crate) fn convert_message(slice: usize, message: DependencyMessage) -> (usize, ExecutorInput) {
+    let source = TaskId {
+        round: message.round,
+        slice: slice as u8,
+    };
+    let payload = message.payload;
+    (
+        message.destination.into(),
+        ExecutorInput::Dependency { source, payload },
+    )
+}
+
+/// Executes `block` on `reference`, and checks that `contributions` give the same receipts and the
+/// same value for every declared key, with each receipt once and at most one `Set` for a key.
+pub(crate) fn check_contributions(
+    runtime: &dyn Runtime,
+    reference: &mut Reference,
+    block: &Block,
+    contributions: &[Contribution],
+    scenario: &str,
+) {
+    let mut sets = AccessSets::default();
+    runtime.declare_accesses(
+        block.context(),
+        &Vec::from_iter(block.iter_transactions()),
+        &mut sets,
+    );
+    let mut records: BTreeMap<Key, (Value, bool)> = (sets.accesses.iter())
+        .map(|access| (access.key, (reference.get_value(&access.key), false)))
+        .collect();
+    let mut updates: Vec<_> = contributions
+        .iter()
+        .flat_map(|it| it.updates.iter())
+        .collect();
+    updates.sort_by_key(|(_, update)| matches!(update, Update::Credit(_)));
+    for (key, update) in updates {
+        let (value, is_updated) = records.get_mut(key).expect("an updated key is declared");
+        *value = match update {
+            Update::Set(_) if *is_updated => panic!("{scenario}: two values for {key}"),
+            Update::Set(bytes) => Value::new(bytes).unwrap(),
+            Update::Credit(amount) => value.apply_credit(amount),
+        };
+        *is_updated = true;
+    }
+    let mut runs: Vec<_> = contributions.iter().flat_map(|it| &it.receipts).collect();
+    runs.sort();
+    let mut statuses = Vec::new();
+    for (first_transaction, run) in runs {
+        assert_eq!(*first_transaction as usize, statuses.len(), "{scenario}");
+        statuses.extend_from_slice(run);
+    }
+    assert_eq!(
+        statuses,
+        reference.execute_block(block).unwrap().statuses,
+        "{scenario}"
+    );
+    for (key, (value, _)) in records {
+        assert_eq!(value, reference.get_value(&key), "{scenario}: key {key}");
     }
 }

@@ -1,0 +1,201 @@
+//! The state machine under reordered, repeated, stale, unexpected and malformed messages (P5).
+
+use bytes::Bytes;
+use kiroa_protocol::{Assignment, Body, Envelope, Message, SliceFailure, SliceSource, Stage, View};
+use kiroa_shard::ShardOptions;
+use kiroa_types::{Hash, NodeId, Transactions, ValueList};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::support::{
+    cluster::{COORDINATOR, Cluster, EPOCH, Packet, TRANSACTION_COUNT},
+    toy,
+};
+
+/// Replaces the content of `body` with content that no slice accepts.
+fn corrupt_body(body: &mut Body) {
+    match body {
+        Body::Assign(assignment) => assignment.placements.clear(),
+        Body::Program { program: bytes, .. } | Body::Dependency { payload: bytes, .. } => {
+            *bytes = Bytes::from_static(&[0xff; 3])
+        }
+        Body::ReadReply { values, .. } => *values = Ok(ValueList::default()),
+        _ => {}
+    }
+}
+
+/// Derives a packet that the receiver must ignore from the genuine `packet`.
+fn forge_packet(cluster: &mut Cluster, packet: &Packet) -> Option<Packet> {
+    let (mut tag, mut body) = packet
+        .get_content()
+        .map(|(tag, body)| (*tag, body.clone()))?;
+    let mut from = packet.from;
+    corrupt_body(&mut body);
+    match cluster.random.random_range(0..5) {
+        0 => tag.attempt.epoch -= 1,
+        1 => tag.attempt.plan_hash = Hash([1; 32]),
+        2 => tag.session.base_version.lineage = Hash([1; 32]),
+        3 => from = NodeId::Coordinator(0),
+        _ => {
+            from = match from {
+                NodeId::Shard(index) => NodeId::Shard((index + 1) % 3),
+                NodeId::State { partition, replica } => NodeId::State {
+                    partition,
+                    replica: (replica + 1) % 3,
+                },
+                NodeId::Coordinator(_) => NodeId::Shard(0),
+            }
+        }
+    }
+    let to = match packet.to {
+        NodeId::Shard(_) => packet.to,
+        _ => NodeId::Shard(cluster.random.random_range(0..3)),
+    };
+    let message = Envelope::new(tag, body).into();
+    Some(Packet { from, to, message })
+}
+
+#[test]
+fn reordered_repeated_stale_and_forged_messages_do_not_change_the_output() {
+    let options = ShardOptions {
+        verification_chunk_transactions: 10,
+        ..ShardOptions::default()
+    };
+    let mut totals = [0; 2];
+    for seed in 0..400 {
+        let mut cluster = Cluster::new(seed, 3, options);
+        let mut history = Vec::new();
+        for step_count in [cluster.random.random_range(0..150), 600] {
+            let slice_count = cluster.random.random_range(1..8);
+            cluster.start_attempt(slice_count);
+            for _ in 0..step_count {
+                history.extend(cluster.packets.choose(&mut cluster.random).cloned());
+                let packet = history.choose(&mut cluster.random).cloned().unwrap();
+                if let Some(forged) = forge_packet(&mut cluster, &packet) {
+                    cluster.deliver_packet(forged);
+                }
+                if matches!(packet.to, NodeId::Shard(_)) {
+                    cluster.deliver_packet(packet);
+                }
+                cluster.run_random_step();
+            }
+        }
+        cluster.finish_attempt(&format!("seed {seed}"));
+        totals[0] += cluster.sum_metric("dependency_messages_received");
+        totals[1] += cluster.sum_metric("unexpected_messages");
+    }
+    assert!(totals.iter().all(|&total| total > 1000), "{totals:?}");
+}
+
+#[test]
+fn corrupt_message_from_the_right_sender_fails_the_slice_and_the_retry_succeeds() {
+    for kind in ["assign", "program", "read_reply", "dependency"] {
+        let mut cluster = Cluster::new(0, 3, ShardOptions::default());
+        cluster.block = toy::build_block(2, &vec![vec![toy::UPDATE, 0]; 9]);
+        cluster.start_attempt(3);
+        let is_match = |packet: &Packet| {
+            packet
+                .get_content()
+                .is_some_and(|(_, body)| body.get_kind() == kind)
+        };
+        while !cluster.packets.iter().any(is_match) {
+            assert!(cluster.run_random_step());
+        }
+        let index = cluster.packets.iter().position(is_match).unwrap();
+        let packet = cluster.packets.remove(index);
+        let mut body = packet.get_content().unwrap().1.clone();
+        corrupt_body(&mut body);
+        cluster.queue_body(packet.from, packet.to, body);
+        cluster.run_until_idle();
+        assert!(
+            matches!(cluster.failures[..], [(_, SliceFailure::InvalidInput)]),
+            "{kind}"
+        );
+        cluster.failures.clear();
+        cluster.start_attempt(3);
+        cluster.finish_attempt(kind);
+    }
+}
+
+#[test]
+fn inconsistent_assignments_are_refused() {
+    let edits: [fn(&mut Assignment); 8] = [
+        |assignment| assignment.context.height += 1,
+        |assignment| assignment.placements[0].shard = 9,
+        |assignment| assignment.placements[1].first_transaction += 1,
+        |assignment| assignment.placements[1].transaction_count = u32::MAX,
+        |assignment| assignment.inputs[1].slice = 0,
+        |assignment| assignment.inputs[1].slice = u16::MAX,
+        |assignment| assignment.inputs.clear(),
+        |assignment| assignment.inputs[0].source = SliceSource::Inline(Transactions::default()),
+    ];
+    for edit in edits {
+        let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+        cluster.start_edited_attempt(2, edit);
+        cluster.run_until_idle();
+        assert_eq!(cluster.failures, [(0, SliceFailure::InvalidInput)]);
+    }
+}
+
+#[test]
+fn program_without_assignment_reports_a_failure() {
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    cluster.start_attempt(1);
+    cluster.packets.truncate(1);
+    let program = Bytes::new();
+    cluster.queue_body(
+        COORDINATOR,
+        NodeId::Shard(0),
+        Body::Program { slice: 0, program },
+    );
+    cluster.run_until_idle();
+    assert_eq!(cluster.failures, [(0, SliceFailure::InvalidInput)]);
+}
+
+#[test]
+fn directive_from_a_node_that_does_not_own_its_epoch_is_ignored() {
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    for from in [NodeId::Coordinator(0), NodeId::Shard(0)] {
+        let view = View {
+            epoch: EPOCH + 2,
+            ..View::default()
+        };
+        let message = Message::ShardDirective {
+            view,
+            is_status_requested: true,
+        };
+        cluster.deliver_packet(Packet {
+            from,
+            to: NodeId::Shard(0),
+            message,
+        });
+    }
+    assert!(cluster.packets.is_empty());
+    cluster.start_attempt(1);
+    cluster.finish_attempt("after the foreign directives");
+}
+
+#[test]
+fn empty_block_sends_empty_outputs() {
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    cluster.block = toy::build_block(2, &[]);
+    cluster.start_attempt(1);
+    cluster.finish_attempt("empty block");
+}
+
+#[test]
+fn finished_attempt_records_each_stage_and_leaves_no_timer() {
+    use Stage::{Assigned, Executed, Prefetched, Summarized, Verified};
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    cluster.start_attempt(1);
+    cluster.finish_attempt("one slice");
+    cluster.stages.sort();
+    assert_eq!(
+        cluster.stages,
+        [Assigned, Summarized, Prefetched, Verified, Executed]
+    );
+    assert_eq!(
+        cluster.sum_metric("executed_transactions"),
+        TRANSACTION_COUNT
+    );
+    assert_eq!(cluster.shards[0].poll_timeout(), None);
+}

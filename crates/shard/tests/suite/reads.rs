@@ -1,0 +1,145 @@
+//! Hedging of reads, and status reports.
+
+use kiroa_protocol::{Body, Message, ReadId, ReadRefusal, ShardStatus};
+use kiroa_shard::ShardOptions;
+use kiroa_types::NodeId;
+
+use crate::support::{cluster::Cluster, toy};
+
+/// Starts one slice that reads from both partitions.
+fn start_reading(committed_height: u64, silent_nodes: &[NodeId]) -> Cluster {
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    cluster.block = toy::build_block(
+        2,
+        &Vec::from_iter((0..20).map(|key| vec![toy::UPDATE, key])),
+    );
+    cluster.view.committed_height = committed_height;
+    cluster.silent_nodes = silent_nodes.to_vec();
+    cluster.start_attempt(1);
+    cluster.run_shards();
+    cluster
+}
+
+fn get_replica(replica: u16) -> NodeId {
+    NodeId::State {
+        partition: 0,
+        replica,
+    }
+}
+
+/// Removes the queued requests to partition 0, and returns the replica and identifier of each.
+fn take_requests(cluster: &mut Cluster) -> Vec<(u16, ReadId)> {
+    let mut requests = Vec::new();
+    cluster
+        .packets
+        .retain(|packet| match (packet.to, packet.get_content()) {
+            (
+                NodeId::State {
+                    partition: 0,
+                    replica,
+                },
+                Some((_, Body::ReadRequest { id, .. })),
+            ) => {
+                requests.push((replica, *id));
+                false
+            }
+            _ => true,
+        });
+    requests
+}
+
+fn take_statuses(cluster: &mut Cluster) -> Vec<ShardStatus> {
+    let mut statuses = Vec::new();
+    cluster.packets.retain(|packet| match &packet.message {
+        Message::ShardStatus(status) => {
+            statuses.push(status.clone());
+            false
+        }
+        _ => true,
+    });
+    statuses
+}
+
+#[test]
+fn parked_read_is_not_hedged_until_its_base_is_committed() {
+    let mut cluster = start_reading(0, &[]);
+    cluster.advance_time(5000);
+    assert_eq!(take_requests(&mut cluster).len(), 1);
+    cluster.view.committed_height = 1;
+    cluster.queue_view(false);
+    cluster.run_shards();
+    cluster.advance_time(10);
+    cluster.finish_attempt("hedge after the commit");
+}
+
+#[test]
+fn reply_from_another_partition_starts_the_hedge_timer() {
+    let mut cluster = start_reading(0, &[]);
+    take_requests(&mut cluster);
+    cluster.run_until_idle();
+    cluster.advance_time(10);
+    cluster.finish_attempt("hedge after the other reply");
+    assert_eq!(cluster.sum_metric("read_hedges"), 1);
+}
+
+#[test]
+fn unanswered_read_cycles_through_the_replicas_with_backoff() {
+    let mut cluster = start_reading(1, &[]);
+    cluster.advance_time(2200);
+    let replicas = take_requests(&mut cluster)
+        .into_iter()
+        .map(|(replica, _)| replica);
+    // The requests are due at 0, 10, 30, 190, 510, 1150 and 2150 ms.
+    assert_eq!(Vec::from_iter(replicas), [0, 1, 2, 0, 1, 2, 0]);
+    cluster.advance_time(1000);
+    cluster.finish_attempt("eighth request");
+}
+
+#[test]
+fn refusals_hedge_at_once_until_every_replica_has_refused() {
+    let mut cluster = start_reading(0, &[]);
+    for expected_replica in 0..3 {
+        let [(replica, id)] = take_requests(&mut cluster)[..] else {
+            panic!("expected one request to replica {expected_replica}");
+        };
+        assert_eq!(replica, expected_replica);
+        let values = Err(ReadRefusal::NotCaughtUp);
+        cluster.queue_body(
+            get_replica(replica),
+            NodeId::Shard(0),
+            Body::ReadReply { id, values },
+        );
+        cluster.run_shards();
+    }
+    assert_eq!(take_requests(&mut cluster), []);
+    cluster.advance_time(200);
+    cluster.finish_attempt("request after the backoff");
+}
+
+#[test]
+fn unreachable_replica_is_reported_and_bypassed() {
+    let mut cluster = start_reading(0, &[get_replica(0)]);
+    cluster.advance_time(300);
+    let statuses = take_statuses(&mut cluster);
+    assert_eq!(statuses.len(), 1);
+    assert_eq!(statuses[0].unreachable, [get_replica(0)]);
+    cluster.finish_attempt("hedge around the silent replica");
+    cluster.start_attempt(1);
+    cluster.run_shards();
+    assert_eq!(take_statuses(&mut cluster).len(), 1);
+    assert_eq!(take_requests(&mut cluster)[0].0, 1);
+    cluster.silent_nodes.clear();
+    cluster.advance_time(300);
+    assert_eq!(take_statuses(&mut cluster)[0].unreachable, []);
+}
+
+#[test]
+fn requested_status_lists_the_attempts_with_jobs() {
+    let mut cluster = start_reading(1, &[]);
+    for busy_attempts in [vec![0], vec![]] {
+        cluster.queue_view(true);
+        cluster.run_shards();
+        assert_eq!(take_statuses(&mut cluster)[0].busy_attempts, busy_attempts);
+        cluster.run_until_idle();
+    }
+}

@@ -1,0 +1,358 @@
+//! Real shard endpoints around a scripted coordinator and scripted replicas.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kiroa_planner::plan_block;
+use kiroa_protocol::{
+    Assignment, Body, Contribution, Effect, Endpoint, Envelope, Frame, Job, JobClass, LinkOptions,
+    LiveAttempt, Message, SliceFailure, SliceInput, SliceSource, Stage, Tag, View,
+};
+use kiroa_reference::Reference;
+use kiroa_shard::{Shard, ShardOptions, ShardRequest, ShardResponse};
+use kiroa_types::{AttemptId, Block, Hash, NodeId, Partitioning, SessionId, Topology};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    pipeline::{check_contributions, cut_slices, get_range, read_values},
+    toy::{self, Toy},
+};
+
+/// The owner of [`EPOCH`].
+pub(crate) const COORDINATOR: NodeId = NodeId::Coordinator(1);
+pub(crate) const EPOCH: u64 = 3;
+pub(crate) const TRANSACTION_COUNT: u64 = 120;
+
+/// A message in flight.
+#[derive(Clone, Debug)]
+pub(crate) struct Packet {
+    pub(crate) from: NodeId,
+    pub(crate) to: NodeId,
+    pub(crate) message: Message,
+}
+
+impl Packet {
+    pub(crate) fn get_content(&self) -> Option<(&Tag, &Body)> {
+        match &self.message {
+            Message::Session(envelope) => Some(envelope.inspect_content()),
+            _ => None,
+        }
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) topology: Topology,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) now: Duration,
+    pub(crate) shards: Vec<Endpoint<Shard>>,
+    pub(crate) block: Block,
+    pub(crate) view: View,
+    pub(crate) packets: Vec<Packet>,
+    pub(crate) jobs: Vec<(u16, JobClass, Job<Shard>)>,
+    /// Nodes that neither acknowledge nor receive frames.
+    pub(crate) silent_nodes: Vec<NodeId>,
+    pub(crate) failures: Vec<(u16, SliceFailure)>,
+    pub(crate) stages: Vec<Stage>,
+    pub(crate) responses: Vec<ShardResponse>,
+    reference: Reference,
+    summaries: BTreeMap<u16, Bytes>,
+    outputs: BTreeMap<(NodeId, u16), Contribution>,
+}
+
+impl Cluster {
+    /// Creates shards with 2 coordinators and 2 partitions of 3 replicas, and a random block.
+    pub(crate) fn new(seed: u64, shard_count: u16, options: ShardOptions) -> Self {
+        let topology = Topology {
+            coordinator_count: 2,
+            shard_count,
+            partitioning: Partitioning::new(2).unwrap(),
+            replica_count: 3,
+        };
+        let create_shard = |index| {
+            let shard = Shard::new(topology, index, Arc::new(Toy), options);
+            Endpoint::new(NodeId::Shard(index), shard, LinkOptions::default(), 0)
+        };
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            topology,
+            block: toy::generate_block(&mut random, 2, TRANSACTION_COUNT as usize),
+            random,
+            now: Duration::ZERO,
+            shards: (0..shard_count).map(create_shard).collect(),
+            view: View {
+                epoch: EPOCH,
+                committed_height: 1,
+                ..View::default()
+            },
+            packets: Vec::new(),
+            jobs: Vec::new(),
+            silent_nodes: Vec::new(),
+            failures: Vec::new(),
+            stages: Vec::new(),
+            responses: Vec::new(),
+            reference: {
+                let mut reference = toy::create_reference();
+                reference.execute_block(&toy::build_block(1, &[])).unwrap();
+                reference
+            },
+            summaries: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn get_tag(&self) -> Tag {
+        self.view.attempts[0].get_tag()
+    }
+
+    pub(crate) fn sum_metric(&self, name: &str) -> u64 {
+        self.shards
+            .iter()
+            .map(|shard| shard.collect_metrics().sum_values(name))
+            .sum()
+    }
+
+    /// Queues a message of the current attempt.
+    pub(crate) fn queue_body(&mut self, from: NodeId, to: NodeId, body: Body) {
+        let message = Envelope::new(self.get_tag(), body).into();
+        self.packets.push(Packet { from, to, message });
+    }
+
+    /// Queues the next revision of the view for every shard.
+    pub(crate) fn queue_view(&mut self, is_status_requested: bool) {
+        self.view.revision += 1;
+        for shard in 0..self.topology.shard_count {
+            let view = self.view.clone();
+            let message = Message::ShardDirective {
+                view,
+                is_status_requested,
+            };
+            self.packets.push(Packet {
+                from: COORDINATOR,
+                to: NodeId::Shard(shard),
+                message,
+            });
+        }
+    }
+
+    /// Replaces the current attempt, and queues the view and the assignments after `edit`.
+    pub(crate) fn start_edited_attempt(
+        &mut self,
+        slice_count: u16,
+        edit: impl Fn(&mut Assignment),
+    ) {
+        self.view.attempts = vec![LiveAttempt {
+            session: SessionId {
+                height: 2,
+                base_version: self.reference.header().version,
+                block_hash: self.block.compute_hash(),
+            },
+            attempt: AttemptId {
+                epoch: EPOCH,
+                sequence: self.view.next_sequence,
+                plan_hash: Hash::ZERO,
+            },
+            slice_count,
+            transaction_count: self.block.transaction_count() as u32,
+            is_final: true,
+        }];
+        self.view.next_sequence += 1;
+        self.summaries.clear();
+        self.outputs.clear();
+        self.queue_view(false);
+        let mut placements = cut_slices(self.block.transaction_count(), slice_count.into());
+        placements
+            .iter_mut()
+            .for_each(|it| it.shard %= self.topology.shard_count);
+        for shard in 0..self.topology.shard_count.min(slice_count) {
+            let inputs = (0..).zip(&placements).filter(|(_, it)| it.shard == shard);
+            let inputs = inputs.map(|(slice, placement)| SliceInput {
+                slice,
+                source: SliceSource::Inline(self.block.slice_transactions(get_range(placement))),
+            });
+            let mut assignment = Assignment {
+                context: *self.block.context(),
+                inputs: inputs.collect(),
+                placements: placements.clone(),
+                read_replicas: vec![vec![0, 1, 2]; 2],
+            };
+            edit(&mut assignment);
+            self.queue_body(COORDINATOR, NodeId::Shard(shard), Body::Assign(assignment));
+        }
+    }
+
+    pub(crate) fn start_attempt(&mut self, slice_count: u16) {
+        self.start_edited_attempt(slice_count, |_| ());
+    }
+
+    /// Asks shard 0 to preload `batch`.
+    pub(crate) fn request_preload(&mut self, batch: Bytes) {
+        self.shards[0].handle_request(self.now, 0, ShardRequest::PreloadBatch(batch));
+        self.drain_effects(0);
+    }
+
+    fn deliver_frame(
+        &mut self,
+        shard: u16,
+        from: NodeId,
+        acknowledgements: Vec<u64>,
+        message: Option<Message>,
+    ) {
+        let frame = Frame {
+            lane: 0,
+            acknowledgements,
+            sequence: None,
+            message,
+        };
+        self.shards[usize::from(shard)].handle_frame(self.now, from, frame);
+    }
+
+    fn drain_effects(&mut self, shard: u16) {
+        while let Some(effect) = self.shards[usize::from(shard)].poll_effect() {
+            match effect {
+                Effect::Transmit { peer, .. } if self.silent_nodes.contains(&peer) => {}
+                Effect::Transmit { peer: to, frame } => {
+                    self.deliver_frame(shard, to, frame.sequence.into_iter().collect(), None);
+                    let from = NodeId::Shard(shard);
+                    self.packets
+                        .extend(frame.message.map(|message| Packet { from, to, message }));
+                }
+                Effect::Run { class, job } => self.jobs.push((shard, class, job)),
+                Effect::Respond { response, .. } => self.responses.push(response),
+                Effect::Trace { stage, .. } => self.stages.push(stage),
+                Effect::Stop(error) => panic!("shard {shard} stopped: {error}"),
+            }
+        }
+    }
+
+    /// Passes `packet` to a shard, or plays the coordinator or the replica that receives it.
+    pub(crate) fn deliver_packet(&mut self, packet: Packet) {
+        if let NodeId::Shard(shard) = packet.to {
+            self.deliver_frame(shard, packet.from, Vec::new(), Some(packet.message));
+            return self.drain_effects(shard);
+        }
+        let live = self.view.attempts.first().map(LiveAttempt::get_tag);
+        let Some((_, body)) = packet.get_content().filter(|(tag, _)| Some(**tag) == live) else {
+            return;
+        };
+        match (body.clone(), packet.to) {
+            (Body::Summary { slice, summary }, COORDINATOR) => self.handle_summary(slice, summary),
+            (Body::Failed { slice, failure }, COORDINATOR) => self.failures.push((slice, failure)),
+            (Body::ReadRequest { id, keys }, NodeId::State { partition, .. }) => {
+                let partitioning = self.topology.partitioning;
+                assert!(
+                    keys.as_keys()
+                        .iter()
+                        .all(|key| partitioning.find_partition(key) == partition)
+                );
+                let values = Ok(read_values(&self.reference, &keys));
+                self.queue_body(packet.to, packet.from, Body::ReadReply { id, values });
+            }
+            (Body::Output(output), NodeId::State { .. }) => {
+                assert!(
+                    self.outputs
+                        .insert((packet.to, output.slice), output)
+                        .is_none()
+                );
+            }
+            _ => panic!("a shard sent {packet:?}"),
+        }
+    }
+
+    fn handle_summary(&mut self, slice: u16, summary: Bytes) {
+        assert!(self.summaries.insert(slice, summary).is_none());
+        if self.summaries.len() == usize::from(self.view.attempts[0].slice_count) {
+            let summaries: Vec<_> = self.summaries.values().cloned().collect();
+            let plan = plan_block(&summaries, self.random.random_range(1..4)).unwrap();
+            for (slice, program) in (0..).zip(plan.programs) {
+                let to = NodeId::Shard(slice % self.topology.shard_count);
+                self.queue_body(COORDINATOR, to, Body::Program { slice, program });
+            }
+        }
+    }
+
+    fn run_job(&mut self, index: usize) {
+        let (shard, _, job) = self.jobs.remove(index);
+        self.shards[usize::from(shard)].handle_completion(self.now, job());
+        self.drain_effects(shard);
+    }
+
+    /// Delivers a random packet or runs a random job. Returns `false` if there is neither.
+    pub(crate) fn run_random_step(&mut self) -> bool {
+        let count = self.packets.len() + self.jobs.len();
+        if count > 0 {
+            let index = self.random.random_range(0..count);
+            if index < self.packets.len() {
+                let packet = self.packets.remove(index);
+                self.deliver_packet(packet);
+            } else {
+                self.run_job(index - self.packets.len());
+            }
+        }
+        count > 0
+    }
+
+    pub(crate) fn run_until_idle(&mut self) {
+        while self.run_random_step() {}
+    }
+
+    /// Runs the `Critical` jobs and delivers the packets for shards, in order. Verification and
+    /// the packets for other nodes stay queued.
+    pub(crate) fn run_shards(&mut self) {
+        loop {
+            if let Some(index) = self
+                .packets
+                .iter()
+                .position(|it| matches!(it.to, NodeId::Shard(_)))
+            {
+                let packet = self.packets.remove(index);
+                self.deliver_packet(packet);
+            } else if let Some(index) = self.jobs.iter().position(|it| it.1 == JobClass::Critical) {
+                self.run_job(index);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Advances the time in steps of 1 ms.
+    pub(crate) fn advance_time(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            for shard in 0..self.topology.shard_count {
+                self.shards[usize::from(shard)].handle_timeout(self.now);
+                self.drain_effects(shard);
+            }
+        }
+    }
+
+    /// Runs until idle, and checks that every answering replica has the reference's output.
+    pub(crate) fn finish_attempt(&mut self, scenario: &str) {
+        self.run_until_idle();
+        assert_eq!(self.failures, [], "{scenario}");
+        let is_silent = |replica| {
+            (0..2).any(|partition| {
+                self.silent_nodes
+                    .contains(&NodeId::State { partition, replica })
+            })
+        };
+        for replica in (0..3).filter(|&replica| !is_silent(replica)) {
+            let outputs: Vec<_> = (self.outputs.iter())
+                .filter(|((to, _), _)| matches!(*to, NodeId::State { replica: other, .. } if other == replica))
+                .map(|(_, output)| output.clone())
+                .collect();
+            assert_eq!(
+                outputs.len(),
+                2 * usize::from(self.view.attempts[0].slice_count),
+                "{scenario}"
+            );
+            check_contributions(
+                &Toy,
+                &mut self.reference.clone(),
+                &self.block,
+                &outputs,
+                scenario,
+            );
+        }
+    }
+}
