@@ -16,7 +16,7 @@ use tempfile::TempDir;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
 const BASE_PORT: u16 = 15_200;
 const NODE_COUNT: usize = 3;
-const GENESIS: &str = r#"{"chain_id": 7, "min_fee": 1, "assets": [{"id": 0, "issuer": "0101010101010101010101010101010101010101010101010101010101010101"}]}"#;
+const GENESIS: &str = r#"{"chain_id": 7, "min_fee": 0, "assets": [{"id": 0, "issuer": "0101010101010101010101010101010101010101010101010101010101010101"}]}"#;
 
 /// A cluster of one node of each role, on a loopback address of its own.
 struct TestCluster {

@@ -74,7 +74,7 @@ define_settings! {
     link.peer_timeout: parse_duration(),
     coordinator.pipeline_depth: parse_number(1..=MAX_LIVE_SESSIONS),
     coordinator.min_slice_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
-    coordinator.max_hops: parse_number(0..=u8::MAX),
+    coordinator.max_hops: parse_number(1..=254),
     coordinator.request_timeout: parse_duration(),
     coordinator.min_attempt_timeout: parse_duration(),
     shard.verification_chunk_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
