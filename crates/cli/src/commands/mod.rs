@@ -5,6 +5,7 @@ mod demo;
 mod get;
 mod init;
 mod node;
+mod snapshot;
 mod status;
 mod submit;
 mod top;
@@ -20,6 +21,7 @@ pub(crate) enum Command {
     Status(status::Arguments),
     Submit(submit::Arguments),
     Get(get::Arguments),
+    Snapshot(snapshot::Arguments),
     Top(top::Arguments),
     Bench(bench::Arguments),
 }
@@ -35,6 +37,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Submit(arguments) => submit::run(arguments),
             Self::Get(arguments) => get::run(arguments),
+            Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
         }
