@@ -15,16 +15,6 @@ const MIN_MAPPED_BYTES: usize = 256 << 10;
 /// Address space that a mapping reserves. Only touched pages use memory.
 const MIN_RESERVED_BYTES: usize = 1 << 30;
 
-/// Asks the processor to start loading the cache lines of `items`.
-#[inline(always)]
-pub(crate) fn prefetch<T>(items: &[T]) {
-    let start = items.as_ptr().cast::<i8>();
-    let skipped_bytes = start.addr() % 64;
-    for offset in (0..skipped_bytes + size_of_val(items)).step_by(64) {
-        prefetch_line(start.wrapping_add(offset).wrapping_sub(skipped_bytes));
-    }
-}
-
 /// Asks the processor to start loading the cache line of `address`, which may be invalid.
 #[inline(always)]
 pub(crate) fn prefetch_line<T>(address: *const T) {

@@ -76,7 +76,7 @@ impl Loader {
             let (mut changes, mut previous_key) =
                 (StripeChanges::with_capacity(records.len()), None);
             for &(key, value) in &records {
-                if previous_key.replace(key) == Some(key) || !view.get_value(key).is_empty() {
+                if previous_key.replace(key) == Some(key) || !view.table.get_value(key).is_empty() {
                     return Err(StoreError::DuplicateKey(*key));
                 }
                 changes.push_change(key, &[], value, None);

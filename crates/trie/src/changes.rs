@@ -43,6 +43,8 @@ pub(crate) struct StripeChanges {
     added_count: isize,
     index: Vec<IndexEntry>,
     stripe_depth: u32,
+    /// Number of key bits that select a part and its subdivision.
+    index_bits: u32,
 }
 
 impl StripeChanges {
@@ -54,7 +56,7 @@ impl StripeChanges {
     }
 
     /// Appends a change, unless the values are equal. `key` is above all earlier keys.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push_change(
         &mut self,
         key: &Key,
@@ -89,9 +91,10 @@ impl StripeChanges {
             self.changes.shrink_to_fit();
         }
         self.stripe_depth = stripe_range.depth;
+        let part_count = self.changes.len().div_ceil(2).next_power_of_two();
+        self.index_bits = part_count.ilog2() + 5;
         if !self.changes.is_empty() {
-            self.index =
-                vec![IndexEntry::default(); self.changes.len().div_ceil(2).next_power_of_two()];
+            self.index = vec![IndexEntry::default(); part_count];
         }
         for start in (0..self.changes.len()).rev() {
             let (part, bit) = self.locate_prefix(self.changes[start].key.get_prefix());
@@ -103,14 +106,13 @@ impl StripeChanges {
         self
     }
 
-    #[inline]
+    #[inline(always)]
     fn locate_prefix(&self, prefix: u64) -> (usize, u32) {
-        let bit_count = self.index.len().max(1).trailing_zeros() + 5;
-        let position = extract_bits(prefix, self.stripe_depth, bit_count);
+        let position = extract_bits(prefix, self.stripe_depth, self.index_bits);
         (position / 32, 1 << (position % 32))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn prefetch_index(&self, prefix: u64) {
         prefetch_line(
             self.index
@@ -119,8 +121,18 @@ impl StripeChanges {
         );
     }
 
+    #[inline(always)]
+    pub(crate) fn prefetch_candidates(&self, prefix: u64) {
+        let (part, bit) = self.locate_prefix(prefix);
+        if let Some(entry) = self.index.get(part) {
+            let start = entry.start * u32::from(entry.occupancy & bit != 0);
+            let first_change = self.changes.as_ptr().wrapping_add(start as usize);
+            (0..3).for_each(|line| prefetch_line(first_change.wrapping_byte_add(64 * line)));
+        }
+    }
+
     /// Returns the changes that may share `REFERENCE_BITS` with `prefix`: usually none.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_candidates(&self, prefix: u64) -> &[Change] {
         let (part, bit) = self.locate_prefix(prefix);
         let Some(entry) = self
@@ -139,7 +151,7 @@ impl StripeChanges {
     }
 
     /// Returns the view that yields the new values, or the old ones if `is_undo`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn to_delta(&self, is_undo: bool) -> Delta<'_> {
         Delta {
             changes: self,
@@ -156,7 +168,7 @@ pub(crate) struct Delta<'a> {
 }
 
 impl<'a> Delta<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn list_changes(self) -> &'a [Change] {
         &self.changes.changes
     }
@@ -170,7 +182,7 @@ impl<'a> Delta<'a> {
     }
 
     /// Returns the value after `change`, which is one of this delta's.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_value(self, change: &'a Change) -> &'a [u8] {
         self.changes.pool.get_value(if self.is_undo {
             &change.old_slot
@@ -180,7 +192,7 @@ impl<'a> Delta<'a> {
     }
 
     /// Returns the value of `key` after the delta, if it changes.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_value(self, key: &Key) -> Option<&'a [u8]> {
         let candidates = self.changes.find_candidates(key.get_prefix());
         let index = candidates
@@ -190,10 +202,9 @@ impl<'a> Delta<'a> {
     }
 
     /// Returns the changes in `range`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn select_changes(self, range: PrefixRange) -> &'a [Change] {
-        let index_depth =
-            self.changes.stripe_depth + self.changes.index.len().max(1).trailing_zeros() + 5;
+        let index_depth = self.changes.stripe_depth + self.changes.index_bits;
         let candidates = if range.depth >= index_depth {
             self.changes.find_candidates(range.first)
         } else {

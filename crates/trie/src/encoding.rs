@@ -17,12 +17,12 @@
 //! If `is_difference` is set, the value part is the zigzag-encoded amount to add to the base
 //! version's counter. Otherwise it is a length byte and the value, with length 0 for a deletion.
 
-use kiroa_types::{Key, Value};
+use kiroa_types::Key;
 
 use crate::{
     Layout, StoreError,
     changes::{NO_RANK, REFERENCE_BITS, StripeChanges},
-    record::{append_value, compare_keys, copy_value, take_key, take_value},
+    record::{add_to_counter, append_value, compare_keys, decode_counter, take_key, take_value},
     resolve::NeighborCache,
     view::View,
 };
@@ -82,11 +82,7 @@ fn take_number(bytes: &mut &[u8]) -> Option<u64> {
 /// Returns the zigzag-encoded difference between two counters, if it is shorter than a counter.
 #[inline]
 fn encode_difference(old_value: &[u8], new_value: &[u8]) -> Option<u64> {
-    let old_counter = if old_value.is_empty() {
-        0
-    } else {
-        u64::from_le_bytes(old_value.try_into().ok()?)
-    };
+    let old_counter = decode_counter(old_value)?;
     let difference =
         u64::from_le_bytes(new_value.try_into().ok()?).wrapping_sub(old_counter) as i64;
     Some((difference << 1 ^ difference >> 63) as u64).filter(|zigzag| zigzag >> 56 == 0)
@@ -189,35 +185,41 @@ pub(crate) fn resolve_entries(
     let mut changes = StripeChanges::with_capacity(entries.len());
     let mut neighbors = NeighborCache::new(view);
     let mut previous_key = None;
-    for entry in view.iter_prefetched(&entries, |entry| entry.prefix) {
-        let reject = |reason| StoreError::Malformed {
-            offset: entry.offset,
-            reason,
-        };
-        let (key, (old_value, rank)) = match entry.key {
-            KeyPart::Full(key) => (key, neighbors.find_record(key)),
-            KeyPart::Rank(rank) => match neighbors
-                .list_neighbors(entry.prefix)
-                .get(usize::from(rank))
+    view.visit_buckets(
+        &entries,
+        |entry| entry.prefix,
+        |entry, bucket| {
+            let reject = |reason| StoreError::Malformed {
+                offset: entry.offset,
+                reason,
+            };
+            let (key, (old_value, rank)) = match entry.key {
+                KeyPart::Full(key) => (key, neighbors.find_record(bucket, key)),
+                KeyPart::Rank(rank) => match neighbors
+                    .list_neighbors(entry.prefix)
+                    .get(usize::from(rank))
+                {
+                    Some(&(key, old_value)) => (key, (old_value, Some(rank.into()))),
+                    None => return Err(reject("the base version lacks the referenced key")),
+                },
+            };
+            if previous_key
+                .replace(key)
+                .is_some_and(|previous_key| compare_keys(previous_key, key).is_ge())
             {
-                Some(&(key, old_value)) => (key, (old_value, Some(rank.into()))),
-                None => return Err(reject("the base version lacks the referenced key")),
-            },
-        };
-        if previous_key
-            .replace(key)
-            .is_some_and(|previous_key| compare_keys(previous_key, key).is_ge())
-        {
-            return Err(reject("the keys are not ascending"));
-        }
-        let new_value = match entry.value {
-            ValuePart::Full(value) => copy_value(value),
-            ValuePart::Difference(difference) => match copy_value(old_value).to_counter() {
-                Some(counter) => Value::from_counter(counter.wrapping_add(difference)),
-                None => return Err(reject("the base version's value is not a counter")),
-            },
-        };
-        changes.push_change(key, old_value, new_value.as_bytes(), rank);
-    }
+                return Err(reject("the keys are not ascending"));
+            }
+            let mut counter_bytes = [0; 8];
+            let new_value = match entry.value {
+                ValuePart::Full(value) => value,
+                ValuePart::Difference(difference) => {
+                    add_to_counter(old_value, difference, &mut counter_bytes)
+                        .ok_or_else(|| reject("the base version's value is not a counter"))?
+                }
+            };
+            changes.push_change(key, old_value, new_value, rank);
+            Ok(())
+        },
+    )?;
     Ok(changes.finish(view.table.shape().range))
 }

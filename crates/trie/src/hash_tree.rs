@@ -14,6 +14,9 @@ use crate::{
 /// Buckets or parents hashed together: enough to fill the lanes, few enough to stay in cache.
 const BATCH_SIZE: usize = 128;
 
+/// Levels above a bucket whose nodes are prefetched. Higher ones are dense or cached.
+const PREFETCH_LEVELS: usize = 10;
+
 #[derive(Default)]
 struct Scratch {
     hasher: SubtreeHasher,
@@ -81,9 +84,10 @@ impl HashTree {
     }
 
     fn hash_buckets(&mut self, table: &Table, buckets: &[usize], hasher: &mut SubtreeHasher) {
+        let nodes = self.nodes.as_ptr();
         for &node in buckets {
-            for ancestor_level in 0..8 {
-                prefetch_line(&self.nodes[node >> ancestor_level]);
+            for ancestor_level in 0..PREFETCH_LEVELS {
+                prefetch_line(nodes.wrapping_add(node >> ancestor_level));
             }
             let records = table
                 .get_bucket(node)

@@ -25,14 +25,25 @@ impl Store {
             .get()
             .map_or(&[][..], |summary| &summary.top_nodes);
         let mut proof =
-            Reader::new(&version).view_nodes(&self.stripes[stripe_index], |view, nodes| {
-                let hasher = SubtreeHasher::default();
+            Reader::new(&version).view_nodes(&self.stripes[stripe_index], |full_view, nodes| {
+                // `top_nodes` has every sibling outside this range.
+                let shape = full_view.table.shape();
+                let range = shape.get_range(
+                    shape.find_node(key.get_prefix(), top_nodes.len().max(2).ilog2() - 1),
+                );
+                let changes = full_view.merge_deltas(range);
+                let view = &View {
+                    table: full_view.table,
+                    deltas: vec![changes.to_delta(false)],
+                };
+                let (hasher, records) = (SubtreeHasher::default(), Vec::new());
                 Prover {
+                    full_view,
                     view,
                     nodes,
                     top_nodes,
                     hasher,
-                    records: Vec::new(),
+                    records,
                 }
                 .prove_key(key)
             })?;
@@ -43,6 +54,8 @@ impl Store {
 
 /// Proves a key within one stripe.
 struct Prover<'a> {
+    full_view: &'a View<'a>,
+    /// Faster than `full_view`, and equal to it under the lowest of `top_nodes` on the key's path.
     view: &'a View<'a>,
     /// The hash tree at the cursor.
     nodes: &'a [Hash],
@@ -66,7 +79,7 @@ impl Prover<'_> {
 
     fn prove_in_bucket(&mut self, key: &Key, node: usize) -> Proof {
         let range = self.view.table.shape().get_range(node);
-        self.view.collect_records(range, &mut self.records);
+        self.full_view.collect_records(range, &mut self.records);
         let (mut records, mut depth) = (&self.records[..], range.depth);
         while records.len() > 1 {
             let left_count = records.partition_point(|(key, _)| get_bit(key, depth as usize) == 0);
@@ -88,7 +101,7 @@ impl Prover<'_> {
     fn compute_subtree(&mut self, node: usize) -> SubtreeRoot {
         let hash = self.compute_hash(node);
         if is_leaf(&hash) {
-            self.view
+            self.full_view
                 .collect_records(self.view.table.shape().get_range(node), &mut self.records);
             let (&key, value) = self.records[0];
             SubtreeRoot::Leaf {

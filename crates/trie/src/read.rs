@@ -50,10 +50,15 @@ impl Store {
             .filter(|(_, requests)| !requests.is_empty())
         {
             reader.view_records(stripe, |view| {
-                for &(_, index) in view.iter_prefetched(requests, |&(prefix, _)| prefix) {
-                    slots[index] = pool.store_value(view.get_value(&keys[index]));
-                }
-            })?;
+                view.visit_buckets(
+                    requests,
+                    |&(prefix, _)| prefix,
+                    |&(_, index), bucket| {
+                        slots[index] = pool.store_value(view.find_value(bucket, &keys[index]));
+                        Ok(())
+                    },
+                )
+            })??;
         }
         let mut bytes = Vec::with_capacity(size_of_val(&slots[..]));
         slots

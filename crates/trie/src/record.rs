@@ -1,6 +1,6 @@
 //! Fixed-size records in memory, and packed records in segments.
 
-use kiroa_types::{Key, Value, limits::MAX_VALUE_BYTES};
+use kiroa_types::{Key, limits::MAX_VALUE_BYTES};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::StoreError;
@@ -115,7 +115,7 @@ pub(crate) fn append_record(bytes: &mut Vec<u8>, (key, value): RecordRef<'_>) {
     append_value(bytes, value);
 }
 
-/// Removes a length byte and a value in the normal form of [`Value`] from the front of `bytes`.
+/// Removes a length byte and a value in the normal form of `Value` from the front of `bytes`.
 #[inline]
 pub(crate) fn take_value<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = *bytes.split_off_first()?;
@@ -128,10 +128,27 @@ pub(crate) fn take_key<'a>(bytes: &mut &'a [u8]) -> Option<&'a Key> {
     Key::ref_from_bytes(bytes.split_off(..size_of::<Key>())?).ok()
 }
 
-/// Copies a value that a list or the store has already validated.
-#[inline]
-pub(crate) fn copy_value(value: &[u8]) -> Value {
-    Value::new(value).expect("stored values have at most MAX_VALUE_BYTES")
+/// Decodes a counter: 0 if `value` is empty, `None` if it has another length than 8.
+#[inline(always)]
+pub(crate) fn decode_counter(value: &[u8]) -> Option<u64> {
+    if value.is_empty() {
+        Some(0)
+    } else {
+        value.try_into().ok().map(u64::from_le_bytes)
+    }
+}
+
+/// Applies `Value::apply_credit` without copying a 65-byte `Value`. The result is in `output`, and
+/// `None` if `value` is not a counter.
+#[inline(always)]
+pub(crate) fn add_to_counter<'a>(
+    value: &[u8],
+    amount: u64,
+    output: &'a mut [u8; 8],
+) -> Option<&'a [u8]> {
+    let counter = decode_counter(value)?.wrapping_add(amount);
+    *output = counter.to_le_bytes();
+    Some(if counter == 0 { &[] } else { output })
 }
 
 /// Iterates over packed records, such as an exported segment. It ends after the first error.

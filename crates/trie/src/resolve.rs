@@ -1,13 +1,14 @@
 //! Resolution of a block's updates, or of an encoded write set, against a base version.
 
-use kiroa_types::{Key, StateVersion, Update, UpdateList, Value};
+use kiroa_types::{Key, StateVersion, Update, UpdateList};
 
 use crate::{
     Store, StoreError, WriteSet,
+    buffer::prefetch_line,
     changes::{REFERENCE_BITS, StripeChanges},
     encoding::{parse_entries, resolve_entries},
-    layout::run_tasks,
-    record::{RecordRef, compare_keys, copy_value},
+    layout::{extract_bits, run_tasks},
+    record::{Record, RecordRef, add_to_counter, compare_keys},
     shape::PrefixRange,
     stripe::Reader,
     view::View,
@@ -47,9 +48,22 @@ impl<'a, 'b> NeighborCache<'a, 'b> {
         &self.records
     }
 
-    /// Returns the base value of `key`, and its rank if it exists.
-    #[inline]
-    pub(crate) fn find_record(&mut self, key: &Key) -> (&'a [u8], Option<usize>) {
+    /// Returns the base value of `key`, which belongs in `bucket`, and its rank if it exists.
+    #[inline(always)]
+    pub(crate) fn find_record(
+        &mut self,
+        bucket: &'a [Record],
+        key: &Key,
+    ) -> (&'a [u8], Option<usize>) {
+        if self.view.is_isolated(bucket, key) {
+            let value = self.view.find_value(bucket, key);
+            return (value, (!value.is_empty()).then_some(0));
+        }
+        self.find_ranked_record(key)
+    }
+
+    #[cold]
+    fn find_ranked_record(&mut self, key: &Key) -> (&'a [u8], Option<usize>) {
         let neighbors = self.list_neighbors(key.get_prefix());
         let rank = neighbors
             .binary_search_by(|(neighbor, _)| compare_keys(neighbor, key))
@@ -118,36 +132,76 @@ impl Store {
     }
 }
 
-fn resolve_updates(
-    view: &View<'_>,
-    mut updates: Vec<KeyUpdate<'_>>,
-) -> Result<StripeChanges, StoreError> {
-    updates.sort_unstable_by(|left, right| {
-        left.prefix
-            .cmp(&right.prefix)
-            .then_with(|| left.key.cmp(right.key))
-    });
-    let keys: Vec<_> = updates
-        .chunk_by(|left, right| left.prefix == right.prefix && left.key == right.key)
-        .collect();
-    let mut changes = StripeChanges::with_capacity(keys.len());
-    let mut neighbors = NeighborCache::new(view);
-    for key_updates in view.iter_prefetched(&keys, |key_updates| key_updates[0].prefix) {
-        let key = key_updates[0].key;
-        let (old_value, rank) = neighbors.find_record(key);
-        changes.push_change(
-            key,
-            old_value,
-            fold_updates(old_value, key_updates)?.as_bytes(),
-            rank,
-        );
+/// Sorts `updates`, whose keys share `depth` bits, by key. A counting sort on the next bits leaves
+/// few keys out of order, so the comparison sorts that follow are short.
+fn sort_updates<'a>(updates: &[KeyUpdate<'a>], depth: u32) -> Vec<KeyUpdate<'a>> {
+    let bit_count = (updates.len().max(1).ilog2() + 3).min(20);
+    let find_bin = |update: &KeyUpdate<'_>| extract_bits(update.prefix, depth, bit_count);
+    let mut starts = vec![0u32; 1 << bit_count];
+    updates
+        .iter()
+        .for_each(|update| starts[find_bin(update)] += 1);
+    starts
+        .iter_mut()
+        .fold(0, |start, count| start + std::mem::replace(count, start));
+    let mut sorted = updates.to_vec();
+    for update in updates {
+        // Another thread parsed the update, so its key is not in this core's cache yet.
+        prefetch_line(update.key);
+        prefetch_line(update.key.0.as_ptr().wrapping_add(40));
+        let start = &mut starts[find_bin(update)];
+        sorted[*start as usize] = *update;
+        *start += 1;
     }
-    Ok(changes.finish(view.table.shape().range))
+    for bin in sorted
+        .chunk_by_mut(|left, right| find_bin(left) == find_bin(right))
+        .filter(|bin| bin.len() > 1)
+    {
+        bin.sort_unstable_by(|left, right| {
+            left.prefix
+                .cmp(&right.prefix)
+                .then_with(|| compare_keys(left.key, right.key))
+        });
+    }
+    sorted
 }
 
-/// Applies the at most one `Set` of a key, then its credits.
-#[inline]
-fn fold_updates(old_value: &[u8], updates: &[KeyUpdate<'_>]) -> Result<Value, StoreError> {
+fn resolve_updates(
+    view: &View<'_>,
+    updates: Vec<KeyUpdate<'_>>,
+) -> Result<StripeChanges, StoreError> {
+    let range = view.table.shape().range;
+    let updates = sort_updates(&updates, range.depth);
+    let mut keys = Vec::with_capacity(updates.len());
+    keys.extend(
+        updates.chunk_by(|left, right| left.prefix == right.prefix && left.key == right.key),
+    );
+    let mut changes = StripeChanges::with_capacity(keys.len());
+    let mut neighbors = NeighborCache::new(view);
+    view.visit_buckets(
+        &keys,
+        |key_updates| key_updates[0].prefix,
+        |key_updates, bucket| {
+            let key = key_updates[0].key;
+            let (old_value, rank) = neighbors.find_record(bucket, key);
+            let (set_value, credit) = fold_updates(key_updates)?;
+            let value = set_value.unwrap_or(old_value);
+            let mut counter_bytes = [0; 8];
+            changes.push_change(
+                key,
+                old_value,
+                add_to_counter(value, credit, &mut counter_bytes).unwrap_or(value),
+                rank,
+            );
+            Ok(())
+        },
+    )?;
+    Ok(changes.finish(range))
+}
+
+/// Returns the at most one `Set` of a key, and the sum of its credits.
+#[inline(always)]
+fn fold_updates<'a>(updates: &[KeyUpdate<'a>]) -> Result<(Option<&'a [u8]>, u64), StoreError> {
     let (mut set_value, mut credit) = (None, 0u64);
     for KeyUpdate { key, update, .. } in updates {
         match *update {
@@ -156,5 +210,5 @@ fn fold_updates(old_value: &[u8], updates: &[KeyUpdate<'_>]) -> Result<Value, St
             Update::Set(_) => return Err(StoreError::DuplicateKey(**key)),
         }
     }
-    Ok(copy_value(set_value.unwrap_or(old_value)).apply_credit(credit))
+    Ok((set_value, credit))
 }

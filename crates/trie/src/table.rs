@@ -5,7 +5,7 @@ use kiroa_types::Key;
 use crate::{
     StoreError,
     arena::{Arena, Run},
-    buffer::{Buffer, prefetch, prefetch_line},
+    buffer::{Buffer, prefetch_line},
     changes::{Change, Delta},
     record::{Record, RecordRef, ValuePool, compare_keys},
     shape::{PrefixRange, Shape},
@@ -14,8 +14,12 @@ use crate::{
 /// The mean bucket size. Larger buckets save memory and cost hashes: see `journal/trie-layout.md`.
 const RECORDS_PER_BUCKET: usize = 5;
 
-/// Number of items between the stages of a prefetch pipeline.
-pub(crate) const PREFETCH_DISTANCE: usize = 12;
+/// Number of lookups by which prefetches run ahead: a memory latency divided by a lookup's time.
+const PREFETCH_DISTANCE: usize = 16;
+/// Number of cache lines prefetched for a bucket: about eight records.
+const PREFETCH_LINES: usize = 6;
+/// Longer buckets are searched by bisection.
+const MAX_SCAN_RECORDS: usize = 16;
 
 /// Returns the index in `Table::runs` of the bucket at `node`. A left child keeps its parent's
 /// index, so the indexes stay dense as buckets split.
@@ -134,24 +138,58 @@ impl Table {
         (&record.key, self.pool.get_value(&record.slot))
     }
 
-    /// The first stage of a lookup of `prefix`.
+    /// Finds the bucket of each of `prefixes`. The loop is short and has no unpredictable branch,
+    /// so that its cache misses overlap.
     #[inline]
-    pub(crate) fn prefetch_run(&self, prefix: u64) {
-        prefetch_line(&self.runs[find_run_index(self.shape.find_bucket(prefix))]);
+    pub(crate) fn locate_buckets(&self, prefixes: impl Iterator<Item = u64>) -> Vec<Run> {
+        let (shape, runs) = (self.shape, &self.runs[..]);
+        let addresses: Vec<_> = prefixes
+            .map(|prefix| &runs[find_run_index(shape.find_bucket(prefix))])
+            .inspect(|&run| prefetch_line(run))
+            .collect();
+        let located: Vec<_> = addresses.into_iter().copied().collect();
+        located
+            .iter()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|&run| self.prefetch_bucket(run));
+        located
     }
 
-    /// The second stage of a lookup of `prefix`.
-    #[inline]
-    pub(crate) fn prefetch_bucket(&self, prefix: u64) {
-        let bucket = self.get_bucket(self.shape.find_bucket(prefix));
-        prefetch(&bucket[..bucket.len().min(16)]);
+    /// Returns bucket `index` of the result of `locate_buckets`, and prefetches a later one.
+    #[inline(always)]
+    pub(crate) fn get_located_bucket(&self, located: &[Run], index: usize) -> &[Record] {
+        if let Some(&run) = located.get(index + PREFETCH_DISTANCE) {
+            self.prefetch_bucket(run);
+        }
+        self.arena.get_records(located[index])
+    }
+
+    #[inline(always)]
+    fn prefetch_bucket(&self, run: Run) {
+        let bucket = self.arena.get_records(run);
+        let last_offset = size_of_val(bucket).saturating_sub(1);
+        // A fixed count avoids a mispredicted loop exit; the surplus repeats the last line.
+        for line in 0..PREFETCH_LINES {
+            prefetch_line(
+                bucket
+                    .as_ptr()
+                    .wrapping_byte_add(last_offset.min(64 * line)),
+            );
+        }
+    }
+
+    /// Returns the value of `key`, which belongs in `bucket`; empty if it is absent.
+    #[inline(always)]
+    pub(crate) fn find_value<'a>(&'a self, bucket: &'a [Record], key: &Key) -> &'a [u8] {
+        find_record(bucket, key).map_or(&[], |index| self.pool.get_value(&bucket[index].slot))
     }
 
     /// Returns the value of `key`; empty if it is absent.
-    #[inline]
     pub(crate) fn get_value(&self, key: &Key) -> &[u8] {
-        let bucket = self.get_bucket(self.shape.find_bucket(key.get_prefix()));
-        find_record(bucket, key).map_or(&[], |index| self.pool.get_value(&bucket[index].slot))
+        self.find_value(
+            self.get_bucket(self.shape.find_bucket(key.get_prefix())),
+            key,
+        )
     }
 
     /// Appends the records in `range`, in key order.
@@ -162,11 +200,11 @@ impl Table {
         records: &mut Vec<RecordRef<'a>>,
     ) {
         for node in self.shape.list_buckets(range) {
-            for record in
-                range.select_items(self.get_bucket(node), |record| record.key.get_prefix())
-            {
-                records.push(self.borrow_record(record));
+            let mut bucket = self.get_bucket(node);
+            if self.shape.get_range(node).depth < range.depth {
+                bucket = range.select_items(bucket, |record| record.key.get_prefix());
             }
+            records.extend(bucket.iter().map(|record| self.borrow_record(record)));
         }
     }
 
@@ -181,21 +219,22 @@ impl Table {
         }
         let (shape, changes) = (self.shape, delta.list_changes());
         let find_bucket = |change: &Change| shape.find_bucket(change.key.get_prefix());
-        let (mut applied_count, mut prefetched_count) = (0, 0);
+        let located = self.locate_buckets(changes.iter().map(|change| change.key.get_prefix()));
+        let mut index = 0;
         for bucket_changes in
             changes.chunk_by(|left, right| find_bucket(left) == find_bucket(right))
         {
-            applied_count += bucket_changes.len();
-            while prefetched_count < applied_count + 2 * PREFETCH_DISTANCE {
-                let get_prefix =
-                    |index: usize| changes.get(index).map(|change| change.key.get_prefix());
-                get_prefix(prefetched_count).inspect(|&prefix| self.prefetch_run(prefix));
-                get_prefix(prefetched_count.wrapping_sub(PREFETCH_DISTANCE))
-                    .inspect(|&prefix| self.prefetch_bucket(prefix));
-                prefetched_count += 1;
+            for &run in located
+                .iter()
+                .skip(index + PREFETCH_DISTANCE)
+                .take(bucket_changes.len())
+            {
+                self.prefetch_bucket(run);
             }
+            prefetch_line(changes.as_ptr().wrapping_add(index + PREFETCH_DISTANCE));
             dirty_prefixes.push(bucket_changes[0].key.get_prefix());
-            self.update_bucket(find_bucket(&bucket_changes[0]), delta, bucket_changes);
+            self.update_bucket(located[index], delta, bucket_changes);
+            index += bucket_changes.len();
         }
         while self.shape.bucket_count > 2 * choose_bucket_count(self.record_count) {
             self.merge_buckets(dirty_prefixes);
@@ -204,11 +243,12 @@ impl Table {
 
     /// Overwrites values in place, until a change adds or removes a record.
     #[inline]
-    fn update_bucket(&mut self, node: usize, delta: Delta<'_>, changes: &[Change]) {
-        let bucket = self.arena.get_records_mut(self.runs[find_run_index(node)]);
+    fn update_bucket(&mut self, run: Run, delta: Delta<'_>, changes: &[Change]) {
+        let bucket = self.arena.get_records_mut(run);
         for (change_index, change) in changes.iter().enumerate() {
             let value = delta.get_value(change);
             let Some(index) = find_record(bucket, &change.key).filter(|_| !value.is_empty()) else {
+                let node = self.shape.find_bucket(change.key.get_prefix());
                 return self.rebuild_bucket(node, delta, &changes[change_index..]);
             };
             self.pool.release_value(bucket[index].slot);
@@ -277,9 +317,14 @@ impl Table {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn find_record(bucket: &[Record], key: &Key) -> Option<usize> {
+    if bucket.len() > MAX_SCAN_RECORDS {
+        return bucket
+            .binary_search_by(|record| compare_keys(&record.key, key))
+            .ok();
+    }
     bucket
-        .binary_search_by(|record| compare_keys(&record.key, key))
-        .ok()
+        .iter()
+        .position(|record| record.key.0[..8] == key.0[..8] && record.key == *key)
 }

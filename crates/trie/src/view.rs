@@ -3,12 +3,14 @@
 use kiroa_types::Key;
 
 use crate::{
-    buffer::prefetch_line,
-    changes::Delta,
-    record::{RecordRef, compare_keys},
+    changes::{Delta, REFERENCE_BITS, StripeChanges},
+    record::{Record, RecordRef, compare_keys},
     shape::PrefixRange,
-    table::{PREFETCH_DISTANCE, Table},
+    table::Table,
 };
+
+/// Number of lookups by which the prefetches of changes run ahead.
+const PREFETCH_DISTANCE: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct View<'a> {
@@ -18,15 +20,57 @@ pub(crate) struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    /// Returns the value of `key`; empty if it is absent.
+    /// Returns the value of `key`, which belongs in `bucket`; empty if it is absent.
+    #[inline(always)]
+    pub(crate) fn find_value(&self, bucket: &'a [Record], key: &Key) -> &'a [u8] {
+        for delta in self.deltas.iter().rev() {
+            if let Some(value) = delta.find_value(key) {
+                return value;
+            }
+        }
+        self.table.find_value(bucket, key)
+    }
+
+    /// Returns whether no record of `bucket`, the bucket of `key`, and no change has another key
+    /// with the same [`REFERENCE_BITS`]. It answers false for long buckets instead of scanning them.
+    #[inline(always)]
+    pub(crate) fn is_isolated(&self, bucket: &[Record], key: &Key) -> bool {
+        let range = PrefixRange::from_prefix(key.get_prefix(), REFERENCE_BITS);
+        let is_neighbor = |other: &Key| range.contains(other.get_prefix()) && other != key;
+        bucket.len() <= 32
+            && !bucket.iter().any(|record| is_neighbor(&record.key))
+            && self.deltas.iter().all(|delta| {
+                !delta
+                    .select_changes(range)
+                    .iter()
+                    .any(|change| is_neighbor(&change.key))
+            })
+    }
+
+    /// Returns the net changes of all deltas in `range`.
+    pub(crate) fn merge_deltas(&self, range: PrefixRange) -> StripeChanges {
+        let mut changes = Vec::new();
+        self.append_changes(range, &mut changes);
+        keep_first_entries(&mut changes);
+        let mut merged = StripeChanges::with_capacity(changes.len());
+        let located = self
+            .table
+            .locate_buckets(changes.iter().map(|(key, _)| key.get_prefix()));
+        for (index, (key, value)) in changes.into_iter().enumerate() {
+            let bucket = self.table.get_located_bucket(&located, index);
+            merged.push_change(key, self.table.find_value(bucket, key), value, None);
+        }
+        merged.finish(self.table.shape().range)
+    }
+
+    /// Appends the changes in `range`, the last delta's first.
     #[inline]
-    pub(crate) fn get_value(&self, key: &Key) -> &'a [u8] {
-        let changed_value = self
-            .deltas
-            .iter()
-            .rev()
-            .find_map(|delta| delta.find_value(key));
-        changed_value.unwrap_or_else(|| self.table.get_value(key))
+    fn append_changes(&self, range: PrefixRange, records: &mut Vec<RecordRef<'a>>) {
+        for &delta in self.deltas.iter().rev() {
+            for change in delta.select_changes(range) {
+                records.push((&change.key, delta.get_value(change)));
+            }
+        }
     }
 
     /// Returns whether the table may differ from the view in `range`.
@@ -40,47 +84,43 @@ impl<'a> View<'a> {
     #[inline]
     pub(crate) fn collect_records(&self, range: PrefixRange, records: &mut Vec<RecordRef<'a>>) {
         records.clear();
-        for &delta in self.deltas.iter().rev() {
-            for change in delta.select_changes(range) {
-                records.push((&change.key, delta.get_value(change)));
-            }
-        }
+        self.append_changes(range, records);
         let has_changes = !records.is_empty();
         self.table.collect_records(range, records);
         if has_changes {
-            // The sort is stable, so the first entry of each key is that of the last delta.
-            records.sort_by(|left, right| compare_keys(left.0, right.0));
-            records.dedup_by_key(|(key, _)| *key);
+            keep_first_entries(records);
             records.retain(|(_, value)| !value.is_empty());
         }
     }
 
-    /// Iterates over `items` while prefetching what lookups of later items' prefixes will access.
-    #[inline]
-    pub(crate) fn iter_prefetched<'b, T>(
+    /// Calls `visit` with each of `items` and the bucket of its prefix, prefetching ahead.
+    #[inline(always)]
+    pub(crate) fn visit_buckets<T, E>(
         &self,
-        items: &'b [T],
+        items: &[T],
         get_prefix: impl Fn(&T) -> u64,
-    ) -> impl Iterator<Item = &'b T> {
-        (0..items.len() + 2 * PREFETCH_DISTANCE).filter_map(move |index| {
-            if let Some(prefix) = items.get(index).map(&get_prefix) {
-                self.table.prefetch_run(prefix);
-                self.deltas
-                    .iter()
-                    .for_each(|delta| delta.changes.prefetch_index(prefix));
-            }
-            if let Some(prefix) = items
-                .get(index.wrapping_sub(PREFETCH_DISTANCE))
-                .map(&get_prefix)
-            {
-                self.table.prefetch_bucket(prefix);
+        mut visit: impl FnMut(&T, &'a [Record]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for delta in &self.deltas {
+            items
+                .iter()
+                .for_each(|item| delta.changes.prefetch_index(get_prefix(item)));
+        }
+        let located = self.table.locate_buckets(items.iter().map(&get_prefix));
+        for (index, item) in items.iter().enumerate() {
+            if let Some(later_item) = items.get(index + PREFETCH_DISTANCE) {
                 for delta in &self.deltas {
-                    for change in delta.changes.find_candidates(prefix).iter().take(4) {
-                        prefetch_line(change);
-                    }
+                    delta.changes.prefetch_candidates(get_prefix(later_item));
                 }
             }
-            items.get(index.wrapping_sub(2 * PREFETCH_DISTANCE))
-        })
+            visit(item, self.table.get_located_bucket(&located, index))?;
+        }
+        Ok(())
     }
+}
+
+/// Sorts `records` by key and keeps the first entry of each key.
+fn keep_first_entries(records: &mut Vec<RecordRef<'_>>) {
+    records.sort_by(|left, right| compare_keys(left.0, right.0));
+    records.dedup_by_key(|(key, _)| *key);
 }
