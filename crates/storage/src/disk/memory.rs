@@ -239,6 +239,19 @@ impl MemoryDisk {
             .collect()
     }
 
+    /// Returns whether `is_match` accepts the contents of any file: those that survive every power
+    /// loss if `is_durable_only`, otherwise the current ones.
+    pub fn search_files(&self, is_durable_only: bool, is_match: impl Fn(&[u8]) -> bool) -> bool {
+        let state = self.state.lock();
+        if is_durable_only {
+            let mut inodes = state.durable_names.values();
+            inodes.any(|inode| is_match(&inode.lock().durable_bytes))
+        } else {
+            let mut inodes = state.names.values();
+            inodes.any(|inode| is_match(&inode.lock().bytes))
+        }
+    }
+
     /// Replaces the contents by `files`, all durable. Open files fail from now on.
     pub fn replace_files(&self, files: BTreeMap<String, Vec<u8>>) {
         let create_inode = |bytes: Vec<u8>| Inode {

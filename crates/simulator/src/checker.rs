@@ -1,0 +1,244 @@
+//! The checks of the promises. They use only frames, responses and disk contents.
+
+mod messages;
+mod responses;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use kiroa_protocol::{ReadId, Tag};
+use kiroa_storage::MemoryDisk;
+use kiroa_types::{AttemptId, Hash, Header, KeyList, NodeId, SessionId, StateVersion, Topology};
+use memchr::memmem::Finder;
+pub(crate) use responses::{ApiResult, ReceivedRequest};
+
+use crate::{
+    Coverage,
+    oracle::Oracle,
+    report::{CheckResult, require},
+};
+
+/// What the checker knows about one state node.
+#[derive(Default)]
+pub(crate) struct ReplicaRecord {
+    pub(crate) disk: MemoryDisk,
+    /// The durable contents of the node's earlier disks, whose acknowledgements were true.
+    pub(crate) lost_disks: Vec<MemoryDisk>,
+    /// Whether the node lost its disk and has not been voting since.
+    pub(crate) is_recovering: bool,
+    /// Whether the disk may hold a flipped bit that the node has not read yet.
+    pub(crate) is_corrupt: bool,
+    /// Whether the disk came from another node.
+    pub(crate) is_foreign: bool,
+    /// Whether the running process has reported that it votes.
+    pub(crate) is_voting: bool,
+    /// The committed height when the running process started.
+    pub(crate) start_height: u64,
+}
+
+impl ReplicaRecord {
+    /// Returns whether the disk holds only what this node wrote.
+    pub(crate) fn is_intact(&self) -> bool {
+        !self.is_corrupt && !self.is_foreign
+    }
+}
+
+/// A committed block and the epoch of the coordinator that first reported it.
+#[derive(Clone, Copy)]
+struct Commit {
+    header: Header,
+    epoch: u64,
+}
+
+pub(crate) struct Checker {
+    topology: Topology,
+    pub(crate) oracle: Oracle,
+    /// Indexed by height.
+    commits: Vec<Commit>,
+    /// The hashes of the blocks that the client has declared final.
+    final_blocks: BTreeSet<Hash>,
+    /// The proposals that the client has not declared final, by block hash.
+    speculative_versions: BTreeMap<Hash, StateVersion>,
+    /// The keys of every read request, by shard and replica.
+    read_keys: HashMap<ReadIdentity, Vec<KeyList>>,
+    pub(crate) replicas: BTreeMap<NodeId, ReplicaRecord>,
+    /// For each coordinator, the epoch that its running process last led; 0 if none.
+    pub(crate) led_epochs: Vec<u64>,
+    highest_led_epoch: u64,
+    /// The highest committed height in any response, and the highest epoch that gave one.
+    acknowledged: (u64, u64),
+    /// Whether a partition has lost more disks than its replica count tolerates.
+    pub(crate) is_beyond_tolerance: bool,
+    pub(crate) coverage: Coverage,
+}
+
+/// The shard, replica, session, attempt, slice and retry of a read.
+type ReadIdentity = (NodeId, NodeId, SessionId, AttemptId, u16, u8);
+
+fn identify_read(shard: NodeId, replica: NodeId, tag: &Tag, id: ReadId) -> ReadIdentity {
+    (shard, replica, tag.session, tag.attempt, id.slice, id.retry)
+}
+
+/// Every log record and header contains its version's lineage, so searching for those 32 bytes
+/// needs no knowledge of the formats. A sector header may interrupt one half of them.
+fn contains_version(disk: &MemoryDisk, version: StateVersion, is_durable_only: bool) -> bool {
+    version
+        .lineage
+        .0
+        .chunks(16)
+        .map(Finder::new)
+        .any(|finder| disk.search_files(is_durable_only, |bytes| finder.find(bytes).is_some()))
+}
+
+impl Checker {
+    pub(crate) fn new(topology: Topology, oracle: Oracle) -> Self {
+        Self {
+            topology,
+            commits: vec![Commit {
+                header: oracle.base(),
+                epoch: 0,
+            }],
+            oracle,
+            final_blocks: BTreeSet::new(),
+            speculative_versions: BTreeMap::new(),
+            read_keys: HashMap::default(),
+            replicas: topology
+                .list_state_nodes()
+                .map(|node| (node, ReplicaRecord::default()))
+                .collect(),
+            led_epochs: vec![0; topology.coordinator_count.into()],
+            highest_led_epoch: 0,
+            acknowledged: (0, 0),
+            is_beyond_tolerance: false,
+            coverage: Coverage::default(),
+        }
+    }
+
+    /// Returns the highest version that any node has reported as committed.
+    pub(crate) fn get_committed_version(&self) -> StateVersion {
+        self.commits[self.commits.len() - 1].header.version
+    }
+
+    pub(crate) fn list_committed_headers(&self) -> Vec<Header> {
+        self.commits.iter().map(|commit| commit.header).collect()
+    }
+
+    pub(crate) fn get_active_coordinator(&self) -> NodeId {
+        NodeId::Coordinator(
+            (self.highest_led_epoch % u64::from(self.topology.coordinator_count)) as u16,
+        )
+    }
+
+    pub(crate) fn iter_partition(
+        &self,
+        partition: u16,
+    ) -> impl Iterator<Item = (&NodeId, &ReplicaRecord)> {
+        let [first, last] = [0, u16::MAX].map(|replica| NodeId::State { partition, replica });
+        self.replicas.range(first..=last)
+    }
+
+    /// Records that the client built `version` as a proposal.
+    pub(crate) fn declare_speculative(&mut self, version: StateVersion) -> CheckResult {
+        let block_hash = self.oracle.get_header(version)?.block_hash;
+        if !self.final_blocks.contains(&block_hash) {
+            self.speculative_versions.insert(block_hash, version);
+        }
+        Ok(())
+    }
+
+    /// Records that the client is about to submit or finalize the block of `version`.
+    pub(crate) fn declare_final(&mut self, version: StateVersion) -> CheckResult {
+        let block_hash = self.oracle.get_header(version)?.block_hash;
+        self.final_blocks.insert(block_hash);
+        let proposal = self.speculative_versions.remove(&block_hash);
+        proposal.map_or(Ok(()), |proposal| self.check_absent_from_disks(proposal))
+    }
+
+    /// Checks that no proposal that the client left undecided is on a disk.
+    pub(crate) fn check_proposals_absent(&mut self) -> CheckResult {
+        let versions: Vec<_> = self.speculative_versions.values().copied().collect();
+        versions
+            .into_iter()
+            .try_for_each(|version| self.check_absent_from_disks(version))
+    }
+
+    fn check_absent_from_disks(&mut self, version: StateVersion) -> CheckResult {
+        for (node, record) in &self.replicas {
+            require!(
+                !contains_version(&record.disk, version, false),
+                "speculation",
+                "{node} wrote speculative version {version} to its disk"
+            );
+        }
+        self.coverage
+            .count_event("check.proposal_absent_from_disks");
+        Ok(())
+    }
+
+    /// P1: `header` equals the reference's for its version.
+    fn check_header(&self, header: &Header) -> CheckResult {
+        let expected = self.oracle.get_header(header.version)?;
+        require!(
+            *header == expected,
+            "P1",
+            "found {header:?}, expected {expected:?}"
+        );
+        Ok(())
+    }
+
+    /// P3: a node reports `header` as committed, so it and its ancestors are final, durable and on
+    /// the only committed lineage.
+    fn record_commit(&mut self, header: &Header, epoch: u64) -> CheckResult {
+        if let Some(existing) = self.commits.get(header.version.height as usize) {
+            let rule = if existing.header.version == header.version {
+                "P1"
+            } else {
+                "P3"
+            };
+            require!(
+                existing.header == *header,
+                rule,
+                "{header:?} is reported as committed, but {:?} was",
+                existing.header
+            );
+            return Ok(());
+        }
+        self.check_header(header)?;
+        let committed = self.get_committed_version();
+        require!(
+            self.oracle.is_ancestor(committed, header.version)?,
+            "P3",
+            "version {} committed, but does not descend from committed version {committed}",
+            header.version
+        );
+        for version in self.oracle.list_path(committed.height, header.version)? {
+            let header = self.oracle.get_header(version)?;
+            require!(
+                self.final_blocks.contains(&header.block_hash),
+                "speculation",
+                "speculative version {version} committed"
+            );
+            self.check_durability(version)?;
+            self.commits.push(Commit { header, epoch });
+            self.coverage.count_event("check.commit_durable");
+        }
+        Ok(())
+    }
+
+    fn check_durability(&self, version: StateVersion) -> CheckResult {
+        for partition in 0..self.topology.partitioning.partition_count() {
+            let holders = self.iter_partition(partition).filter(|(_, record)| {
+                let mut disks = std::iter::once(&record.disk).chain(&record.lost_disks);
+                disks.any(|disk| contains_version(disk, version, true))
+            });
+            let holder_count = holders.take(self.topology.majority()).count();
+            require!(
+                holder_count == self.topology.majority(),
+                "P3",
+                "version {version} committed, but only {holder_count} of {} replicas of partition {partition} synced it",
+                self.topology.replica_count
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! Checks of the messages between nodes.
+
+use kiroa_protocol::{
+    Body, Envelope, Leadership, Message, Phase, RECEIPT_PARTITION, ReplicaStatus, Standing,
+    VersionReport, View,
+};
+use kiroa_types::{KeyList, NodeId, ValueList, limits::MAX_LIVE_SESSIONS};
+
+use super::{Checker, identify_read};
+use crate::report::{CheckResult, require};
+
+impl Checker {
+    /// Checks a message that the node `from` produced.
+    pub(crate) fn check_message(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: &Message,
+    ) -> CheckResult {
+        require!(
+            self.topology.contains(to),
+            "P5",
+            "{from} sent a message to {to}, which does not exist"
+        );
+        match (from, message) {
+            (_, Message::Session(envelope)) => self.check_envelope(from, to, envelope),
+            (_, Message::ShardDirective { view, .. }) => self.check_view(view),
+            (NodeId::Coordinator(index), Message::ReplicaDirective(directive)) => {
+                match &directive.phase {
+                    Phase::Lead(leadership) => self.check_leadership(index, leadership),
+                    Phase::Probe | Phase::Elect { .. } => Ok(()),
+                }
+            }
+            (NodeId::State { partition, .. }, Message::ReplicaStatus(status)) => {
+                self.check_status(from, partition, status)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Records the keys of a read request, including one that the simulator altered.
+    pub(crate) fn record_read_request(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
+        if let (tag, Body::ReadRequest { id, keys }) = envelope.inspect_content() {
+            let requests = self
+                .read_keys
+                .entry(identify_read(from, to, tag, *id))
+                .or_default();
+            if !requests.contains(keys) {
+                requests.push(keys.clone());
+            }
+        }
+    }
+
+    /// P2: a reply holds the reference's values at the base version in its tag.
+    fn check_envelope(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) -> CheckResult {
+        self.record_read_request(from, to, envelope);
+        let (
+            tag,
+            Body::ReadReply {
+                id,
+                values: Ok(values),
+            },
+        ) = envelope.inspect_content()
+        else {
+            return Ok(());
+        };
+        let base_version = tag.session.base_version;
+        let state = &self.oracle.get_version(base_version)?.state;
+        let is_answer = |keys: &KeyList, values: &ValueList| {
+            keys.len() == values.len()
+                && keys
+                    .as_keys()
+                    .iter()
+                    .zip(values.iter())
+                    .all(|(key, value)| state.get_value(key).as_bytes() == value)
+        };
+        let requests = self
+            .read_keys
+            .get(&identify_read(to, from, tag, *id))
+            .map_or(&[][..], Vec::as_slice);
+        require!(
+            requests.iter().any(|keys| is_answer(keys, values)),
+            "P2",
+            "{from} answered {id:?} of {to} at version {base_version} with {:?}, expected {:?}",
+            values.iter().collect::<Vec<_>>(),
+            requests.first().map(|keys| keys
+                .as_keys()
+                .iter()
+                .map(|key| state.get_value(key))
+                .collect::<Vec<_>>())
+        );
+        self.coverage.count_event("check.read_reply");
+        Ok(())
+    }
+
+    fn check_view(&mut self, view: &View) -> CheckResult {
+        require!(
+            view.attempts.len() <= MAX_LIVE_SESSIONS,
+            "bounds",
+            "a view has {} attempts",
+            view.attempts.len()
+        );
+        for live in &view.attempts {
+            let version = self.oracle.execute_session(&live.session)?;
+            require!(
+                !live.is_final || self.final_blocks.contains(&live.session.block_hash),
+                "speculation",
+                "a view marks speculative version {version} as final"
+            );
+        }
+        Ok(())
+    }
+
+    /// P3: a new epoch adopts every block that an earlier one committed.
+    fn check_leadership(&mut self, coordinator: u16, leadership: &Leadership) -> CheckResult {
+        let Leadership {
+            start,
+            headers,
+            view,
+            ..
+        } = leadership;
+        self.check_view(view)?;
+        self.highest_led_epoch = self.highest_led_epoch.max(view.epoch);
+        let is_new_epoch =
+            std::mem::replace(&mut self.led_epochs[usize::from(coordinator)], view.epoch)
+                != view.epoch;
+        if is_new_epoch && !self.is_beyond_tolerance {
+            if let Some(commit) = self
+                .commits
+                .iter()
+                .rfind(|commit| commit.epoch < view.epoch)
+            {
+                let version = commit.header.version;
+                require!(
+                    self.oracle.is_ancestor(version, *start)?,
+                    "P3",
+                    "epoch {} starts at version {start}, without committed version {version}",
+                    view.epoch
+                );
+            }
+            self.coverage.count_event("check.epoch_start");
+        }
+        headers
+            .iter()
+            .try_for_each(|header| self.record_commit(header, view.epoch))
+    }
+
+    fn check_status(
+        &mut self,
+        node: NodeId,
+        partition: u16,
+        status: &ReplicaStatus,
+    ) -> CheckResult {
+        let Some(watermark) = status
+            .headers
+            .last()
+            .filter(|_| status.standing != Standing::Loading)
+        else {
+            return Ok(());
+        };
+        for header in &status.headers {
+            self.record_commit(header, status.promised_epoch)?;
+        }
+        let expected_root =
+            self.oracle.get_version(watermark.version)?.partition_roots[usize::from(partition)];
+        require!(
+            status.committed_root == expected_root,
+            "P1",
+            "{node} has root {:?} at version {}, expected {expected_root:?}",
+            status.committed_root,
+            watermark.version
+        );
+        for report in &status.versions {
+            self.check_version_report(node, partition, report)?;
+        }
+        if status.standing == Standing::Voting {
+            let durable_heights = status
+                .versions
+                .iter()
+                .filter(|report| report.is_durable)
+                .map(|report| report.session.height);
+            self.check_voter(
+                node,
+                durable_heights.max().unwrap_or(watermark.version.height),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// P4: every staged version is the whole result of its block, whether or not it commits.
+    fn check_version_report(
+        &mut self,
+        node: NodeId,
+        partition: u16,
+        report: &VersionReport,
+    ) -> CheckResult {
+        let version = self.oracle.execute_session(&report.session)?;
+        require!(
+            !report.is_durable || self.final_blocks.contains(&report.session.block_hash),
+            "speculation",
+            "{node} logged speculative version {version}"
+        );
+        if let Some(outcome) = &report.outcome {
+            let expected = self.oracle.get_version(version)?;
+            let expected_root = expected.partition_roots[usize::from(partition)];
+            require!(
+                outcome.root == expected_root,
+                "P4",
+                "{node} staged version {version} with root {:?}, expected {expected_root:?}",
+                outcome.root
+            );
+            require!(
+                partition != RECEIPT_PARTITION || outcome.receipts == expected.statuses,
+                "P4",
+                "{node} staged version {version} with receipts {:?}, expected {:?}",
+                outcome.receipts,
+                expected.statuses
+            );
+            self.coverage.count_event("check.staged_version");
+        }
+        Ok(())
+    }
+
+    /// P3: a restarted replica votes only after it has caught up.
+    fn check_voter(&mut self, node: NodeId, durable_height: u64) -> CheckResult {
+        let Some(record) = self
+            .replicas
+            .get_mut(&node)
+            .filter(|record| !record.is_voting)
+        else {
+            return Ok(());
+        };
+        require!(
+            self.is_beyond_tolerance || durable_height >= record.start_height,
+            "P3",
+            "{node} votes at durable height {durable_height}, but height {} was committed when it started",
+            record.start_height
+        );
+        record.is_voting = true;
+        if std::mem::take(&mut record.is_recovering) {
+            self.coverage.count_event("check.lost_disk_recovered");
+        }
+        Ok(())
+    }
+}

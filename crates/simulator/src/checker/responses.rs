@@ -1,0 +1,217 @@
+//! Checks of the coordinators' responses.
+
+use kiroa_protocol::api::{ApiError, BlockResult, Record, Request, Response};
+use kiroa_types::{Hash, Header, Key, Value, limits::MAX_QUERY_KEYS};
+
+use super::Checker;
+use crate::report::{CheckResult, require, violation};
+
+pub(crate) type ApiResult = Result<Response, ApiError>;
+
+/// A request that a coordinator has received and not answered.
+pub(crate) struct ReceivedRequest {
+    coordinator: usize,
+    request: Request,
+    /// The lowest committed height that the answer may assume. It is 0 for a deposed coordinator,
+    /// whose queries may be stale.
+    min_height: u64,
+}
+
+impl Checker {
+    pub(crate) fn record_request(&self, coordinator: usize, request: Request) -> ReceivedRequest {
+        let (height, epoch) = self.acknowledged;
+        let is_current = self.led_epochs[coordinator] >= epoch;
+        ReceivedRequest {
+            coordinator,
+            request,
+            min_height: if is_current { height } else { 0 },
+        }
+    }
+
+    pub(crate) fn check_response(
+        &mut self,
+        received: &ReceivedRequest,
+        result: &ApiResult,
+    ) -> CheckResult {
+        let epoch = self.led_epochs[received.coordinator];
+        let response = match result {
+            Ok(response) => response,
+            Err(error) => return self.check_error(received, error),
+        };
+        match (&received.request, response) {
+            (
+                Request::Speculate {
+                    block,
+                    parent_lineage,
+                },
+                Response::Result(result),
+            ) => {
+                let parent = self.oracle.get_version(result.header.version)?.parent;
+                let is_requested = result.header.block_hash == block.hash()
+                    && parent_lineage.is_none_or(|lineage| lineage == parent.lineage);
+                require!(
+                    is_requested,
+                    "P1",
+                    "a proposal on parent {parent_lineage:?} got {:?}",
+                    result.header
+                );
+                self.coverage.count_event("check.speculative_result");
+                self.check_result(result)
+            }
+            (request, Response::Result(result)) => {
+                let header = &result.header;
+                let is_requested = match request {
+                    Request::Submit { block, .. } => header.block_hash == block.hash(),
+                    Request::Finalize { version, .. } => header.version == *version,
+                    Request::GetResult { height, .. } => header.version.height == *height,
+                    _ => false,
+                };
+                require!(is_requested, "P1", "{request:?} got {header:?}");
+                self.coverage.count_event("check.committed_result");
+                self.check_result(result)?;
+                self.record_commit(header, epoch)?;
+                self.acknowledged = (
+                    self.acknowledged.0.max(header.version.height),
+                    self.acknowledged.1.max(epoch),
+                );
+                Ok(())
+            }
+            (Request::GetRecords { keys, height }, Response::Records { header, records }) => {
+                let is_requested = match height {
+                    Some(height) => header.version.height == *height,
+                    None => {
+                        self.is_beyond_tolerance || header.version.height >= received.min_height
+                    }
+                };
+                require!(
+                    is_requested,
+                    "P3",
+                    "a query at height {height:?} got version {} after height {} was acknowledged",
+                    header.version,
+                    received.min_height
+                );
+                self.record_commit(header, epoch)?;
+                self.check_records(header, keys, records)
+            }
+            (Request::GetStatus, Response::Status(status)) => {
+                self.record_commit(&status.committed, status.epoch)
+            }
+            (Request::Abandon { .. }, Response::Abandoned(_)) => Ok(()),
+            (request, response) => Err(violation!("responses", "{request:?} got {response:?}")),
+        }
+    }
+
+    fn check_result(&self, result: &BlockResult) -> CheckResult {
+        self.check_header(&result.header)?;
+        let expected = &self.oracle.get_version(result.header.version)?.statuses;
+        require!(
+            result
+                .receipts
+                .as_ref()
+                .is_none_or(|receipts| receipts == expected),
+            "P1",
+            "version {} has receipts {:?}, expected {expected:?}",
+            result.header.version,
+            result.receipts
+        );
+        Ok(())
+    }
+
+    fn check_records(&mut self, header: &Header, keys: &[Key], records: &[Record]) -> CheckResult {
+        require!(
+            keys.iter().eq(records.iter().map(|record| &record.key)),
+            "P2",
+            "a query for {keys:?} got {records:?}"
+        );
+        let state = &self.oracle.get_version(header.version)?.state;
+        for Record { key, value, proof } in records {
+            let expected = state.get_value(key);
+            require!(
+                Value::new(value) == Some(expected),
+                "P2",
+                "key {key} at version {} is {value:?}, expected {expected:?}",
+                header.version
+            );
+            kiroa_trie::verify_proof(&header.state_root, key, &expected, proof).map_err(
+                |error| {
+                    violation!(
+                        "P1",
+                        "the proof of key {key} at version {} is invalid: {error}",
+                        header.version
+                    )
+                },
+            )?;
+            self.coverage.count_event("check.proof");
+        }
+        Ok(())
+    }
+
+    /// An error that a client must not retry has to be true.
+    fn check_error(&mut self, received: &ReceivedRequest, error: &ApiError) -> CheckResult {
+        let request = &received.request;
+        let (counter, is_justified) = match error {
+            ApiError::NotActive => ("error.not_active", true),
+            ApiError::NoUsableShard => ("error.no_usable_shard", true),
+            ApiError::PartitionUnavailable { .. } => ("error.partition_unavailable", true),
+            ApiError::Busy { .. } => ("error.busy", true),
+            ApiError::Timeout => ("error.timeout", true),
+            ApiError::StalePartition { .. } => ("error.stale_partition", self.is_beyond_tolerance),
+            ApiError::BehindClient { .. } => ("error.behind_client", self.is_beyond_tolerance),
+            ApiError::HeightGap { height, .. } => {
+                let is_next = matches!(request, Request::Submit { acknowledged_height, .. } if *height <= acknowledged_height + 1);
+                ("error.height_gap", !is_next)
+            }
+            ApiError::ConflictingBlock {
+                existing,
+                submitted,
+                ..
+            } => (
+                "error.conflicting_block",
+                self.is_conflict(existing, submitted),
+            ),
+            ApiError::UnknownVersion { .. } => (
+                "error.unknown_version",
+                matches!(
+                    request,
+                    Request::Speculate { .. } | Request::Finalize { .. }
+                ),
+            ),
+            ApiError::Abandoned => (
+                "error.abandoned",
+                matches!(request, Request::Speculate { .. }),
+            ),
+            ApiError::BatchUnavailable { .. } => ("error.batch_unavailable", true),
+            ApiError::NotCommitted { height, .. } => (
+                "error.not_committed",
+                self.is_beyond_tolerance || *height > received.min_height,
+            ),
+            ApiError::NotRetained { .. } => (
+                "error.not_retained",
+                matches!(
+                    request,
+                    Request::GetRecords {
+                        height: Some(_),
+                        ..
+                    }
+                ),
+            ),
+            ApiError::InvalidRequest(_) => (
+                "error.invalid_request",
+                matches!(request, Request::GetRecords { keys, .. } if keys.len() > MAX_QUERY_KEYS),
+            ),
+            ApiError::Divergence { .. } => return Err(violation!("P4", "{error}")),
+        };
+        require!(
+            is_justified,
+            "responses",
+            "coordinator-{} refused a valid request with {error:?}: {request:?}",
+            received.coordinator
+        );
+        self.coverage.count_event(counter);
+        Ok(())
+    }
+
+    fn is_conflict(&self, existing: &Hash, submitted: &Hash) -> bool {
+        existing != submitted && self.final_blocks.contains(existing)
+    }
+}

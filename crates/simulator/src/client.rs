@@ -1,0 +1,355 @@
+//! The simulated consensus: it orders blocks, submits them and resubmits after every failure.
+
+mod queries;
+mod speculation;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kiroa_protocol::{
+    RequestId, Timestamp,
+    api::{ApiError, BatchReference, BlockContent, ClusterStatus, HashedBlock, Request, Response},
+};
+use kiroa_types::{Block, Hash, StateVersion, split_batch};
+
+use crate::{
+    Scenario,
+    checker::{ApiResult, Checker},
+    random::{Random, millis},
+    report::CheckResult,
+};
+
+/// A request for the simulator to deliver.
+pub(crate) enum ClientOutput {
+    Request {
+        coordinator: u16,
+        id: RequestId,
+        request: Request,
+    },
+    Preload {
+        shard: u16,
+        id: RequestId,
+        batch: Bytes,
+    },
+}
+
+pub(crate) struct Client<'a> {
+    scenario: &'a Scenario,
+    random: Random,
+    coordinator: u16,
+    /// The versions of the final blocks, indexed by height.
+    chain: Vec<StateVersion>,
+    /// The undecided proposals, each of which descends from the last of `chain`.
+    proposals: Vec<StateVersion>,
+    acknowledged_height: u64,
+    /// The lowest height that has not been sent since the last failure.
+    next_height: u64,
+    /// The unanswered submissions since the last failure.
+    submissions: Vec<RequestId>,
+    /// The references of the blocks whose batches went to shards, by block hash.
+    preloaded: BTreeMap<Hash, Vec<BatchReference>>,
+    /// No block is sent before this time.
+    resume_at: Timestamp,
+    /// The time of the last acknowledgement, or of the first submission after it.
+    progress_at: Timestamp,
+    failure_count: u32,
+    last_request_id: RequestId,
+    /// No block is built above this height.
+    pub(crate) max_height: u64,
+    /// The latest status from an active coordinator.
+    pub(crate) status: Option<ClusterStatus>,
+    pub(crate) outputs: Vec<ClientOutput>,
+}
+
+impl<'a> Client<'a> {
+    pub(crate) fn new(scenario: &'a Scenario, base: StateVersion) -> Self {
+        Self {
+            scenario,
+            random: Random::new(scenario.seed, 2),
+            coordinator: 0,
+            chain: vec![base],
+            proposals: Vec::new(),
+            acknowledged_height: 0,
+            next_height: 1,
+            submissions: Vec::new(),
+            preloaded: BTreeMap::new(),
+            resume_at: Timestamp::ZERO,
+            progress_at: Timestamp::ZERO,
+            failure_count: 0,
+            last_request_id: 0,
+            max_height: u64::MAX,
+            status: None,
+            outputs: Vec::new(),
+        }
+    }
+
+    pub(crate) fn acknowledged_height(&self) -> u64 {
+        self.acknowledged_height
+    }
+
+    /// Returns the version of the last final block.
+    pub(crate) fn get_tip(&self) -> StateVersion {
+        self.chain[self.chain.len() - 1]
+    }
+
+    fn allocate_request_id(&mut self) -> RequestId {
+        self.last_request_id += 1;
+        self.last_request_id
+    }
+
+    fn send_request(&mut self, coordinator: u16, request: Request) -> RequestId {
+        let id = self.allocate_request_id();
+        self.outputs.push(ClientOutput::Request {
+            coordinator,
+            id,
+            request,
+        });
+        id
+    }
+
+    pub(crate) fn request_status(&mut self) {
+        for coordinator in 0..self.scenario.topology.coordinator_count {
+            self.send_request(coordinator, Request::GetStatus);
+        }
+    }
+
+    /// Performs the next random action.
+    pub(crate) fn handle_tick(&mut self, now: Timestamp, checker: &mut Checker) -> CheckResult {
+        let profile = self.scenario.client;
+        if !self.submissions.is_empty() && now >= self.progress_at + profile.timeout {
+            checker.coverage.count_event("client.timeout");
+            self.restart_submissions(now, true, checker)?;
+        }
+        let height = self.get_tip().height;
+        if height < self.max_height && height - self.acknowledged_height < profile.window {
+            if self.random.draw_bool(profile.speculation_probability) {
+                self.act_on_proposals(now, checker)?;
+            } else {
+                for _ in 0..self.random.choose_item(&[1, 1, 1, 1, 1, 1, 1, 3]) {
+                    self.decide_block(now, checker)?;
+                }
+            }
+        }
+        if self.random.draw_bool(profile.query_probability) {
+            self.send_query(checker)?;
+        }
+        self.send_blocks(now, checker)
+    }
+
+    fn build_version(
+        &mut self,
+        parent: StateVersion,
+        checker: &mut Checker,
+    ) -> CheckResult<Option<StateVersion>> {
+        let state = &checker.oracle.get_version(parent)?.state;
+        let block = self.scenario.workload.build_block(state, &mut self.random);
+        block
+            .map(|block| checker.oracle.add_block(parent, block))
+            .transpose()
+    }
+
+    fn decide_block(&mut self, now: Timestamp, checker: &mut Checker) -> CheckResult {
+        let Some(version) = self.build_version(self.get_tip(), checker)? else {
+            return Ok(());
+        };
+        checker.declare_final(version)?;
+        self.chain.push(version);
+        self.proposals.clear();
+        if self
+            .random
+            .draw_bool(self.scenario.client.preload_probability)
+        {
+            let block_hash = checker.oracle.get_header(version)?.block_hash;
+            let references = self.preload_batches(checker.oracle.get_block(&block_hash)?);
+            // A preloaded block has at least one batch.
+            if !references.is_empty() {
+                self.preloaded.insert(block_hash, references);
+            }
+            // Without the delay, the block races with its batches.
+            if self.random.draw_bool(0.8) {
+                self.resume_at = self.resume_at.max(now + self.scenario.latency);
+            }
+        }
+        Ok(())
+    }
+
+    fn preload_batches(&mut self, block: &Block) -> Vec<BatchReference> {
+        let preload_batch = |batch: Bytes| {
+            let shard =
+                self.random
+                    .draw_index(self.scenario.topology.shard_count.into()) as u16;
+            let transaction_count =
+                split_batch(&batch).map_or(0, |transactions| transactions.iter().count() as u32);
+            let (digest, id) = (Hash::digest(&batch), self.allocate_request_id());
+            self.outputs
+                .push(ClientOutput::Preload { shard, id, batch });
+            BatchReference {
+                digest,
+                transaction_count,
+                shard,
+            }
+        };
+        block.iter_batches().map(preload_batch).collect()
+    }
+
+    fn encode_block(
+        &self,
+        version: StateVersion,
+        checker: &mut Checker,
+    ) -> CheckResult<HashedBlock> {
+        let block_hash = checker.oracle.get_header(version)?.block_hash;
+        let block = checker.oracle.get_block(&block_hash)?;
+        Ok(HashedBlock::new(match self.preloaded.get(&block_hash) {
+            Some(batches) => {
+                checker.coverage.count_event("client.preloaded_block");
+                BlockContent::Preloaded {
+                    context: *block.context(),
+                    batches: batches.clone(),
+                }
+            }
+            None => BlockContent::Full(block.clone()),
+        }))
+    }
+
+    fn send_submission(&mut self, now: Timestamp, request: Request) {
+        if self.submissions.is_empty() {
+            self.progress_at = now;
+        }
+        let id = self.send_request(self.coordinator, request);
+        self.submissions.push(id);
+    }
+
+    /// Returns when [`Self::send_blocks`] has work that only time delays.
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        (self.next_height <= self.get_tip().height).then_some(self.resume_at)
+    }
+
+    pub(crate) fn send_blocks(&mut self, now: Timestamp, checker: &mut Checker) -> CheckResult {
+        while self.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            let block = self.encode_block(self.chain[self.next_height as usize], checker)?;
+            self.send_submission(
+                now,
+                Request::Submit {
+                    block,
+                    acknowledged_height: self.acknowledged_height,
+                },
+            );
+            self.next_height += 1;
+        }
+        Ok(())
+    }
+
+    /// Handles a response, or the reset of the connection if `result` is `None`.
+    pub(crate) fn handle_response(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        result: Option<ApiResult>,
+        checker: &mut Checker,
+    ) -> CheckResult {
+        let is_submission = self.submissions.contains(&id);
+        self.submissions.retain(|&other| other != id);
+        match result {
+            Some(Ok(Response::Status(status))) if status.is_active => self.status = Some(status),
+            _ if !is_submission => {}
+            Some(Ok(Response::Result(result))) => {
+                self.acknowledge_version(now, result.header.version, checker)?
+            }
+            Some(Err(ApiError::ConflictingBlock {
+                height, existing, ..
+            })) => {
+                self.restart_submissions(now, false, checker)?;
+                self.adopt_block(height, existing, checker)?;
+            }
+            Some(Err(ApiError::BatchUnavailable { .. })) => {
+                self.preloaded.clear();
+                self.restart_submissions(now, false, checker)?;
+            }
+            Some(Err(
+                ApiError::UnknownVersion { .. }
+                | ApiError::HeightGap { .. }
+                | ApiError::Busy { .. },
+            )) => {
+                self.restart_submissions(now, false, checker)?;
+            }
+            _ => self.restart_submissions(now, true, checker)?,
+        }
+        self.send_blocks(now, checker)
+    }
+
+    fn truncate_chain(&mut self, height: u64) {
+        self.chain.truncate(height as usize + 1);
+        self.proposals.clear();
+        self.next_height = self.next_height.min(height + 1);
+    }
+
+    /// A block that the client has replaced may still commit, and then becomes part of its chain.
+    fn acknowledge_version(
+        &mut self,
+        now: Timestamp,
+        version: StateVersion,
+        checker: &Checker,
+    ) -> CheckResult {
+        if version.height <= self.acknowledged_height {
+            return Ok(());
+        }
+        if self.chain.get(version.height as usize) != Some(&version) {
+            self.truncate_chain(self.acknowledged_height);
+            self.chain.extend(
+                checker
+                    .oracle
+                    .list_path(self.acknowledged_height, version)?,
+            );
+        }
+        self.acknowledged_height = version.height;
+        self.next_height = self.next_height.max(version.height + 1);
+        (self.progress_at, self.failure_count) = (now, 0);
+        Ok(())
+    }
+
+    fn adopt_block(&mut self, height: u64, block_hash: Hash, checker: &mut Checker) -> CheckResult {
+        if height > self.acknowledged_height && height <= self.get_tip().height + 1 {
+            self.truncate_chain(height - 1);
+            let block = checker.oracle.get_block(&block_hash)?.clone();
+            self.chain
+                .push(checker.oracle.add_block(self.get_tip(), block)?);
+        }
+        Ok(())
+    }
+
+    /// Resubmits from the lowest unacknowledged height after a backoff.
+    fn restart_submissions(
+        &mut self,
+        now: Timestamp,
+        should_fail_over: bool,
+        checker: &mut Checker,
+    ) -> CheckResult {
+        checker.coverage.count_event("client.resubmission");
+        self.submissions.clear();
+        self.next_height = self.acknowledged_height + 1;
+        self.resume_at = now
+            + self
+                .random
+                .draw_delay(millis(4 << self.failure_count.min(6)));
+        self.failure_count += 1;
+        if !should_fail_over {
+            return Ok(());
+        }
+        self.coordinator = (self.coordinator + 1) % self.scenario.topology.coordinator_count;
+        let tip_height = self.get_tip().height;
+        let may_replace = self.acknowledged_height < tip_height && self.failure_count <= 3;
+        if may_replace
+            && self
+                .random
+                .draw_bool(self.scenario.client.replacement_probability)
+        {
+            checker.coverage.count_event("client.replaced_block");
+            let height = self
+                .random
+                .draw_between(self.acknowledged_height, tip_height - 1);
+            self.truncate_chain(height);
+            self.decide_block(now, checker)?;
+        }
+        Ok(())
+    }
+}

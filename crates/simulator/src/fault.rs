@@ -1,0 +1,227 @@
+//! The faults that a scenario can inject.
+
+use std::time::Duration;
+
+use kiroa_protocol::{JobClass, Message, Stage};
+use kiroa_types::NodeId;
+
+/// Selects nodes at the moment that a fault starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NodeSet {
+    /// Every node.
+    All,
+    /// Every coordinator.
+    Coordinators,
+    /// Every shard.
+    Shards,
+    /// Every replica of every partition.
+    Replicas,
+    /// The coordinator that leads the highest epoch.
+    ActiveCoordinator,
+    /// The node that satisfied the [`Trigger`].
+    TriggeringNode,
+    /// The listed nodes.
+    List(Vec<NodeId>),
+    /// Every node outside the set.
+    Complement(Box<NodeSet>),
+}
+
+impl From<NodeId> for NodeSet {
+    fn from(node: NodeId) -> Self {
+        Self::List(vec![node])
+    }
+}
+
+impl NodeSet {
+    pub(crate) fn contains_node(
+        &self,
+        node: NodeId,
+        active: NodeId,
+        triggering: Option<NodeId>,
+    ) -> bool {
+        match self {
+            Self::All => true,
+            Self::Coordinators => matches!(node, NodeId::Coordinator(_)),
+            Self::Shards => matches!(node, NodeId::Shard(_)),
+            Self::Replicas => matches!(node, NodeId::State { .. }),
+            Self::ActiveCoordinator => node == active,
+            Self::TriggeringNode => Some(node) == triggering,
+            Self::List(nodes) => nodes.contains(&node),
+            Self::Complement(set) => !set.contains_node(node, active, triggering),
+        }
+    }
+}
+
+/// The event that starts a fault, once its `start` time has passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    /// No further event.
+    Time,
+    /// A block reaches the stage on any node.
+    Stage(Stage),
+    /// A job of `class` changes a disk. The disk ignores all but its first `operation_count`
+    /// operations, so the fault must crash the triggering node.
+    DiskJob {
+        /// The class of the job.
+        class: JobClass,
+        /// The number of disk operations that take effect.
+        operation_count: u64,
+    },
+}
+
+/// What a crash does to a replica's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOutcome {
+    /// Unsynced writes stay readable and unsynced.
+    Intact,
+    /// Each unsynced sector and directory change is kept or lost.
+    PowerLoss,
+    /// The disk is empty.
+    Wiped,
+    /// The disk is an earlier copy of itself.
+    Old,
+    /// One bit is flipped.
+    Corrupt,
+    /// The disk is a copy of another state node's.
+    Foreign,
+}
+
+/// An error that a disk returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskError {
+    /// Every operation fails after this many more.
+    Write(u64),
+    /// The next fsync fails and discards the unsynced writes.
+    Sync,
+    /// The files can grow by this many more bytes.
+    Full(u64),
+}
+
+/// Selects frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameFilter {
+    /// Every frame.
+    All,
+    /// The frames of one connection.
+    Lane(u8),
+    /// Session messages. Heartbeats, probes and acknowledgements still pass.
+    DataPath,
+    /// Session messages of one kind, such as `read_reply`.
+    Kind(&'static str),
+}
+
+impl FrameFilter {
+    pub(crate) fn is_match(self, frame: &kiroa_protocol::Frame) -> bool {
+        match (self, &frame.message) {
+            (Self::All, _) | (Self::DataPath, Some(Message::Session(_))) => true,
+            (Self::Lane(lane), _) => frame.lane == lane,
+            (Self::Kind(kind), Some(Message::Session(envelope))) => {
+                envelope.inspect_content().1.get_kind() == kind
+            }
+            _ => false,
+        }
+    }
+}
+
+/// What happens to a selected frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameAction {
+    /// It is lost.
+    Drop,
+    /// It arrives when the fault ends.
+    Stall,
+    /// It arrives normally, and again after the delay.
+    Repeat(Duration),
+}
+
+/// A failure.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// The nodes handle nothing until the fault ends.
+    Pause,
+    /// The nodes lose their memory and restart when the fault ends.
+    Crash(DiskOutcome),
+    /// The nodes' disks return an error.
+    DiskError(DiskError),
+    /// New jobs of the nodes wait until the fault ends; `None` selects every class.
+    StallJobs(Option<JobClass>),
+    /// Affects the frames between the nodes and `peers`.
+    Link {
+        /// The other end.
+        peers: NodeSet,
+        /// Whether frames from `peers` are affected.
+        is_inbound: bool,
+        /// Whether frames to `peers` are affected.
+        is_outbound: bool,
+        /// The affected frames.
+        filter: FrameFilter,
+        /// The effect.
+        action: FrameAction,
+    },
+    /// The nodes receive a sample of their earlier frames again.
+    ReplayFrames,
+    /// The nodes receive well-formed messages that they do not expect.
+    UnexpectedMessages,
+    /// The nodes' disks are copied, for a later [`DiskOutcome::Old`].
+    CopyDisk,
+}
+
+impl FaultKind {
+    /// Returns the fault that drops every frame to and from the nodes.
+    pub fn isolate_nodes() -> Self {
+        Self::affect_links(NodeSet::All, FrameFilter::All, FrameAction::Drop)
+    }
+
+    /// Returns the fault that applies `action` in both directions.
+    pub fn affect_links(peers: NodeSet, filter: FrameFilter, action: FrameAction) -> Self {
+        Self::Link {
+            peers,
+            is_inbound: true,
+            is_outbound: true,
+            filter,
+            action,
+        }
+    }
+}
+
+/// A failure with its target and schedule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// The earliest start, from the start of the phase.
+    pub start: Duration,
+    /// The event that starts it.
+    pub trigger: Trigger,
+    /// The time until it ends. The end of the phase also ends it.
+    pub duration: Duration,
+    /// The affected nodes.
+    pub nodes: NodeSet,
+    /// The failure.
+    pub kind: FaultKind,
+}
+
+impl Fault {
+    /// A duration that only the end of the phase limits.
+    pub const WHOLE_PHASE: Duration = Duration::from_secs(3600);
+
+    /// Returns a fault with [`Trigger::Time`].
+    pub fn new(
+        start: Duration,
+        duration: Duration,
+        nodes: impl Into<NodeSet>,
+        kind: FaultKind,
+    ) -> Self {
+        Self {
+            start,
+            trigger: Trigger::Time,
+            duration,
+            nodes: nodes.into(),
+            kind,
+        }
+    }
+
+    /// Replaces the trigger.
+    #[must_use]
+    pub fn with_trigger(self, trigger: Trigger) -> Self {
+        Self { trigger, ..self }
+    }
+}

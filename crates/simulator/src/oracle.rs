@@ -1,0 +1,140 @@
+//! The reference's result for every version that the client or a coordinator names.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use kiroa_ledger::Genesis;
+use kiroa_reference::Reference;
+use kiroa_types::{
+    Block, Hash, Header, Partitioning, Runtime, SessionId, StateVersion, SubtreeRoot,
+};
+
+use crate::report::{CheckResult, violation};
+
+/// The state and results after one block.
+pub(crate) struct ExpectedVersion {
+    pub(crate) state: Reference,
+    pub(crate) statuses: Vec<u8>,
+    pub(crate) partition_roots: Vec<SubtreeRoot>,
+    /// Genesis is its own parent.
+    pub(crate) parent: StateVersion,
+}
+
+/// A tree of versions. A block that was built for one parent may execute on another, because a
+/// submission does not name its parent.
+pub(crate) struct Oracle {
+    partitioning: Partitioning,
+    base: Header,
+    versions: HashMap<StateVersion, ExpectedVersion>,
+    blocks: HashMap<Hash, Block>,
+}
+
+impl Oracle {
+    pub(crate) fn new(
+        runtime: Arc<dyn Runtime>,
+        genesis: &Genesis,
+        partitioning: Partitioning,
+    ) -> Self {
+        let state = Reference::new(runtime, genesis);
+        let base = *state.header();
+        let mut oracle = Self {
+            partitioning,
+            base,
+            versions: HashMap::default(),
+            blocks: HashMap::default(),
+        };
+        oracle.insert_version(state, Vec::new(), base.version);
+        oracle
+    }
+
+    pub(crate) fn base(&self) -> Header {
+        self.base
+    }
+
+    fn insert_version(&mut self, state: Reference, statuses: Vec<u8>, parent: StateVersion) {
+        let partition_roots = state.get_partition_roots(self.partitioning);
+        self.versions.insert(
+            state.header().version,
+            ExpectedVersion {
+                state,
+                statuses,
+                partition_roots,
+                parent,
+            },
+        );
+    }
+
+    /// Registers `block` and returns the version that it produces on `parent`.
+    pub(crate) fn add_block(
+        &mut self,
+        parent: StateVersion,
+        block: Block,
+    ) -> CheckResult<StateVersion> {
+        let session = SessionId {
+            height: block.context().height,
+            base_version: parent,
+            block_hash: block.compute_hash(),
+        };
+        self.blocks.insert(session.block_hash, block);
+        self.execute_session(&session)
+    }
+
+    /// Executes `session` unless its result is known, and returns its version.
+    pub(crate) fn execute_session(&mut self, session: &SessionId) -> CheckResult<StateVersion> {
+        let version = session.derive_version();
+        if !self.versions.contains_key(&version) {
+            let mut state = self.get_version(session.base_version)?.state.clone();
+            let result = state
+                .execute_block(self.get_block(&session.block_hash)?)
+                .map_err(|error| violation!("P3", "{session:?}: {error}"))?;
+            self.insert_version(state, result.statuses, session.base_version);
+        }
+        Ok(version)
+    }
+
+    pub(crate) fn get_version(&self, version: StateVersion) -> CheckResult<&ExpectedVersion> {
+        let expected = self.versions.get(&version);
+        expected.ok_or_else(|| {
+            violation!(
+                "P1",
+                "no sequence of submitted blocks produces version {version}"
+            )
+        })
+    }
+
+    pub(crate) fn get_header(&self, version: StateVersion) -> CheckResult<Header> {
+        Ok(*self.get_version(version)?.state.header())
+    }
+
+    pub(crate) fn get_block(&self, block_hash: &Hash) -> CheckResult<&Block> {
+        let block = self.blocks.get(block_hash);
+        block.ok_or_else(|| violation!("P1", "the client never built block {block_hash}"))
+    }
+
+    /// Lists the ancestors of `version` above `base_height` and `version` itself, lowest first.
+    pub(crate) fn list_path(
+        &self,
+        base_height: u64,
+        mut version: StateVersion,
+    ) -> CheckResult<Vec<StateVersion>> {
+        let mut path = Vec::new();
+        while version.height > base_height {
+            path.push(version);
+            version = self.get_version(version)?.parent;
+        }
+        path.reverse();
+        Ok(path)
+    }
+
+    /// Returns whether `ancestor` is `version` or one of its ancestors.
+    pub(crate) fn is_ancestor(
+        &self,
+        ancestor: StateVersion,
+        mut version: StateVersion,
+    ) -> CheckResult<bool> {
+        while version.height > ancestor.height {
+            version = self.get_version(version)?.parent;
+        }
+        Ok(version == ancestor)
+    }
+}

@@ -1,0 +1,68 @@
+//! The seeded source of every random choice.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+pub(crate) const fn micros(count: u64) -> Duration {
+    Duration::from_micros(count)
+}
+
+pub(crate) const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A generator whose output is the same on every platform.
+pub(crate) struct Random(ChaCha8Rng);
+
+impl Random {
+    /// Generators with different `stream` values are independent.
+    pub(crate) fn new(seed: u64, stream: u64) -> Self {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        generator.set_stream(stream);
+        Self(generator)
+    }
+
+    pub(crate) fn draw_u64(&mut self) -> u64 {
+        self.0.random()
+    }
+
+    pub(crate) fn draw_hash(&mut self) -> kiroa_types::Hash {
+        kiroa_types::Hash(self.0.random())
+    }
+
+    pub(crate) fn draw_bool(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.0.random_bool(probability)
+    }
+
+    /// Draws uniformly from `min..=max`.
+    pub(crate) fn draw_between(&mut self, min: u64, max: u64) -> u64 {
+        self.0.random_range(min..=max)
+    }
+
+    /// Draws uniformly from `0..length`.
+    pub(crate) fn draw_index(&mut self, length: usize) -> usize {
+        self.0.random_range(0..length as u64) as usize
+    }
+
+    pub(crate) fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
+        items[self.draw_index(items.len())].clone()
+    }
+
+    pub(crate) fn shuffle_items<T>(&mut self, items: &mut [T]) {
+        items.shuffle(&mut self.0);
+    }
+
+    /// Draws uniformly from zero to `max`.
+    pub(crate) fn draw_delay(&mut self, max: Duration) -> Duration {
+        micros(self.draw_between(0, max.as_micros() as u64))
+    }
+
+    /// Draws from `min..=max` so that every power of two is about equally likely.
+    pub(crate) fn draw_log_uniform(&mut self, min: Duration, max: Duration) -> Duration {
+        let (min, max) = (min.as_micros().max(1) as u64, max.as_micros() as u64);
+        let lower = min << self.draw_between(0, (max / min).max(1).ilog2().into());
+        micros(self.draw_between(lower, (2 * lower).min(max).max(lower)))
+    }
+}

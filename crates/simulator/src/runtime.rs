@@ -1,0 +1,120 @@
+//! Wrappers of the ledger that compare the inputs of every transaction with the reference's (P2).
+
+use std::{hash::BuildHasher, sync::Arc};
+
+use foldhash::{HashMap, quality::FixedState};
+use kiroa_ledger::{Ledger, Transaction};
+use kiroa_types::{AccessMode, AccessSets, BlockContext, Hash, Runtime, TransactionState};
+use parking_lot::Mutex;
+
+use crate::{Violation, report::violation};
+
+/// Returns the value that replaces an Ed25519 signature in generated workloads. It costs about
+/// 1% of a real signature and verification, which would otherwise dominate a run.
+pub(crate) fn compute_mock_signature(body_bytes: &[u8]) -> [u8; 64] {
+    let digest = Hash::digest(body_bytes).0;
+    std::array::from_fn(|index| digest[index % digest.len()])
+}
+
+fn verify_mock_signatures(bytes: &[u8]) -> bool {
+    Transaction::parse(bytes).is_some_and(|transaction| {
+        let expected = compute_mock_signature(transaction.body_bytes);
+        transaction
+            .signatures
+            .iter()
+            .all(|actual| *actual == expected)
+    })
+}
+
+/// What the reference passed to one transaction.
+struct ExpectedInputs {
+    readable_slots: Vec<usize>,
+    /// One digest for each base version on which the reference executed the transaction.
+    digests: Vec<u64>,
+}
+
+/// The inputs that the reference recorded, and the first mismatch on a shard.
+#[derive(Default)]
+pub(crate) struct InputLog {
+    expected: HashMap<u64, ExpectedInputs>,
+    pub(crate) checked_count: u64,
+    pub(crate) violation: Option<Violation>,
+}
+
+/// The ledger, which records its inputs in the reference and checks them on a shard.
+pub(crate) struct ObservedLedger {
+    pub(crate) log: Arc<Mutex<InputLog>>,
+    pub(crate) is_reference: bool,
+    pub(crate) has_mock_signatures: bool,
+}
+
+fn list_readable_slots(context: &BlockContext, transaction: &[u8]) -> Vec<usize> {
+    let mut sets = AccessSets::default();
+    Ledger.declare_accesses(context, &[transaction], &mut sets);
+    (0..sets.accesses.len())
+        .filter(|&slot| sets.accesses[slot].mode != AccessMode::Credit)
+        .collect()
+}
+
+fn digest_inputs(slots: &[usize], is_verified: bool, state: &mut TransactionState<'_>) -> u64 {
+    slots.iter().fold(is_verified.into(), |digest, &slot| {
+        FixedState::default().hash_one((digest, state.read_value(slot).as_bytes()))
+    })
+}
+
+impl Runtime for ObservedLedger {
+    fn declare_accesses(
+        &self,
+        context: &BlockContext,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    ) {
+        Ledger.declare_accesses(context, transactions, sets);
+    }
+
+    fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {
+        if self.has_mock_signatures {
+            transactions
+                .iter()
+                .copied()
+                .map(verify_mock_signatures)
+                .collect()
+        } else {
+            Ledger.verify_transactions(transactions)
+        }
+    }
+
+    fn execute_transaction(
+        &self,
+        context: &BlockContext,
+        transaction: &[u8],
+        is_verified: bool,
+        state: &mut TransactionState<'_>,
+    ) -> u8 {
+        let id =
+            FixedState::default().hash_one((context.height, context.fee_recipient, transaction));
+        let log = &mut *self.log.lock();
+        let expected = log.expected.entry(id).or_insert_with(|| ExpectedInputs {
+            readable_slots: list_readable_slots(context, transaction),
+            digests: Vec::new(),
+        });
+        let digest = digest_inputs(&expected.readable_slots, is_verified, state);
+        if self.is_reference {
+            expected.digests.push(digest);
+        } else if expected.digests.contains(&digest) {
+            log.checked_count += 1;
+        } else {
+            let values: Vec<_> = expected
+                .readable_slots
+                .iter()
+                .map(|&slot| state.read_value(slot))
+                .collect();
+            log.violation.get_or_insert(violation!(
+                "P2",
+                "a transaction at height {} consumed inputs that the reference never gave it: is_verified {is_verified}, {values:?}",
+                context.height
+            ));
+        }
+        Ledger.execute_transaction(context, transaction, is_verified, state)
+    }
+}

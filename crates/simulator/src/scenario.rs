@@ -1,0 +1,153 @@
+//! The complete input of a run.
+
+mod draw;
+mod draw_faults;
+mod options;
+
+use std::time::Duration;
+
+use kiroa_ledger::Genesis;
+use kiroa_types::{Block, Topology};
+pub use options::NodeOptions;
+
+use crate::{
+    Fault,
+    random::{micros, millis},
+};
+
+/// A cluster, a workload and a schedule of faults.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Determines every random choice during the run.
+    pub seed: u64,
+    /// The nodes.
+    pub topology: Topology,
+    /// The tuning parameters of the nodes.
+    pub options: NodeOptions,
+    /// The genesis and the blocks.
+    pub workload: Workload,
+    /// The behaviour of consensus.
+    pub client: ClientProfile,
+    /// The one-way latency of a frame without faults is between this and twice this.
+    pub latency: Duration,
+    /// The usual upper bound on the wait before a job runs, and before its completion arrives.
+    pub job_delay: Duration,
+    /// The probability that a restarted node receives a sample of its earlier frames again.
+    pub replay_probability: f64,
+    /// Whether a partition may lose more disks than its replica count tolerates. Once it has, the
+    /// cluster need not make progress, but must still give no wrong answer.
+    pub may_exceed_tolerance: bool,
+    /// The periods of faults. After each, all faults end and the cluster must recover.
+    pub phases: Vec<Phase>,
+}
+
+/// A period of faults.
+#[derive(Clone, Debug, Default)]
+pub struct Phase {
+    /// The minimum length.
+    pub duration: Duration,
+    /// The number of blocks that must commit after `duration`, while the faults continue.
+    pub required_block_count: u64,
+    /// Faults that affect every frame independently.
+    pub noise: NetworkNoise,
+    /// Scheduled faults.
+    pub faults: Vec<Fault>,
+}
+
+/// The probability of each fault for each frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkNoise {
+    /// The frame is lost.
+    pub loss: f64,
+    /// The frame arrives twice.
+    pub duplication: f64,
+    /// The frame is up to 100 ms late, and later frames overtake it.
+    pub reordering: f64,
+    /// The frame is 2 s late.
+    pub tail_delay: f64,
+    /// A session message is preceded by an altered copy that the receiver must not use.
+    pub alteration: f64,
+}
+
+/// The source of blocks.
+#[derive(Clone, Debug)]
+pub enum Workload {
+    /// Random blocks with mock signatures.
+    Generated(TrafficProfile),
+    /// The given blocks, with Ed25519 signatures. The run continues until all have committed.
+    Fixed {
+        /// The state at height 0.
+        genesis: Genesis,
+        /// The blocks from height 1 on.
+        blocks: Vec<Block>,
+    },
+}
+
+/// The parameters of generated blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct TrafficProfile {
+    /// The number of senders and recipients; at least 2.
+    pub account_count: usize,
+    /// The number of further genesis records.
+    pub idle_account_count: u64,
+    /// The approximate upper bound on the transactions of a block.
+    pub max_transactions: usize,
+    /// The chain's minimum fee.
+    pub min_fee: u64,
+    /// The probability that the sender is the previous transaction's recipient.
+    pub chain_probability: f64,
+    /// The probability that a payment empties, and thus deletes, the sender's balance.
+    pub sweep_probability: f64,
+}
+
+/// The behaviour of the simulated consensus.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientProfile {
+    /// The mean time between two actions.
+    pub interval: Duration,
+    /// The maximum number of unacknowledged final blocks.
+    pub window: u64,
+    /// The time without an answer after which the client resubmits to the next coordinator.
+    pub timeout: Duration,
+    /// The probability that an action proposes, finalizes or abandons.
+    pub speculation_probability: f64,
+    /// The probability that a block's batches go to shards ahead of the block.
+    pub preload_probability: f64,
+    /// The probability that an action is accompanied by a query.
+    pub query_probability: f64,
+    /// The probability that a failure makes the client replace unacknowledged final blocks.
+    pub replacement_probability: f64,
+}
+
+impl Scenario {
+    /// Returns a scenario without faults, for tests that add their own phases.
+    pub fn new(seed: u64, topology: Topology) -> Self {
+        Self {
+            seed,
+            topology,
+            options: NodeOptions::default(),
+            workload: Workload::Generated(TrafficProfile {
+                account_count: 12,
+                idle_account_count: 50,
+                max_transactions: 32,
+                min_fee: 0,
+                chain_probability: 0.3,
+                sweep_probability: 0.2,
+            }),
+            client: ClientProfile {
+                interval: millis(30),
+                window: 4,
+                timeout: millis(1000),
+                speculation_probability: 0.0,
+                preload_probability: 0.0,
+                query_probability: 0.5,
+                replacement_probability: 0.0,
+            },
+            latency: micros(250),
+            job_delay: micros(500),
+            replay_probability: 0.0,
+            may_exceed_tolerance: false,
+            phases: vec![Phase::default()],
+        }
+    }
+}

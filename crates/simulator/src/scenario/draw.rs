@@ -1,0 +1,91 @@
+//! Derivation of a scenario from a seed.
+
+use kiroa_types::{Partitioning, Topology};
+
+use super::{
+    ClientProfile, NodeOptions, Phase, Scenario, TrafficProfile, Workload,
+    draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
+};
+use crate::random::{Random, micros, millis};
+
+impl Scenario {
+    /// Draws the topology, options, workload and faults from `seed`.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut Random::new(seed, 0);
+        let topology = draw_topology(random);
+        let may_exceed_tolerance = random.draw_bool(0.06);
+        let duration = random.draw_log_uniform(millis(300), millis(4000));
+        // The larger count outruns the headers that nodes keep in memory.
+        let action_count = if random.draw_bool(0.04) {
+            200
+        } else {
+            random.draw_between(10, 40)
+        };
+        let mut client = draw_client(random, duration / action_count as u32);
+        if may_exceed_tolerance {
+            // A cluster that has lost a block cannot tell a delayed rival from the original.
+            client.replacement_probability = 0.0;
+        }
+        let mut phases = Vec::new();
+        if random.draw_bool(0.6) {
+            phases.push(Phase::default());
+        }
+        phases.push(draw_arbitrary_phase(random, topology, duration));
+        if random.draw_bool(0.3) {
+            phases.push(draw_tolerated_phase(random, topology));
+        }
+        Self {
+            seed,
+            topology,
+            options: NodeOptions::draw_options(random),
+            workload: Workload::Generated(draw_traffic(random)),
+            client,
+            latency: random.choose_item(&[20, 100, 250, 250, 500, 1000, 1000, 5000].map(micros)),
+            job_delay: random.choose_item(&[20, 200, 500, 1000, 3000, 10_000].map(micros)),
+            replay_probability: random.choose_item(&[0.0, 0.3, 1.0]),
+            may_exceed_tolerance,
+            phases,
+        }
+    }
+}
+
+/// Most clusters are small, because the cost of a run grows with shards times replicas.
+fn draw_topology(random: &mut Random) -> Topology {
+    let shard_count = match random.draw_index(25) {
+        0 => random.draw_between(6, 16) as u16,
+        _ => random.choose_item(&[1, 2, 2, 2, 3, 3, 4, 5]),
+    };
+    let partition_count = match random.draw_index(50) {
+        0 => random.choose_item(&[8, 16]),
+        _ => random.choose_item(&[1, 1, 1, 2, 2, 2, 2, 4]),
+    };
+    Topology {
+        coordinator_count: random.choose_item(&[1, 2, 2, 3]),
+        shard_count,
+        partitioning: Partitioning::new(partition_count).expect("the count is a power of two"),
+        replica_count: random.choose_item(&[1, 1, 1, 3, 3, 3, 3, 3, 3, 5]),
+    }
+}
+
+fn draw_client(random: &mut Random, interval: std::time::Duration) -> ClientProfile {
+    ClientProfile {
+        interval,
+        window: random.choose_item(&[1, 2, 4, 4, 8, 8, 40]),
+        timeout: random.draw_log_uniform(millis(200), millis(3000)),
+        speculation_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.8]),
+        preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
+        query_probability: random.choose_item(&[0.0, 0.2, 0.2, 0.9]),
+        replacement_probability: random.choose_item(&[0.0, 0.1, 0.6]),
+    }
+}
+
+fn draw_traffic(random: &mut Random) -> TrafficProfile {
+    TrafficProfile {
+        account_count: random.choose_item(&[2, 3, 5, 8, 16, 40]),
+        idle_account_count: random.choose_item(&[0, 0, 20, 100]),
+        max_transactions: random.choose_item(&[2, 6, 12, 12, 24, 48]),
+        min_fee: random.choose_item(&[0, 0, 1]),
+        chain_probability: random.choose_item(&[0.0, 0.3, 0.95]),
+        sweep_probability: random.choose_item(&[0.05, 0.2, 0.6]),
+    }
+}

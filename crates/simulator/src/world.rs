@@ -1,0 +1,334 @@
+//! The event loop.
+
+mod effects;
+mod faults;
+mod lifecycle;
+mod phases;
+mod trace;
+
+use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
+
+use kiroa_ledger::Genesis;
+use kiroa_protocol::{Frame, JobClass, RequestId, Timestamp, api::Request};
+use kiroa_shard::ShardRequest;
+use kiroa_storage::MemoryDisk;
+use kiroa_types::{NodeId, Runtime};
+use parking_lot::Mutex;
+
+use crate::{
+    DiskError, Fault, Scenario, Workload,
+    checker::{ApiResult, Checker, ReceivedRequest},
+    client::{Client, ClientOutput},
+    network::Network,
+    oracle::Oracle,
+    process::{ErasedJob, Payload, Process},
+    queue::EventQueue,
+    random::Random,
+    report::{CheckResult, require, violation},
+    runtime::{InputLog, ObservedLedger},
+};
+
+/// More events at one instant indicate a timeout that never advances.
+const MAX_EVENTS_PER_INSTANT: u64 = 200_000;
+
+/// An input for one node.
+enum NodeInput {
+    Frame {
+        sender: usize,
+        bytes: Vec<u8>,
+    },
+    Request(RequestId, Box<Request>),
+    Preload(RequestId, ShardRequest),
+    /// Valid only if it matches the node's `timer_at`.
+    Timer(Timestamp),
+    Job(JobClass, ErasedJob),
+    Completion(Payload),
+}
+
+enum Event {
+    /// With `boot_count`, the input is lost if the node has crashed since.
+    Input {
+        node: usize,
+        boot_count: Option<u64>,
+        input: NodeInput,
+    },
+    /// `None` is a connection reset.
+    Response(RequestId, Option<Box<ApiResult>>),
+    ClientTick,
+    ClientResume,
+    /// The `start` time of a fault has passed.
+    ArmFault(Box<Fault>),
+    /// The node starts, resumes or regains its disk space, if that is due.
+    EndFault(usize),
+}
+
+/// A machine, whether or not its process runs.
+struct Node {
+    id: NodeId,
+    process: Option<Box<dyn Process>>,
+    boot_count: u64,
+    /// The process's clock minus the simulator's.
+    clock_offset: Duration,
+    timer_at: Option<Timestamp>,
+    /// The earliest start of a crashed node, or the end of a pause.
+    blocked_until: Timestamp,
+    /// The inputs that arrived during a pause.
+    deferred: Vec<NodeInput>,
+    /// The total length of the node's pauses.
+    stalled_time: Duration,
+    job_stalls: Vec<(Option<JobClass>, Timestamp)>,
+    pending_job_count: usize,
+    /// The unanswered requests, each with the `now - stalled_time` of its arrival.
+    requests: BTreeMap<RequestId, (Option<ReceivedRequest>, Duration)>,
+    /// The arrival time of the client's last request.
+    last_request_at: Timestamp,
+    /// Earlier contents of the disk.
+    disk_copies: Vec<MemoryDisk>,
+    /// The injected error, with the absolute operation count of a `Write`, and its end.
+    disk_error: Option<(DiskError, Timestamp)>,
+}
+
+pub(crate) struct World<'a> {
+    scenario: &'a Scenario,
+    genesis: Arc<Genesis>,
+    shard_runtime: Arc<dyn Runtime>,
+    input_log: Arc<Mutex<InputLog>>,
+    now: Timestamp,
+    random: Random,
+    queue: EventQueue<Event>,
+    /// In the order of `Topology::list_nodes`.
+    nodes: Vec<Node>,
+    network: Network,
+    checker: Checker,
+    client: Client<'a>,
+    is_client_stopped: bool,
+    /// The faults that wait for their trigger.
+    armed_faults: Vec<Fault>,
+    instant_event_count: u64,
+    event_count: u64,
+    hasher: blake3::Hasher,
+    trace: Option<&'a mut (dyn Write + Send)>,
+}
+
+impl<'a> World<'a> {
+    pub(crate) fn new(scenario: &'a Scenario, trace: Option<&'a mut (dyn Write + Send)>) -> Self {
+        let input_log = Arc::<Mutex<InputLog>>::default();
+        let has_mock_signatures = matches!(scenario.workload, Workload::Generated(_));
+        let create_runtime = |is_reference| {
+            Arc::new(ObservedLedger {
+                log: input_log.clone(),
+                is_reference,
+                has_mock_signatures,
+            })
+        };
+        let genesis = Arc::new(scenario.workload.build_genesis());
+        let oracle = Oracle::new(
+            create_runtime(true),
+            &genesis,
+            scenario.topology.partitioning,
+        );
+        let nodes: Vec<_> = scenario.topology.list_nodes().map(Node::new).collect();
+        Self {
+            scenario,
+            genesis,
+            shard_runtime: create_runtime(false),
+            input_log,
+            now: Timestamp::ZERO,
+            random: Random::new(scenario.seed, 1),
+            queue: EventQueue::new(),
+            network: Network::new(nodes.len(), scenario.latency),
+            nodes,
+            client: Client::new(scenario, oracle.base().version),
+            checker: Checker::new(scenario.topology, oracle),
+            is_client_stopped: false,
+            armed_faults: Vec::new(),
+            instant_event_count: 0,
+            event_count: 0,
+            hasher: blake3::Hasher::new(),
+            trace,
+        }
+    }
+
+    fn find_node(&self, id: NodeId) -> CheckResult<usize> {
+        let index = self.nodes.binary_search_by_key(&id, |node| node.id);
+        index.map_err(|_| violation!("P5", "a frame is addressed to {id}, which does not exist"))
+    }
+
+    /// Schedules an input that any process of the node may receive.
+    fn schedule_arrival(&mut self, time: Timestamp, node: usize, input: NodeInput) {
+        self.queue.push_event(
+            time,
+            Event::Input {
+                node,
+                boot_count: None,
+                input,
+            },
+        );
+    }
+
+    /// Schedules an input for the running process of the node.
+    fn schedule_local_input(&mut self, time: Timestamp, node: usize, input: NodeInput) {
+        let boot_count = Some(self.nodes[node].boot_count);
+        self.queue.push_event(
+            time,
+            Event::Input {
+                node,
+                boot_count,
+                input,
+            },
+        );
+    }
+
+    fn schedule_response(&mut self, id: RequestId, result: Option<ApiResult>) {
+        let time = self.now + self.network.draw_latency(&mut self.random);
+        self.queue
+            .push_event(time, Event::Response(id, result.map(Box::new)));
+    }
+
+    fn handle_next_event(&mut self) -> CheckResult {
+        let (time, event) = self
+            .queue
+            .pop_event()
+            .expect("the client's tick is always scheduled");
+        self.instant_event_count = if time > self.now {
+            0
+        } else {
+            self.instant_event_count + 1
+        };
+        require!(
+            self.instant_event_count < MAX_EVENTS_PER_INSTANT,
+            "P5",
+            "time does not advance beyond {time:?}"
+        );
+        self.now = self.now.max(time);
+        self.event_count += 1;
+        let resume_at = self.client.poll_timeout();
+        match event {
+            Event::Input {
+                node,
+                boot_count,
+                input,
+            } => {
+                let is_current =
+                    boot_count.is_none_or(|count| count == self.nodes[node].boot_count);
+                return if is_current {
+                    self.deliver_input(node, input)
+                } else {
+                    Ok(())
+                };
+            }
+            Event::ArmFault(fault) => return self.arm_fault(*fault),
+            Event::EndFault(node) => return self.end_due_faults(node),
+            Event::ClientTick => {
+                let delay = self.random.draw_delay(self.scenario.client.interval * 2);
+                self.queue.push_event(self.now + delay, Event::ClientTick);
+                if !self.is_client_stopped {
+                    self.client.handle_tick(self.now, &mut self.checker)?;
+                }
+            }
+            _ if self.is_client_stopped => {}
+            Event::ClientResume => self.client.send_blocks(self.now, &mut self.checker)?,
+            Event::Response(id, result) => {
+                self.client.handle_response(
+                    self.now,
+                    id,
+                    result.map(|result| *result),
+                    &mut self.checker,
+                )?;
+            }
+        }
+        if let Some(time) = self
+            .client
+            .poll_timeout()
+            .filter(|&time| Some(time) != resume_at)
+        {
+            self.queue.push_event(time, Event::ClientResume);
+        }
+        self.send_client_outputs()
+    }
+
+    /// The requests to one node arrive in order, as on a gRPC stream.
+    fn send_client_outputs(&mut self) -> CheckResult {
+        for output in std::mem::take(&mut self.client.outputs) {
+            let (id, input) = match output {
+                ClientOutput::Request {
+                    coordinator,
+                    id,
+                    request,
+                } => (
+                    NodeId::Coordinator(coordinator),
+                    NodeInput::Request(id, request.into()),
+                ),
+                ClientOutput::Preload { shard, id, batch } => (
+                    NodeId::Shard(shard),
+                    NodeInput::Preload(id, ShardRequest::PreloadBatch(batch)),
+                ),
+            };
+            let index = self.find_node(id)?;
+            let time = self.nodes[index]
+                .last_request_at
+                .max(self.now + self.network.draw_latency(&mut self.random));
+            self.nodes[index].last_request_at = time;
+            self.schedule_arrival(time, index, input);
+        }
+        Ok(())
+    }
+
+    fn deliver_input(&mut self, index: usize, input: NodeInput) -> CheckResult {
+        if self.nodes[index].process.is_none() {
+            self.discard_input(input);
+            return Ok(());
+        }
+        if self.now < self.nodes[index].blocked_until || !self.nodes[index].deferred.is_empty() {
+            self.nodes[index].deferred.push(input);
+            return Ok(());
+        }
+        self.trace_input(index, &input);
+        let sender_id = match input {
+            NodeInput::Frame { sender, .. } => self.nodes[sender].id,
+            _ => self.nodes[index].id,
+        };
+        let node = &mut self.nodes[index];
+        let (local_time, running_time) = (
+            self.now + node.clock_offset,
+            self.now.saturating_sub(node.stalled_time),
+        );
+        let Some(process) = &mut node.process else {
+            return Ok(());
+        };
+        match input {
+            NodeInput::Frame { bytes, .. } => {
+                let frame = Frame::decode(&bytes)
+                    .map_err(|error| violation!("P5", "{sender_id} sent a {error}"))?;
+                process.handle_frame(local_time, sender_id, frame);
+            }
+            NodeInput::Request(id, request) => {
+                let received = self.checker.record_request(index, (*request).clone());
+                node.requests.insert(id, (Some(received), running_time));
+                process.handle_request(local_time, id, request);
+            }
+            NodeInput::Preload(id, request) => {
+                node.requests.insert(id, (None, running_time));
+                process.handle_request(local_time, id, Box::new(request));
+            }
+            NodeInput::Timer(time) if node.timer_at == Some(time) => {
+                node.timer_at = None;
+                process.handle_timeout(local_time);
+            }
+            NodeInput::Timer(_) => return Ok(()),
+            NodeInput::Job(class, job) => return self.run_job(index, class, job),
+            NodeInput::Completion(completion) => {
+                node.pending_job_count -= 1;
+                process.handle_completion(local_time, completion);
+            }
+        }
+        self.perform_effects(index)
+    }
+
+    /// Drops an input that no process will handle.
+    fn discard_input(&mut self, input: NodeInput) {
+        if let NodeInput::Request(id, _) = input {
+            self.schedule_response(id, None);
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The simulated driver: it performs the effects of a node.
+
+use std::time::Duration;
+
+use kiroa_protocol::{Frame, JobClass, Message, RequestId};
+use kiroa_types::NodeId;
+
+use super::{NodeInput, World};
+use crate::{
+    Trigger,
+    checker::ApiResult,
+    process::{ErasedEffect, ErasedJob, Payload, unwrap_payload},
+    random::{micros, millis},
+    report::{CheckResult, require, violation},
+    unexpected::{UnexpectedMessage, alter_envelope},
+};
+
+/// No node needs more jobs at once for the simulator's small blocks.
+const MAX_PENDING_JOBS: usize = 4096;
+/// The time by which a response may exceed the coordinator's request timeout.
+const RESPONSE_SLACK: Duration = millis(300);
+
+impl World<'_> {
+    pub(super) fn perform_effects(&mut self, index: usize) -> CheckResult {
+        let mut stages = Vec::new();
+        while let Some(effect) = self.nodes[index]
+            .process
+            .as_mut()
+            .and_then(|process| process.poll_effect())
+        {
+            match effect {
+                ErasedEffect::Transmit(peer, frame) => self.transmit_frame(index, peer, &frame)?,
+                ErasedEffect::Run(class, job) => self.schedule_job(index, class, job)?,
+                ErasedEffect::Respond(id, response) => self.handle_response(index, id, response)?,
+                ErasedEffect::Trace(session, stage) => {
+                    self.trace_node(
+                        index,
+                        format_args!("{stage:?} {}", session.derive_version()),
+                    );
+                    stages.push(stage);
+                }
+                ErasedEffect::Stop(error) => self.handle_stop(index, &error)?,
+            }
+        }
+        self.rearm_timer(index);
+        for stage in stages {
+            if let Some(position) = self
+                .armed_faults
+                .iter()
+                .position(|fault| fault.trigger == Trigger::Stage(stage))
+            {
+                let fault = self.armed_faults.remove(position);
+                self.checker.coverage.count_event("fault.in_mid_block");
+                self.start_fault(&fault, Some(self.nodes[index].id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A timer that is too early is harmless, so only an earlier deadline schedules a new one.
+    pub(super) fn rearm_timer(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        if let Some(deadline) = node
+            .process
+            .as_ref()
+            .and_then(|process| process.poll_timeout())
+        {
+            let time = deadline.saturating_sub(node.clock_offset).max(self.now);
+            if node.timer_at.is_none_or(|scheduled| time < scheduled) {
+                node.timer_at = Some(time);
+                self.schedule_local_input(time, index, NodeInput::Timer(time));
+            }
+        }
+    }
+
+    fn transmit_frame(&mut self, sender: usize, peer: NodeId, frame: &Frame) -> CheckResult {
+        let (from, receiver) = (self.nodes[sender].id, self.find_node(peer)?);
+        let bytes = frame.encode(Vec::new());
+        let stamp = [
+            self.now.as_micros() as u64,
+            sender as u64,
+            receiver as u64,
+            self.event_count,
+        ]
+        .map(u64::to_le_bytes);
+        self.hasher.update(stamp.as_flattened()).update(&bytes);
+        if let Some(message) = &frame.message {
+            self.checker.check_message(from, peer, message)?;
+            self.network
+                .archive_frame((sender, receiver), &bytes, &mut self.random);
+        }
+        let [Some(arrival), duplicate] = self.network.schedule_frame(
+            self.now,
+            (sender, receiver),
+            frame,
+            &mut self.random,
+            &mut self.checker.coverage,
+        ) else {
+            return Ok(());
+        };
+        if let Some(Message::Session(envelope)) = &frame.message
+            && self.random.draw_bool(self.network.noise.alteration)
+        {
+            let altered = alter_envelope(
+                (from, peer),
+                envelope,
+                self.scenario.topology,
+                &mut self.random,
+            );
+            self.inject_message(arrival, altered)?;
+        }
+        if let Some(time) = duplicate {
+            self.schedule_arrival(
+                time,
+                receiver,
+                NodeInput::Frame {
+                    sender,
+                    bytes: bytes.clone(),
+                },
+            );
+        }
+        self.schedule_arrival(arrival, receiver, NodeInput::Frame { sender, bytes });
+        Ok(())
+    }
+
+    pub(super) fn inject_message(
+        &mut self,
+        time: Duration,
+        unexpected: UnexpectedMessage,
+    ) -> CheckResult {
+        let UnexpectedMessage {
+            from,
+            to,
+            message,
+            counter,
+        } = unexpected;
+        if from == to {
+            return Ok(());
+        }
+        if let Message::Session(envelope) = &message {
+            self.checker.record_read_request(from, to, envelope);
+        }
+        self.checker.coverage.count_event(counter);
+        let frame = Frame {
+            lane: u8::MAX,
+            acknowledgements: vec![self.random.draw_u64()],
+            sequence: None,
+            message: Some(message),
+        };
+        let input = NodeInput::Frame {
+            sender: self.find_node(from)?,
+            bytes: frame.encode(Vec::new()),
+        };
+        self.schedule_arrival(time, self.find_node(to)?, input);
+        Ok(())
+    }
+
+    fn draw_job_delay(&mut self) -> Duration {
+        let factor = if self.random.draw_bool(0.02) { 10 } else { 1 };
+        micros(1) + self.random.draw_delay(self.scenario.job_delay * factor)
+    }
+
+    fn schedule_job(&mut self, index: usize, class: JobClass, job: ErasedJob) -> CheckResult {
+        let node = &mut self.nodes[index];
+        node.pending_job_count += 1;
+        require!(
+            node.pending_job_count <= MAX_PENDING_JOBS,
+            "bounds",
+            "{} has more than {MAX_PENDING_JOBS} pending jobs",
+            node.id
+        );
+        let stalls = node
+            .job_stalls
+            .iter()
+            .filter(|(selected, _)| selected.is_none_or(|selected| selected == class));
+        let time =
+            stalls.map(|&(_, end)| end).fold(self.now, Duration::max) + self.draw_job_delay();
+        self.schedule_local_input(time, index, NodeInput::Job(class, job));
+        Ok(())
+    }
+
+    /// Runs `job` at once. Its completion arrives later, unless a crash interrupts the job.
+    pub(super) fn run_job(&mut self, index: usize, class: JobClass, job: ErasedJob) -> CheckResult {
+        let id = self.nodes[index].id;
+        let disk = self
+            .checker
+            .replicas
+            .get(&id)
+            .map(|record| record.disk.clone());
+        let interruption = self
+            .armed_faults
+            .iter()
+            .enumerate()
+            .find_map(|(position, fault)| match fault.trigger {
+                Trigger::DiskJob {
+                    class: selected,
+                    operation_count,
+                } if selected == class => Some((position, operation_count)),
+                _ => None,
+            });
+        let interruption = disk
+            .zip(interruption)
+            .filter(|_| self.nodes[index].disk_error.is_none());
+        let completion = if let Some((disk, (position, operation_count))) = interruption {
+            let previous_count = disk.get_operation_count();
+            disk.fail_after(operation_count);
+            let completion = job();
+            if disk.get_operation_count() > previous_count {
+                let fault = self.armed_faults.remove(position);
+                self.checker.coverage.count_event(
+                    match (class, self.checker.replicas[&id].is_voting) {
+                        (JobClass::Log, _) => "fault.during_log_write",
+                        (_, true) => "fault.during_checkpoint",
+                        (_, false) => "fault.during_recovery",
+                    },
+                );
+                return self.start_fault(&fault, Some(id));
+            }
+            disk.fail_after(u64::MAX);
+            completion
+        } else {
+            job()
+        };
+        let time = self.now + self.draw_job_delay();
+        self.schedule_local_input(time, index, NodeInput::Completion(completion));
+        self.input_log.lock().violation.take().map_or(Ok(()), Err)
+    }
+
+    fn handle_response(&mut self, index: usize, id: RequestId, response: Payload) -> CheckResult {
+        let node = &mut self.nodes[index];
+        let (received, arrival) = node.requests.remove(&id).ok_or_else(|| {
+            violation!(
+                "responses",
+                "{} answered request {id}, which is not pending",
+                node.id
+            )
+        })?;
+        let Some(received) = received else {
+            return Ok(());
+        };
+        let elapsed = self.now.saturating_sub(node.stalled_time + arrival);
+        let limit = self.scenario.options.coordinator.request_timeout + RESPONSE_SLACK;
+        require!(
+            elapsed <= limit,
+            "responses",
+            "{} answered request {id} after {elapsed:?}, above the limit of {limit:?}",
+            node.id
+        );
+        let result: ApiResult = unwrap_payload(response);
+        self.trace_response(index, id, &result);
+        self.checker.check_response(&received, &result)?;
+        self.schedule_response(id, Some(result));
+        Ok(())
+    }
+}

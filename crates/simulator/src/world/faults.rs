@@ -1,0 +1,239 @@
+//! The start and end of injected faults.
+
+use std::time::Duration;
+
+use kiroa_protocol::{Frame, Message};
+use kiroa_types::NodeId;
+
+use super::{Event, NodeInput, World};
+use crate::{
+    DiskError, DiskOutcome, Fault, FaultKind, NetworkNoise, NodeSet, Trigger,
+    network::LinkRule,
+    random::millis,
+    report::CheckResult,
+    unexpected::{UnexpectedMessage, draw_control_message, draw_other_role},
+};
+
+/// The number of messages that one [`FaultKind::UnexpectedMessages`] sends to each node.
+const UNEXPECTED_MESSAGE_COUNT: usize = 8;
+
+impl World<'_> {
+    pub(super) fn arm_fault(&mut self, fault: Fault) -> CheckResult {
+        if fault.trigger == Trigger::Time {
+            return self.start_fault(&fault, None);
+        }
+        self.armed_faults.push(fault);
+        Ok(())
+    }
+
+    fn select_nodes(&self, set: &NodeSet, triggering: Option<NodeId>) -> Vec<bool> {
+        let active = self.checker.get_active_coordinator();
+        self.nodes
+            .iter()
+            .map(|node| set.contains_node(node.id, active, triggering))
+            .collect()
+    }
+
+    pub(super) fn start_fault(&mut self, fault: &Fault, triggering: Option<NodeId>) -> CheckResult {
+        let selected = self.select_nodes(&fault.nodes, triggering);
+        let end = self.now + fault.duration;
+        if let FaultKind::Link {
+            peers,
+            is_inbound,
+            is_outbound,
+            filter,
+            action,
+        } = &fault.kind
+        {
+            let peers = self.select_nodes(peers, triggering);
+            for (is_affected, senders, receivers) in [
+                (is_outbound, &selected, &peers),
+                (is_inbound, &peers, &selected),
+            ] {
+                if *is_affected {
+                    self.network.rules.push(LinkRule {
+                        senders: senders.clone(),
+                        receivers: receivers.clone(),
+                        filter: *filter,
+                        action: *action,
+                        end,
+                    });
+                }
+            }
+            self.checker
+                .coverage
+                .count_event(if is_inbound == is_outbound {
+                    "fault.two_way_link"
+                } else {
+                    "fault.one_way_link"
+                });
+        }
+        if fault.nodes == NodeSet::All && fault.kind == FaultKind::Crash(DiskOutcome::PowerLoss) {
+            self.checker
+                .coverage
+                .count_event("fault.power_loss_of_all_nodes");
+        }
+        for index in (0..selected.len()).filter(|&index| selected[index]) {
+            self.trace_node(
+                index,
+                format_args!("FAULT for {:?}: {:?}", fault.duration, fault.kind),
+            );
+            self.apply_node_fault(index, fault)?;
+        }
+        Ok(())
+    }
+
+    fn apply_node_fault(&mut self, index: usize, fault: &Fault) -> CheckResult {
+        let end = self.now + fault.duration;
+        let counter = match fault.kind {
+            FaultKind::Link { .. } => return Ok(()),
+            FaultKind::Pause => {
+                let node = &mut self.nodes[index];
+                node.stalled_time += end.saturating_sub(node.blocked_until.max(self.now));
+                self.block_node(index, end);
+                "fault.pause"
+            }
+            FaultKind::Crash(outcome) => {
+                // Nodes that crash together do not restart together.
+                let downtime =
+                    fault.duration + self.random.draw_delay(fault.duration.min(millis(400)) / 2);
+                self.crash_node(index, outcome, downtime);
+                "fault.crash"
+            }
+            FaultKind::DiskError(error) => {
+                self.inject_disk_error(index, error, end);
+                return Ok(());
+            }
+            FaultKind::StallJobs(class) => {
+                self.nodes[index].job_stalls.push((class, end));
+                "fault.stalled_jobs"
+            }
+            FaultKind::ReplayFrames => {
+                self.replay_frames(index, fault.duration);
+                "fault.replay"
+            }
+            FaultKind::UnexpectedMessages => {
+                return (0..UNEXPECTED_MESSAGE_COUNT)
+                    .try_for_each(|_| self.send_unexpected_message(index, fault.duration));
+            }
+            FaultKind::CopyDisk => {
+                let copy = self
+                    .get_disk(index)
+                    .filter(|_| self.checker.replicas[&self.nodes[index].id].is_intact());
+                self.nodes[index]
+                    .disk_copies
+                    .extend(copy.map(|disk| disk.copy_contents()));
+                return Ok(());
+            }
+        };
+        self.checker.coverage.count_event(counter);
+        Ok(())
+    }
+
+    fn inject_disk_error(&mut self, index: usize, mut error: DiskError, end: Duration) {
+        let Some(disk) = self
+            .get_disk(index)
+            .filter(|_| self.nodes[index].disk_error.is_none())
+        else {
+            return;
+        };
+        self.checker.coverage.count_event(match &mut error {
+            DiskError::Write(operation_count) => {
+                disk.fail_after(*operation_count);
+                *operation_count += disk.get_operation_count();
+                "disk.write_error"
+            }
+            DiskError::Sync => {
+                disk.fail_next_sync();
+                "disk.sync_error"
+            }
+            DiskError::Full(byte_count) => {
+                disk.set_capacity(Some(disk.count_used_bytes() + *byte_count));
+                self.queue.push_event(end, Event::EndFault(index));
+                "disk.full"
+            }
+        });
+        self.nodes[index].disk_error = Some((error, end));
+    }
+
+    /// Delivers the node's sample of earlier frames again, within `period`.
+    pub(super) fn replay_frames(&mut self, index: usize, period: Duration) {
+        for (sender, bytes) in self.network.list_archived_frames(index).to_vec() {
+            let time = self.now + self.random.draw_delay(period);
+            self.schedule_arrival(time, index, NodeInput::Frame { sender, bytes });
+        }
+    }
+
+    /// Sends a random control message, or an earlier message from a node of the wrong role.
+    fn send_unexpected_message(&mut self, index: usize, period: Duration) -> CheckResult {
+        let to = self.nodes[index].id;
+        let other = self.random.draw_index(self.nodes.len());
+        let archive = self.network.list_archived_frames(other);
+        let earlier: Option<(usize, Message)> = archive
+            .get(self.random.draw_index(2 * archive.len() + 1))
+            .and_then(|(sender, bytes)| Some((*sender, Frame::decode(bytes).ok()?.message?)));
+        let (from, message, counter) = match earlier {
+            Some((sender, message)) => {
+                let from = draw_other_role(
+                    self.nodes[sender].id,
+                    self.scenario.topology,
+                    &mut self.random,
+                );
+                (from, message, "unexpected.misrouted")
+            }
+            None => {
+                let message =
+                    draw_control_message(self.checker.get_committed_version(), &mut self.random);
+                (self.nodes[other].id, message, "unexpected.control")
+            }
+        };
+        let time = self.now + self.random.draw_delay(period);
+        self.inject_message(
+            time,
+            UnexpectedMessage {
+                from,
+                to,
+                message,
+                counter,
+            },
+        )
+    }
+
+    /// Ends every fault. Frames that are merely late stay in flight.
+    pub(super) fn heal_faults(&mut self) {
+        self.trace_line(format_args!("all faults end"));
+        self.armed_faults.clear();
+        self.network.noise = NetworkNoise::default();
+        self.network.rules.clear();
+        self.queue.expedite_events(self.now, |event| {
+            matches!(
+                event,
+                Event::Input {
+                    input: NodeInput::Job(..),
+                    ..
+                }
+            )
+        });
+        for index in 0..self.nodes.len() {
+            let node = &mut self.nodes[index];
+            node.job_stalls.clear();
+            node.blocked_until = self.now;
+            self.queue.push_event(self.now, Event::EndFault(index));
+            self.end_disk_error(index);
+        }
+    }
+
+    /// A node whose write has failed must stop by itself. Any other error is withdrawn by a restart,
+    /// so that it cannot stop the node during a later phase.
+    fn end_disk_error(&mut self, index: usize) {
+        let (Some((error, _)), Some(disk)) = (self.nodes[index].disk_error, self.get_disk(index))
+        else {
+            return;
+        };
+        disk.set_capacity(None);
+        if !matches!(error, DiskError::Write(limit) if disk.get_operation_count() > limit) {
+            self.nodes[index].disk_error = None;
+            self.crash_node(index, DiskOutcome::Intact, Duration::ZERO);
+        }
+    }
+}

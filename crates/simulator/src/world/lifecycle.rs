@@ -1,0 +1,321 @@
+//! Starts, crashes and disk replacement.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kiroa_coordinator::Coordinator;
+use kiroa_protocol::{Endpoint, MetricKind, Timestamp};
+use kiroa_shard::Shard;
+use kiroa_state_service::{Replica, ReplicaDisk};
+use kiroa_storage::{Identity, MemoryDisk, write_bootstrap_marker};
+use kiroa_types::{Hash, NodeId};
+
+use super::{Event, Node, World};
+use crate::{
+    DiskError, DiskOutcome,
+    process::Process,
+    random::millis,
+    report::{CheckResult, require, violation},
+};
+
+impl Node {
+    pub(super) fn new(id: NodeId) -> Self {
+        Self {
+            id,
+            process: None,
+            boot_count: 0,
+            clock_offset: Duration::ZERO,
+            timer_at: None,
+            blocked_until: Timestamp::ZERO,
+            deferred: Vec::new(),
+            stalled_time: Duration::ZERO,
+            job_stalls: Vec::new(),
+            pending_job_count: 0,
+            requests: BTreeMap::new(),
+            last_request_at: Timestamp::ZERO,
+            disk_copies: Vec::new(),
+            disk_error: None,
+        }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn get_disk(&self, index: usize) -> Option<MemoryDisk> {
+        self.checker
+            .replicas
+            .get(&self.nodes[index].id)
+            .map(|record| record.disk.clone())
+    }
+
+    fn build_identity(&self, partition: u16, replica: u16) -> Identity {
+        let partition_count = self.scenario.topology.partitioning.partition_count();
+        Identity {
+            cluster_id: Hash::ZERO,
+            partition,
+            replica,
+            partition_count,
+            base: self.checker.oracle.base(),
+        }
+    }
+
+    /// Does what `kiroa init` does, and schedules the starts in a random order.
+    pub(super) fn initialize_cluster(&mut self) -> CheckResult {
+        for index in 0..self.nodes.len() {
+            if let (NodeId::State { partition, replica }, Some(disk)) =
+                (self.nodes[index].id, self.get_disk(index))
+            {
+                write_bootstrap_marker(
+                    Arc::new(disk.clone()),
+                    &self.build_identity(partition, replica),
+                )
+                .map_err(|error| violation!("P5", "cannot initialize a disk: {error}"))?;
+                self.nodes[index].disk_copies.push(disk.copy_contents());
+            }
+            let delay = self.random.draw_delay(millis(20));
+            self.block_node(index, self.now + delay);
+        }
+        self.queue.push_event(self.now, Event::ClientTick);
+        Ok(())
+    }
+
+    /// Keeps the node paused or stopped until `end`.
+    pub(super) fn block_node(&mut self, index: usize, end: Timestamp) {
+        let node = &mut self.nodes[index];
+        node.blocked_until = node.blocked_until.max(end);
+        self.queue.push_event(end, Event::EndFault(index));
+    }
+
+    fn create_process(&mut self, id: NodeId) -> Box<dyn Process> {
+        let (topology, options, incarnation) = (
+            self.scenario.topology,
+            &self.scenario.options,
+            self.random.draw_u64(),
+        );
+        match id {
+            NodeId::Coordinator(index) => {
+                let machine = Coordinator::new(
+                    topology,
+                    index,
+                    self.checker.oracle.base(),
+                    incarnation,
+                    options.coordinator,
+                );
+                Box::new(Endpoint::new(id, machine, options.link, incarnation))
+            }
+            NodeId::Shard(index) => {
+                let machine =
+                    Shard::new(topology, index, self.shard_runtime.clone(), options.shard);
+                Box::new(Endpoint::new(id, machine, options.link, incarnation))
+            }
+            NodeId::State { partition, replica } => {
+                let disk = ReplicaDisk {
+                    disk: Arc::new(self.checker.replicas[&id].disk.clone()),
+                    identity: self.build_identity(partition, replica),
+                    genesis: Some(self.genesis.clone()),
+                };
+                Box::new(Endpoint::new(
+                    id,
+                    Replica::new(topology, incarnation, disk, options.replica),
+                    options.link,
+                    incarnation,
+                ))
+            }
+        }
+    }
+
+    fn start_node(&mut self, index: usize) {
+        self.trace_node(index, format_args!("starts"));
+        let id = self.nodes[index].id;
+        let start_height = self.checker.get_committed_version().height;
+        self.checker
+            .replicas
+            .entry(id)
+            .and_modify(|record| record.start_height = start_height);
+        self.nodes[index].process = Some(self.create_process(id));
+        self.nodes[index].clock_offset = self.random.choose_item(&[0, 1_000_000].map(millis));
+        self.rearm_timer(index);
+        if self.nodes[index].boot_count > 0
+            && self.random.draw_bool(self.scenario.replay_probability)
+        {
+            self.checker
+                .coverage
+                .count_event("fault.replay_after_restart");
+            self.replay_frames(index, millis(100));
+        }
+    }
+
+    pub(super) fn end_due_faults(&mut self, index: usize) -> CheckResult {
+        if matches!(self.nodes[index].disk_error, Some((DiskError::Full(_), end)) if end <= self.now)
+        {
+            self.get_disk(index).inspect(|disk| disk.set_capacity(None));
+        }
+        if self.now < self.nodes[index].blocked_until {
+            return Ok(());
+        }
+        if self.nodes[index].process.is_none() {
+            self.start_node(index);
+        }
+        let boot_count = self.nodes[index].boot_count;
+        for input in std::mem::take(&mut self.nodes[index].deferred) {
+            if self.nodes[index].boot_count == boot_count {
+                self.deliver_input(index, input)?;
+            } else {
+                self.discard_input(input);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the counters of the node's process to the coverage.
+    pub(super) fn collect_counters(&mut self, index: usize) {
+        let samples = self.nodes[index]
+            .process
+            .iter()
+            .flat_map(|process| process.collect_metrics().samples);
+        for sample in
+            samples.filter(|sample| sample.kind == MetricKind::Counter && sample.value > 0)
+        {
+            let mut name = format!("node.{}", sample.name);
+            for (label, value) in &sample.labels {
+                match *label {
+                    "age" if value == "6" => name += ".six_blocks_late",
+                    "age" | "kind" | "shard" | "peer" => {}
+                    _ => name = format!("{name}.{value}"),
+                }
+            }
+            self.checker.coverage.add_count(name, sample.value);
+        }
+    }
+
+    pub(super) fn crash_node(&mut self, index: usize, outcome: DiskOutcome, downtime: Duration) {
+        self.collect_counters(index);
+        let node = &mut self.nodes[index];
+        (node.process, node.timer_at, node.pending_job_count) = (None, None, 0);
+        node.boot_count += 1;
+        node.disk_error
+            .take_if(|(error, end)| !matches!(error, DiskError::Full(_)) || *end <= self.now);
+        let (id, requests, deferred) = (
+            node.id,
+            std::mem::take(&mut node.requests),
+            std::mem::take(&mut node.deferred),
+        );
+        requests
+            .into_keys()
+            .for_each(|request_id| self.schedule_response(request_id, None));
+        deferred
+            .into_iter()
+            .for_each(|input| self.discard_input(input));
+        self.block_node(index, self.now + downtime);
+        match id {
+            NodeId::Coordinator(coordinator) => {
+                self.checker.led_epochs[usize::from(coordinator)] = 0
+            }
+            NodeId::Shard(_) => {}
+            NodeId::State { partition, .. } => self.apply_disk_outcome(index, partition, outcome),
+        }
+    }
+
+    /// Returns whether the node may lose its disk, and records a loss beyond the tolerance.
+    fn admit_disk_loss(&mut self, id: NodeId, partition: u16) -> bool {
+        let others = self
+            .checker
+            .iter_partition(partition)
+            .filter(|(other, _)| **other != id);
+        let loss_count = 1 + others
+            .filter(|(_, record)| record.is_recovering || record.is_corrupt)
+            .count();
+        let is_tolerated = loss_count < self.scenario.topology.majority();
+        self.checker.is_beyond_tolerance |= !is_tolerated && self.scenario.may_exceed_tolerance;
+        is_tolerated || self.scenario.may_exceed_tolerance
+    }
+
+    fn apply_disk_outcome(&mut self, index: usize, partition: u16, outcome: DiskOutcome) {
+        let id = self.nodes[index].id;
+        let is_lost = !matches!(outcome, DiskOutcome::Intact | DiskOutcome::PowerLoss)
+            && self.admit_disk_loss(id, partition);
+        let other_disks: Vec<_> = self
+            .checker
+            .replicas
+            .iter()
+            .filter(|(other, _)| **other != id)
+            .map(|(_, record)| record.disk.clone())
+            .collect();
+        let Some(record) = self.checker.replicas.get_mut(&id) else {
+            return;
+        };
+        record.is_voting = false;
+        if outcome == DiskOutcome::Intact {
+            return record.disk.crash_process();
+        }
+        record.disk.lose_power(self.random.draw_u64());
+        if !is_lost {
+            return self.checker.coverage.count_event("disk.power_loss");
+        }
+        record.lost_disks.push(record.disk.copy_contents());
+        record.is_recovering = true;
+        let counter = match outcome {
+            DiskOutcome::Old => {
+                let copies = &self.nodes[index].disk_copies;
+                let copy = if self.random.draw_bool(0.7) {
+                    copies[copies.len() - 1].clone()
+                } else {
+                    self.random.choose_item(copies)
+                };
+                record.disk.replace_files(copy.export_files());
+                "disk.old"
+            }
+            DiskOutcome::Corrupt => {
+                record.disk.corrupt_random_bit(self.random.draw_u64());
+                record.is_corrupt = true;
+                "disk.corrupt"
+            }
+            DiskOutcome::Foreign if !other_disks.is_empty() => {
+                record
+                    .disk
+                    .replace_files(self.random.choose_item(&other_disks).export_files());
+                record.is_foreign = true;
+                "disk.foreign"
+            }
+            _ => {
+                record.disk.wipe_contents();
+                record.is_corrupt = false;
+                "disk.wiped"
+            }
+        };
+        self.checker.coverage.count_event(counter);
+    }
+
+    /// P5: only an injected disk fault may stop a node. The operator empties a foreign disk and
+    /// restarts the node.
+    pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
+        self.trace_node(index, format_args!("stops: {error}"));
+        let id = self.nodes[index].id;
+        let is_beyond_tolerance = self.checker.is_beyond_tolerance;
+        let record = self
+            .checker
+            .replicas
+            .get_mut(&id)
+            .ok_or_else(|| violation!("P5", "{id} stopped: {error}"))?;
+        let counter = if std::mem::take(&mut record.is_foreign) {
+            record.disk.wipe_contents();
+            "stop.foreign_disk"
+        } else if self.nodes[index].disk_error.is_some() {
+            "stop.disk_error"
+        } else {
+            require!(
+                record.is_corrupt || is_beyond_tolerance,
+                "P5",
+                "{id} stopped: {error}"
+            );
+            "stop.damaged_disk"
+        };
+        self.checker.coverage.count_event(counter);
+        let outcome = self.random.choose_item(&[
+            DiskOutcome::Intact,
+            DiskOutcome::Intact,
+            DiskOutcome::PowerLoss,
+        ]);
+        let downtime = self.random.draw_log_uniform(millis(10), millis(500));
+        self.crash_node(index, outcome, downtime);
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! The course of a run: faults, healing, required progress and the final checks.
+
+use std::time::Duration;
+
+use kiroa_protocol::Standing;
+use kiroa_types::Hash;
+
+use super::{Event, World};
+use crate::{
+    Phase, Report, Workload,
+    random::millis,
+    report::{CheckResult, require},
+};
+
+/// The simulated time within which required progress must happen.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// The interval between status requests while the cluster recovers.
+const STATUS_INTERVAL: Duration = millis(40);
+/// The time for which a cluster that lost too many disks is checked for wrong answers.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(3);
+/// More events in one wait indicate a retry storm.
+const MAX_EVENTS_PER_NODE: u64 = 1_000_000;
+/// The gauges that are 0 on every node of an idle, healthy cluster.
+const IDLE_GAUGES: [&str; 5] = [
+    "live_attempts",
+    "parked_reads",
+    "collected_outputs",
+    "staged_versions",
+    "replica_lag_blocks",
+];
+
+impl World<'_> {
+    pub(crate) fn run_phases(mut self) -> Report {
+        let violation = self.run_until_violation().err();
+        if let Some(violation) = &violation {
+            self.trace_line(format_args!("VIOLATION {violation}"));
+            self.trace_gauges();
+        }
+        (0..self.nodes.len()).for_each(|index| self.collect_counters(index));
+        let coverage = &mut self.checker.coverage;
+        coverage.add_count(
+            "check.transaction_inputs",
+            self.input_log.lock().checked_count,
+        );
+        coverage.add_count("run.events", self.event_count);
+        Report {
+            violation,
+            digest: Hash(self.hasher.finalize().into()),
+            simulated_time: self.now,
+            headers: self.checker.list_committed_headers(),
+            coverage: self.checker.coverage,
+        }
+    }
+
+    fn run_until_violation(&mut self) -> CheckResult {
+        self.initialize_cluster()?;
+        for phase in &self.scenario.phases {
+            self.run_phase(phase)?;
+            self.heal_faults();
+            if self.checker.is_beyond_tolerance {
+                self.checker.coverage.count_event("run.beyond_tolerance");
+                self.run_for(REFUSAL_PERIOD)?;
+                return self.checker.check_proposals_absent();
+            }
+            self.wait_for_commits(2, "after healing")?;
+            self.wait_for_recovery()?;
+        }
+        self.wait_until_idle()?;
+        self.checker.coverage.count_event("run.recovered");
+        self.checker.check_proposals_absent()
+    }
+
+    fn run_phase(&mut self, phase: &Phase) -> CheckResult {
+        self.trace_line(format_args!("a phase starts with {:?}", phase.noise));
+        self.network.noise = phase.noise;
+        for fault in phase
+            .faults
+            .iter()
+            .filter(|fault| fault.start <= phase.duration)
+        {
+            self.queue.push_event(
+                self.now + fault.start,
+                Event::ArmFault(fault.clone().into()),
+            );
+        }
+        self.run_for(phase.duration)?;
+        if phase.required_block_count > 0 {
+            self.wait_for_commits(phase.required_block_count, "under tolerated faults")?;
+            self.checker
+                .coverage
+                .count_event("check.progress_under_faults");
+        }
+        Ok(())
+    }
+
+    /// Handles events until `is_done`, and returns `false` if `timeout` passes first.
+    fn run_until(
+        &mut self,
+        timeout: Duration,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> CheckResult<bool> {
+        let deadline = self.now + timeout;
+        let max_event_count = self.event_count + MAX_EVENTS_PER_NODE * self.nodes.len() as u64;
+        while !is_done(self) {
+            if self.now > deadline {
+                return Ok(false);
+            }
+            require!(
+                self.event_count < max_event_count,
+                "bounds",
+                "more than {MAX_EVENTS_PER_NODE} events for each node within {timeout:?}"
+            );
+            self.handle_next_event()?;
+        }
+        Ok(true)
+    }
+
+    fn run_for(&mut self, duration: Duration) -> CheckResult {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    fn count_fixed_blocks(&self) -> Option<u64> {
+        match &self.scenario.workload {
+            Workload::Fixed { blocks, .. } => Some(blocks.len() as u64),
+            Workload::Generated(_) => None,
+        }
+    }
+
+    fn wait_for_height(&mut self, height: u64, circumstance: &str) -> CheckResult {
+        while self.client.acknowledged_height() < height {
+            let previous_height = self.client.acknowledged_height();
+            let has_advanced = self.run_until(PROGRESS_TIMEOUT, |world| {
+                world.client.acknowledged_height() > previous_height
+            })?;
+            require!(
+                has_advanced,
+                "progress",
+                "no block is acknowledged for {PROGRESS_TIMEOUT:?} {circumstance}, at height {previous_height}"
+            );
+        }
+        Ok(())
+    }
+
+    fn wait_for_commits(&mut self, block_count: u64, circumstance: &str) -> CheckResult {
+        let height = self.checker.get_committed_version().height + block_count;
+        self.wait_for_height(
+            height.min(self.count_fixed_blocks().unwrap_or(u64::MAX)),
+            circumstance,
+        )
+    }
+
+    /// Returns whether every replica votes and is current, and every shard receives work.
+    fn is_recovered(&self, min_height: u64) -> bool {
+        let is_status_healthy = self.client.status.as_ref().is_some_and(|status| {
+            status.problem.is_none()
+                && status.usable_shards.len() == usize::from(self.scenario.topology.shard_count)
+                && status.replicas.iter().all(|replica| {
+                    replica.standing == Some(Standing::Voting)
+                        && replica.durable_height >= min_height
+                })
+        });
+        is_status_healthy
+            && self
+                .checker
+                .replicas
+                .values()
+                .all(|record| record.is_voting)
+            && self.nodes.iter().all(|node| node.disk_error.is_none())
+    }
+
+    /// The client's load continues for the first second, then stops: recovery must not depend on it.
+    fn wait_for_recovery(&mut self) -> CheckResult {
+        let (start, min_height) = (self.now, self.client.acknowledged_height());
+        self.client.status = None;
+        while !self.is_recovered(min_height) {
+            require!(
+                self.now < start + PROGRESS_TIMEOUT,
+                "progress",
+                "the cluster has not recovered {PROGRESS_TIMEOUT:?} after healing: {:?}",
+                self.client.status
+            );
+            if self.now > start + Duration::from_secs(1) {
+                self.client.max_height = 0;
+            }
+            self.client.request_status();
+            self.send_client_outputs()?;
+            self.run_until(STATUS_INTERVAL, |world| world.is_recovered(min_height))?;
+        }
+        self.client.max_height = u64::MAX;
+        Ok(())
+    }
+
+    fn find_busy_gauge(&self) -> Option<String> {
+        self.nodes.iter().find_map(|node| {
+            if let Some(id) = node.requests.keys().next() {
+                return Some(format!("{} has not answered request {id}", node.id));
+            }
+            let metrics = node.process.as_ref()?.collect_metrics();
+            let name = IDLE_GAUGES
+                .into_iter()
+                .find(|name| metrics.sum_values(name) > 0)?;
+            Some(format!(
+                "{} has {name} = {}",
+                node.id,
+                metrics.sum_values(name)
+            ))
+        })
+    }
+
+    /// Commits the remaining blocks, then checks that every request is answered and every queue drains.
+    fn wait_until_idle(&mut self) -> CheckResult {
+        self.wait_for_height(self.count_fixed_blocks().unwrap_or(0), "after healing")?;
+        self.client.max_height = 0;
+        let is_drained = self.run_until(PROGRESS_TIMEOUT, |world| {
+            world.client.acknowledged_height() == world.client.get_tip().height
+        })?;
+        require!(
+            is_drained,
+            "progress",
+            "the last blocks do not commit, at height {}",
+            self.client.acknowledged_height()
+        );
+        self.client.abandon_proposals();
+        self.send_client_outputs()?;
+        self.is_client_stopped = true;
+        let deadline = self.now + PROGRESS_TIMEOUT;
+        while let Some(description) = self.find_busy_gauge() {
+            require!(
+                self.now < deadline,
+                "bounds",
+                "after {PROGRESS_TIMEOUT:?} without load, {description}"
+            );
+            self.run_for(millis(50))?;
+        }
+        Ok(())
+    }
+}

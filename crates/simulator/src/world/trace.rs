@@ -1,0 +1,228 @@
+//! The verbose log of one run.
+
+use std::fmt::Arguments;
+
+use kiroa_protocol::{
+    Body, Frame, Message, MetricKind, Phase, ReplicaStatus, RequestId, View,
+    api::{Request, Response},
+};
+
+use super::{NodeInput, World};
+use crate::checker::ApiResult;
+
+fn describe_view(view: &View) -> String {
+    let attempts = view.attempts.iter().map(|live| {
+        let suffix = if live.is_final { "" } else { " speculative" };
+        format!(
+            "#{} {}{suffix}",
+            live.attempt.sequence,
+            live.session.derive_version()
+        )
+    });
+    format!(
+        "epoch {} revision {} committed {} [{}]",
+        view.epoch,
+        view.revision,
+        view.committed_height,
+        attempts.collect::<Vec<_>>().join(", ")
+    )
+}
+
+fn describe_status(status: &ReplicaStatus) -> String {
+    let versions = status.versions.iter().map(|report| {
+        let hashed = if report.outcome.is_some() {
+            " hashed"
+        } else {
+            ""
+        };
+        let durable = if report.is_durable { " durable" } else { "" };
+        format!("{}{hashed}{durable}", report.session.derive_version())
+    });
+    format!(
+        "status {:?} incarnation {:04x} directive {} promised {} log_epoch {} is_leader_silent {} watermark {:?} [{}]",
+        status.standing,
+        status.incarnation as u16,
+        status.directive.sequence,
+        status.promised_epoch,
+        status.log_epoch,
+        status.is_leader_silent,
+        status.headers.last().map(|header| header.version.height),
+        versions.collect::<Vec<_>>().join(", ")
+    )
+}
+
+fn describe_message(message: &Message) -> String {
+    match message {
+        Message::Session(envelope) => {
+            let (tag, body) = envelope.inspect_content();
+            let detail = match body {
+                Body::Assign(assignment) => format!(
+                    "shards {:?}",
+                    assignment
+                        .placements
+                        .iter()
+                        .map(|placement| placement.shard)
+                        .collect::<Vec<_>>()
+                ),
+                Body::Summary { slice, .. } | Body::Program { slice, .. } => {
+                    format!("slice {slice}")
+                }
+                Body::Output(output) => format!("slice {}", output.slice),
+                Body::Failed { slice, failure } => format!("slice {slice} {failure:?}"),
+                Body::ReadRequest { id, .. } => format!("{id:?}"),
+                Body::ReadReply { id, values } => {
+                    format!("{id:?} {:?}", values.as_ref().map(|values| values.len()))
+                }
+                Body::Dependency {
+                    source,
+                    destination,
+                    round,
+                    ..
+                } => format!("{source} to {destination} round {round}"),
+            };
+            format!(
+                "{} epoch {} #{} {} {detail}",
+                body.get_kind(),
+                tag.attempt.epoch,
+                tag.attempt.sequence,
+                tag.session.derive_version()
+            )
+        }
+        Message::ShardDirective { view, .. } => format!("view {}", describe_view(view)),
+        Message::ReplicaDirective(directive) => match &directive.phase {
+            Phase::Lead(leadership) => format!(
+                "lead {} start {} admits {:04x?} {}",
+                directive.id.sequence,
+                leadership.start,
+                leadership
+                    .admitted_incarnation
+                    .map(|incarnation| incarnation as u16),
+                describe_view(&leadership.view)
+            ),
+            phase => format!("{phase:?} {}", directive.id.sequence),
+        },
+        Message::ReplicaStatus(status) => describe_status(status),
+        Message::CatchUp(bytes) => format!("catch-up of {} bytes", bytes.len()),
+        Message::QueryReply { id, answer } => format!(
+            "query reply {} {:?}",
+            id.sequence,
+            answer.as_ref().map(drop)
+        ),
+        Message::ShardStatus(_) | Message::Query { .. } => {
+            format!("{:.160}", format!("{message:?}"))
+        }
+    }
+}
+
+fn describe_request(request: &Request) -> String {
+    match request {
+        Request::Submit {
+            block,
+            acknowledged_height,
+        } => {
+            format!(
+                "Submit {} block {:.12} acknowledged {acknowledged_height}",
+                block.content().context().height,
+                block.hash()
+            )
+        }
+        Request::Speculate {
+            block,
+            parent_lineage,
+        } => {
+            format!(
+                "Speculate {} block {:.12} on {parent_lineage:.12?}",
+                block.content().context().height,
+                block.hash()
+            )
+        }
+        Request::GetRecords { keys, height } => {
+            format!("GetRecords of {} keys at {height:?}", keys.len())
+        }
+        _ => format!("{request:?}"),
+    }
+}
+
+impl World<'_> {
+    pub(super) fn trace_line(&mut self, line: Arguments<'_>) {
+        let seconds = self.now.as_secs_f64();
+        // A closed pipe ends the trace, not the run.
+        self.trace
+            .take_if(|trace| writeln!(trace, "{seconds:10.6} {line}").is_err());
+    }
+
+    pub(super) fn trace_node(&mut self, index: usize, line: Arguments<'_>) {
+        let id = self.nodes[index].id;
+        self.trace_line(format_args!("{id:13} {line}"));
+    }
+
+    pub(super) fn trace_input(&mut self, index: usize, input: &NodeInput) {
+        let line = match input {
+            _ if self.trace.is_none() => return,
+            NodeInput::Frame { sender, bytes } => {
+                let Ok(Frame {
+                    message: Some(message),
+                    sequence,
+                    ..
+                }) = Frame::decode(bytes)
+                else {
+                    return;
+                };
+                let origin = if sequence.is_none() {
+                    " (injected)"
+                } else {
+                    ""
+                };
+                format!(
+                    "<- {}{origin}: {}",
+                    self.nodes[*sender].id,
+                    describe_message(&message)
+                )
+            }
+            NodeInput::Request(id, request) => {
+                format!("<- client: request {id} {}", describe_request(request))
+            }
+            NodeInput::Job(class, _) => format!("runs a {class:?} job"),
+            NodeInput::Preload(..) | NodeInput::Timer(_) | NodeInput::Completion(_) => return,
+        };
+        self.trace_node(index, format_args!("{line}"));
+    }
+
+    pub(super) fn trace_response(&mut self, index: usize, id: RequestId, result: &ApiResult) {
+        let description = match result {
+            _ if self.trace.is_none() => return,
+            Ok(Response::Result(result)) => format!("result {}", result.header.version),
+            Ok(Response::Records { header, .. }) => format!("records at {}", header.version),
+            Ok(Response::Status(status)) => format!(
+                "status is_active {} problem {:?}",
+                status.is_active, status.problem
+            ),
+            other => format!("{other:?}"),
+        };
+        self.trace_node(
+            index,
+            format_args!("-> client: response {id} {description}"),
+        );
+    }
+
+    pub(super) fn trace_gauges(&mut self) {
+        for index in 0..self.nodes.len() {
+            let samples = self.nodes[index]
+                .process
+                .iter()
+                .flat_map(|process| process.collect_metrics().samples);
+            let gauges: Vec<_> = samples
+                .filter(|sample| sample.kind == MetricKind::Gauge && sample.value > 0)
+                .map(|sample| {
+                    let labels: String = sample
+                        .labels
+                        .iter()
+                        .map(|(_, value)| format!(".{value}"))
+                        .collect();
+                    format!("{}{labels}={}", sample.name, sample.value)
+                })
+                .collect();
+            self.trace_node(index, format_args!("{}", gauges.join(" ")));
+        }
+    }
+}
