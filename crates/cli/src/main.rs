@@ -30,8 +30,9 @@ struct Cli {
     command: commands::Command,
 }
 
-fn initialize_logging(is_json: bool) {
-    let filter = EnvFilter::try_from_env("KIROA_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+fn initialize_logging(is_json: bool, default_level: &str) {
+    let filter =
+        EnvFilter::try_from_env("KIROA_LOG").unwrap_or_else(|_| EnvFilter::new(default_level));
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(io::stderr().is_terminal())
@@ -45,7 +46,7 @@ fn initialize_logging(is_json: bool) {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    initialize_logging(cli.log_json);
+    initialize_logging(cli.log_json, cli.command.get_default_log_level());
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

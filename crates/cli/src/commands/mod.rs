@@ -5,6 +5,7 @@ mod demo;
 mod get;
 mod init;
 mod node;
+mod simulate;
 mod snapshot;
 mod status;
 mod submit;
@@ -24,9 +25,18 @@ pub(crate) enum Command {
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
     Bench(bench::Arguments),
+    Simulate(simulate::Arguments),
 }
 
 impl Command {
+    /// Returns the log level without `KIROA_LOG`. Simulated nodes log every injected fault.
+    pub(crate) fn get_default_log_level(&self) -> &'static str {
+        match self {
+            Self::Simulate(_) => "off",
+            _ => "info",
+        }
+    }
+
     /// Runs the command. One that needs tokio marks its `run` with `#[tokio::main]`.
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self {
@@ -40,6 +50,7 @@ impl Command {
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Simulate(arguments) => simulate::run(arguments),
         }
     }
 }

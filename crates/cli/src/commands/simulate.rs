@@ -31,7 +31,11 @@ pub(crate) struct Arguments {
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
-    let parse_seed = |digits: &str| digits.parse::<u64>().with_context(|| format!("{digits:?} is not a seed"));
+    let parse_seed = |digits: &str| {
+        digits
+            .parse::<u64>()
+            .with_context(|| format!("{digits:?} is not a seed"))
+    };
     let seeds = match text.split_once("..") {
         Some((start, end)) => parse_seed(start)?..parse_seed(end)?,
         None => parse_seed(text)?..parse_seed(text)?.saturating_add(1),
@@ -56,17 +60,26 @@ pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
     let seed_count = arguments.seeds.end - arguments.seeds.start;
     let start = Instant::now();
     let summary = if arguments.verbose {
-        ensure!(seed_count == 1, "--verbose replays one seed, but --seeds has {seed_count}");
+        ensure!(
+            seed_count == 1,
+            "--verbose replays one seed, but --seeds has {seed_count}"
+        );
         replay_seed(arguments.seeds.start)?
     } else {
-        let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let thread_count = arguments
+            .threads
+            .map_or_else(std::thread::available_parallelism, Ok)?;
         let progress = ProgressBar::new(seed_count);
         let summary = run_seeds(arguments.seeds, thread_count.get(), |_, _| progress.inc(1));
         progress.finish_and_clear();
         summary
     };
     let mut output = io::stdout().lock();
-    for (name, count) in summary.coverage.iter_counts().filter(|_| arguments.coverage) {
+    for (name, count) in summary
+        .coverage
+        .iter_counts()
+        .filter(|_| arguments.coverage)
+    {
         writeln!(output, "{count:>14} {name}")?;
     }
     for (seed, violation) in &summary.failures {
@@ -81,7 +94,9 @@ pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
         start.elapsed()
     )?;
     match summary.failures.keys().next() {
-        Some(seed) => anyhow::bail!("replay the first failure with `kiroa simulate --seeds {seed} --verbose`"),
+        Some(seed) => {
+            anyhow::bail!("replay the first failure with `kiroa simulate --seeds {seed} --verbose`")
+        }
         None => Ok(()),
     }
 }
