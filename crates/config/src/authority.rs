@@ -3,7 +3,7 @@
 use kiroa_types::Hash;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::{Identity, SHARED_SERVER_NAME};
@@ -25,7 +25,8 @@ impl Authority {
             .push(DnType::CommonName, common_name);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        CertifiedIssuer::self_signed(parameters, KeyPair::generate()?).map(Self)
+        CertifiedIssuer::self_signed(parameters, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+            .map(Self)
     }
 
     pub(crate) fn to_pem(&self) -> PemPair {
@@ -50,7 +51,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         Ok(PemPair {
             certificate: parameters.signed_by(&key, &self.0)?.pem(),
             private_key: key.serialize_pem(),

@@ -5,7 +5,7 @@ use std::{os::unix::fs::PermissionsExt, path::Path, sync::Arc};
 use kiroa_types::NodeId;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    crypto::{CryptoProvider, aws_lc_rs},
+    crypto::{CryptoProvider, aws_lc_rs, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
@@ -35,9 +35,12 @@ pub struct Credentials {
 impl Credentials {
     /// Reads `ca.crt`, `IDENTITY.crt` and `IDENTITY.key` from `directory`.
     pub fn load(directory: &Path, identity: Identity) -> Result<Self, ConfigError> {
+        // aws-lc has the faster AES-GCM, but seeding its random generator delays the first
+        // handshake by tens of milliseconds. See journal/node-driver.md.
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            ..aws_lc_rs::default_provider()
+            ..ring::default_provider()
         });
         let key = Arc::new(load_certified_key(directory, identity, &provider)?.into());
         let authority_path = directory.join("ca.crt");

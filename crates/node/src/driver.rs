@@ -116,14 +116,7 @@ impl<M: Machine> Driver<M> {
     }
 
     pub(crate) fn collect_metrics(&self) -> Metrics {
-        let core = self.core.lock();
-        let mut metrics = core.endpoint.collect_metrics();
-        metrics.add_gauge(
-            "pending_requests",
-            "Client requests that await a response.",
-            core.pending_requests.len() as u64,
-        );
-        drop(core);
+        let mut metrics = self.core.lock().endpoint.collect_metrics();
         self.resources.transport.collect_metrics(&mut metrics);
         self.resources.pools.collect_metrics(&mut metrics);
         metrics

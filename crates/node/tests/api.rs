@@ -381,6 +381,15 @@ async fn metrics_need_a_client_certificate_of_the_cluster() {
                 && text.contains("kiroa_queued_jobs{class=\"bulk\"}"),
             "{text}"
         );
+        let series = text.lines().filter(|line| line.starts_with("kiroa_"));
+        let names: Vec<_> = series
+            .map(|line| line.rsplit_once(' ').unwrap().0)
+            .collect();
+        assert_eq!(
+            names.len(),
+            std::collections::BTreeSet::from_iter(&names).len(),
+            "{text}"
+        );
         assert_eq!(
             node == COORDINATOR,
             text.contains("kiroa_stage_seconds_count{stage=\"committed\"} 1")
