@@ -1,9 +1,10 @@
 //! Rebuilding the in-memory store from a checkpoint and the log.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{Header, SubtreeRoot};
+use rayon::prelude::*;
 
 use crate::{
     BlockRecord, CommittedHeader, Storage,
@@ -17,6 +18,10 @@ use crate::{
 
 /// Maximum length of [`Recovered::recent_headers`].
 pub const RECOVERED_HEADER_COUNT: u64 = 64;
+
+/// Size of the blocks that are replayed between two joins of the threads. Parsing expands them
+/// about sevenfold. See `journal/log-format.md`.
+const REPLAY_BATCH_BYTES: usize = 8 << 20;
 
 /// A replica's state after [`open`](crate::open) or a transfer. All of it is durable.
 #[derive(Debug)]
@@ -89,8 +94,10 @@ pub(crate) fn recover(
         )));
     }
     let next_height = committed.get_height().saturating_add(1);
-    let uncommitted = read_blocks(context, &index, next_height..u64::MAX)
-        .map(|record| stage_block(context, &store, record?))
+    let uncommitted = index
+        .select_blocks(next_height..u64::MAX, usize::MAX)
+        .iter()
+        .map(|location| stage_block(context, &store, log::read_block(directory, location)?))
         .collect::<Result<_>>()?;
 
     let writer = tail.repair(directory, options)?;
@@ -105,15 +112,6 @@ pub(crate) fn recover(
         recent_headers: recent_headers.iter().map(|entry| entry.header).collect(),
         uncommitted,
     })
-}
-
-fn read_blocks<'a>(
-    context: &'a Context,
-    index: &LogIndex,
-    heights: Range<u64>,
-) -> impl Iterator<Item = Result<BlockRecord>> + use<'a> {
-    let locations = index.select_blocks(heights, usize::MAX).into_iter();
-    locations.map(|location| log::read_block(&context.directory, &location))
 }
 
 /// Loads `checkpoint` and advances each segment from its own height to the committed one.
@@ -133,15 +131,24 @@ fn load_store(context: &Context, checkpoint: &Checkpoint, index: &LogIndex) -> R
     let split_count = segment_count / checkpoint.segment_count;
     let layout = context.identity.create_layout(segment_count)?;
     let builder = checkpoint.load_segments(directory, layout)?;
-    let heights = lowest_height.saturating_add(1)..committed.height.saturating_add(1);
-    for record in read_blocks(context, index, heights) {
-        let BlockRecord {
-            version, write_set, ..
-        } = record?;
-        let is_behind =
-            |index: usize| checkpoint.segments[index / split_count].height < version.height;
-        let result = builder.apply_write_set(&write_set, is_behind);
-        result.map_err(|error| directory.report_damage(format!("block {version}: {error}")))?;
+    let mut heights = lowest_height.saturating_add(1)..committed.height.saturating_add(1);
+    while !heights.is_empty() {
+        let locations = index.select_blocks(heights.clone(), REPLAY_BATCH_BYTES);
+        let records: Vec<_> = locations
+            .par_iter()
+            .map(|location| log::read_block(directory, location))
+            .collect();
+        let records = records.into_iter().collect::<Result<Vec<_>>>()?;
+        let write_sets: Vec<_> = records.iter().map(|record| &record.write_set[..]).collect();
+        let is_behind = |record_index: usize, segment_index: usize| {
+            checkpoint.segments[segment_index / split_count].height
+                < records[record_index].version.height
+        };
+        let result = builder.apply_write_sets(&write_sets, is_behind);
+        result.map_err(|error| {
+            directory.report_damage(format!("blocks from height {}: {error}", heights.start))
+        })?;
+        heights.start += records.len() as u64;
     }
     builder.finish(committed).map_err(convert_error)
 }

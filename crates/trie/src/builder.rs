@@ -182,18 +182,38 @@ impl StoreBuilder {
     pub fn apply_write_set(
         &self,
         encoded: &[u8],
-        is_selected: impl Fn(usize) -> bool,
+        is_selected: impl Fn(usize) -> bool + Sync,
     ) -> Result<(), StoreError> {
-        let groups = parse_entries(&self.layout, encoded, is_selected)?;
-        let entry_count = groups.iter().map(Vec::len).sum();
-        run_tasks(groups, entry_count, |index, entries| {
-            if entries.is_empty() {
-                return Ok(());
+        self.apply_write_sets(&[encoded], |_, segment_index| is_selected(segment_index))
+    }
+
+    /// Applies consecutive write sets as [`Self::apply_write_set`] does, but the stripes do not wait
+    /// for each other between them. `is_selected` receives a write set's index and a segment's.
+    pub fn apply_write_sets(
+        &self,
+        write_sets: &[&[u8]],
+        is_selected: impl Fn(usize, usize) -> bool + Sync,
+    ) -> Result<(), StoreError> {
+        // An entry for an existing counter has about 8 bytes.
+        let entry_count = write_sets.iter().map(|encoded| encoded.len() / 8).sum();
+        let parsed_sets = run_tasks(write_sets.to_vec(), entry_count, |index, encoded| {
+            parse_entries(&self.layout, encoded, |segment| is_selected(index, segment))
+        })?;
+        let mut stripe_groups: Vec<_> = self.stripes.iter().map(|_| Vec::new()).collect();
+        for (index, entries) in parsed_sets
+            .into_iter()
+            .flat_map(|groups| groups.into_iter().enumerate())
+        {
+            if !entries.is_empty() {
+                stripe_groups[index].push(entries);
             }
+        }
+        run_tasks(stripe_groups, entry_count, |index, groups| {
             let range = self.layout.get_stripe_range(index);
-            self.stripes[index]
-                .lock()
-                .apply_changes(range, |view| resolve_entries(view, entries))
+            groups.into_iter().try_for_each(|entries| {
+                let mut stripe = self.stripes[index].lock();
+                stripe.apply_changes(range, |view| resolve_entries(view, entries))
+            })
         })?;
         Ok(())
     }

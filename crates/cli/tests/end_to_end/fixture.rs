@@ -179,18 +179,28 @@ impl Fixture {
         genesis_path: &Path,
         init_arguments: &str,
     ) -> Self {
+        let mut command = create_command("init");
+        command.arg("--genesis").arg(genesis_path);
+        Self::create_with_command(vector, command, init_arguments)
+    }
+
+    /// Runs `command`, which creates a cluster and takes the layout flags of `kiroa init`.
+    pub(crate) fn create_with_command(
+        vector: Vector,
+        mut command: Command,
+        init_arguments: &str,
+    ) -> Self {
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(40).unwrap());
         let path = directory.path().join("cluster");
-        let mut command = create_command(&format!(
-            "init --base-port {} --set coordinator.min_slice_transactions=1 {init_arguments}",
+        let arguments = format!(
+            "--base-port {} --set coordinator.min_slice_transactions=1 {init_arguments}",
             ports.base_port
-        ));
+        );
         run_successfully(
             command
+                .args(arguments.split_whitespace())
                 .arg("--dir")
-                .arg(&path)
-                .arg("--genesis")
-                .arg(genesis_path),
+                .arg(&path),
         );
         let options = SupervisorOptions {
             program: Some(PROGRAM.into()),

@@ -5,4 +5,5 @@ mod bench;
 mod client;
 mod failures;
 mod fixture;
+mod snapshot;
 mod vectors;
