@@ -31,19 +31,19 @@ pub(crate) fn check_height(state_height: u64, block: &Block) -> Result<(), Heigh
 }
 
 /// A block with its access sets.
-pub(crate) struct DeclaredBlock<'a> {
+pub struct DeclaredBlock<'a> {
     runtime: &'a dyn Runtime,
     block: &'a Block,
     transactions: Vec<&'a [u8]>,
     sets: AccessSets,
-    /// The distinct keys that the block accesses.
-    pub(crate) keys: Vec<Key>,
+    keys: Vec<Key>,
     /// For each access, the index of its key in `keys`.
     key_indexes: Vec<u32>,
 }
 
 impl<'a> DeclaredBlock<'a> {
-    pub(crate) fn new(runtime: &'a dyn Runtime, block: &'a Block) -> Self {
+    /// Derives the access sets of `block`.
+    pub fn new(runtime: &'a dyn Runtime, block: &'a Block) -> Self {
         let transactions: Vec<_> = block.iter_transactions().collect();
         let mut sets = AccessSets::default();
         runtime.declare_accesses(block.context(), &transactions, &mut sets);
@@ -66,30 +66,37 @@ impl<'a> DeclaredBlock<'a> {
         }
     }
 
-    /// Executes the transactions in order on the state that `get_value` reads. Returns their
-    /// statuses and the final value of each key that was written or credited.
-    pub(crate) fn execute(
+    /// Returns the distinct keys that the block accesses.
+    pub fn keys(&self) -> &[Key] {
+        &self.keys
+    }
+
+    /// Verifies signatures and reads the state through `get_value` in parallel, then executes.
+    pub(crate) fn verify_and_execute(
         &self,
         get_value: impl Fn(&Key) -> Value + Sync,
     ) -> (Vec<u8>, Vec<(Key, Value)>) {
+        let verify_chunk = |chunk| self.runtime.verify_transactions(chunk);
         let verdicts: Vec<_> = self
             .transactions
             .par_chunks(VERIFICATION_CHUNK_SIZE)
-            .map(|chunk| self.runtime.verify_transactions(chunk))
+            .map(verify_chunk)
             .collect();
-        let mut cells: Vec<_> = self
-            .keys
-            .par_iter()
-            .with_min_len(LOOKUP_CHUNK_SIZE)
-            .map(|key| Cell {
-                value: get_value(key),
-                ..Cell::default()
-            })
-            .collect();
+        let keys = self.keys.par_iter().with_min_len(LOOKUP_CHUNK_SIZE);
+        let cells = keys.map(|key| Cell {
+            value: get_value(key),
+            ..Cell::default()
+        });
+        self.execute(&verdicts.concat(), cells.collect())
+    }
+
+    /// Executes the transactions in order. `cells` holds the base value of each of [`Self::keys`].
+    /// Returns the statuses and the final value of each key that was written or credited.
+    pub fn execute(&self, verdicts: &[bool], mut cells: Vec<Cell>) -> (Vec<u8>, Vec<(Key, Value)>) {
         let mut undo_log = Vec::new();
         let mut statuses = Vec::with_capacity(self.transactions.len());
-        for (index, (transaction, is_verified)) in
-            self.transactions.iter().zip(verdicts.concat()).enumerate()
+        for (index, (transaction, &is_verified)) in
+            self.transactions.iter().zip(verdicts).enumerate()
         {
             let slots = self.sets.get_range(index);
             let state = TransactionState::new(

@@ -43,8 +43,8 @@ impl Reference {
     /// Executes the next block. An error changes nothing.
     pub fn execute_block(&mut self, block: &Block) -> Result<BlockResult, HeightError> {
         check_height(self.header.version.height, block)?;
-        let (statuses, changes) =
-            DeclaredBlock::new(&*self.runtime, block).execute(|key| self.tree.get_value(key));
+        let (statuses, changes) = DeclaredBlock::new(&*self.runtime, block)
+            .verify_and_execute(|key| self.tree.get_value(key));
         self.tree.apply_updates(
             &sort_updates(changes.iter().map(|(key, value)| (key, value))),
             0,

@@ -12,6 +12,7 @@ mod root;
 mod streaming;
 mod tree;
 
-pub use execution::HeightError;
+pub use execution::{DeclaredBlock, HeightError};
 pub use in_memory::{BlockResult, Reference};
+pub use root::hash_subtree;
 pub use streaming::{AccessedKeys, StreamingError, StreamingReference, compute_genesis_root};

@@ -85,7 +85,7 @@ pub(crate) fn summarize_records(records: &[Record<'_>], depth: usize) -> Subtree
 }
 
 /// Returns the node hash of `subtree`.
-pub(crate) fn hash_subtree(subtree: &SubtreeRoot) -> Hash {
+pub fn hash_subtree(subtree: &SubtreeRoot) -> Hash {
     match subtree {
         SubtreeRoot::Empty => Hash::ZERO,
         SubtreeRoot::Leaf { key, value_hash } => hash_pair(key, value_hash, LEAF_BIT),

@@ -97,7 +97,7 @@ impl AccessedKeys {
     /// Adds the keys that `block` declares.
     pub fn add_block(&mut self, block: &Block) {
         self.keys
-            .extend(DeclaredBlock::new(&*self.runtime, block).keys);
+            .extend(DeclaredBlock::new(&*self.runtime, block).keys());
     }
 
     /// Reads the keys' values in one pass over `genesis`.
@@ -165,7 +165,7 @@ impl StreamingReference<'_> {
         let height = block.context().height;
         let declared_block = DeclaredBlock::new(&*self.runtime, block);
         let unloaded_key = Mutex::new(None);
-        let (statuses, changes) = declared_block.execute(|key| {
+        let (statuses, changes) = declared_block.verify_and_execute(|key| {
             self.values.get(key).copied().unwrap_or_else(|| {
                 *unloaded_key.lock() = Some(*key);
                 Value::ABSENT

@@ -2,9 +2,11 @@
 
 mod bench;
 mod demo;
+mod generate;
 mod get;
 mod init;
 mod node;
+mod reference;
 mod simulate;
 mod snapshot;
 mod status;
@@ -24,6 +26,8 @@ pub(crate) enum Command {
     Get(get::Arguments),
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
+    Generate(generate::Arguments),
+    Reference(reference::Arguments),
     Bench(bench::Arguments),
     Simulate(simulate::Arguments),
 }
@@ -49,6 +53,8 @@ impl Command {
             Self::Get(arguments) => get::run(arguments),
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
+            Self::Generate(arguments) => generate::run(arguments),
+            Self::Reference(arguments) => reference::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
         }

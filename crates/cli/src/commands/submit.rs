@@ -53,7 +53,7 @@ struct OutputLine {
 }
 
 /// Opens `path` and, if it can be read twice, validates all its blocks.
-fn open_blocks(path: &Path) -> Result<BlockReader<BufReader<File>>> {
+pub(super) fn open_blocks(path: &Path) -> Result<BlockReader<BufReader<File>>> {
     let mut file = match path == Path::new("-") {
         true => io::stdin().as_fd().try_clone_to_owned()?.into(),
         false => File::open(path)?,
