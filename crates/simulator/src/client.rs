@@ -3,7 +3,7 @@
 mod queries;
 mod speculation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kiroa_protocol::{
@@ -46,6 +46,10 @@ pub(crate) struct Client<'a> {
     next_height: u64,
     /// The unanswered submissions since the last failure.
     submissions: Vec<RequestId>,
+    /// As `submissions`, with those from before the last failure.
+    unanswered_submissions: BTreeSet<RequestId>,
+    /// The highest height that was ever submitted. A replaced block can lie above the last of `chain`.
+    pub(crate) submitted_height: u64,
     /// The references of the blocks whose batches went to shards, by block hash.
     preloaded: BTreeMap<Hash, Vec<BatchReference>>,
     /// No block is sent before this time.
@@ -72,6 +76,8 @@ impl<'a> Client<'a> {
             acknowledged_height: 0,
             next_height: 1,
             submissions: Vec::new(),
+            unanswered_submissions: BTreeSet::new(),
+            submitted_height: 0,
             preloaded: BTreeMap::new(),
             resume_at: Timestamp::ZERO,
             progress_at: Timestamp::ZERO,
@@ -217,6 +223,8 @@ impl<'a> Client<'a> {
         }
         let id = self.send_request(self.coordinator, request);
         self.submissions.push(id);
+        self.unanswered_submissions.insert(id);
+        self.submitted_height = self.submitted_height.max(self.get_tip().height);
     }
 
     /// Returns when [`Self::send_blocks`] has work that only time delays.
@@ -247,7 +255,8 @@ impl<'a> Client<'a> {
         result: Option<ApiResult>,
         checker: &mut Checker,
     ) -> CheckResult {
-        let is_submission = self.submissions.contains(&id);
+        let is_submission = self.unanswered_submissions.remove(&id);
+        let is_latest = self.submissions.contains(&id);
         self.submissions.retain(|&other| other != id);
         match result {
             Some(Ok(Response::Status(status))) if status.is_active => self.status = Some(status),
@@ -256,17 +265,25 @@ impl<'a> Client<'a> {
                 self.acknowledge_version(now, result.header.version, checker)?
             }
             Some(Err(ApiError::ConflictingBlock {
-                height, existing, ..
-            })) => {
+                height,
+                existing,
+                submitted,
+            })) if self.is_unacknowledged(height, submitted, checker) => {
                 self.restart_submissions(now, false, checker)?;
-                self.adopt_block(height, existing, checker)?;
+                self.truncate_chain(height - 1);
+                let block = checker.oracle.get_block(&existing)?.clone();
+                self.chain
+                    .push(checker.oracle.add_block(self.get_tip(), block)?);
             }
-            Some(Err(ApiError::BatchUnavailable { .. })) => {
+            Some(Err(ApiError::BatchUnavailable { .. })) if !self.preloaded.is_empty() => {
                 self.preloaded.clear();
                 self.restart_submissions(now, false, checker)?;
             }
+            _ if !is_latest => {}
             Some(Err(
                 ApiError::UnknownVersion { .. }
+                | ApiError::ConflictingBlock { .. }
+                | ApiError::BatchUnavailable { .. }
                 | ApiError::HeightGap { .. }
                 | ApiError::Busy { .. },
             )) => {
@@ -307,14 +324,18 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    fn adopt_block(&mut self, height: u64, block_hash: Hash, checker: &mut Checker) -> CheckResult {
-        if height > self.acknowledged_height && height <= self.get_tip().height + 1 {
-            self.truncate_chain(height - 1);
-            let block = checker.oracle.get_block(&block_hash)?.clone();
-            self.chain
-                .push(checker.oracle.add_block(self.get_tip(), block)?);
-        }
-        Ok(())
+    /// Returns whether `block_hash` is the client's unacknowledged block at `height`.
+    fn is_unacknowledged(&self, height: u64, block_hash: Hash, checker: &Checker) -> bool {
+        let version = self
+            .chain
+            .get(height as usize)
+            .filter(|_| height > self.acknowledged_height);
+        version.is_some_and(|&version| {
+            checker
+                .oracle
+                .get_header(version)
+                .is_ok_and(|header| header.block_hash == block_hash)
+        })
     }
 
     /// Resubmits from the lowest unacknowledged height after a backoff.

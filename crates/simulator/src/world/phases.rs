@@ -210,16 +210,15 @@ impl World<'_> {
     /// Commits the remaining blocks, then checks that every request is answered and every queue drains.
     fn wait_until_idle(&mut self) -> CheckResult {
         self.wait_for_height(self.count_fixed_blocks().unwrap_or(0), "after healing")?;
-        self.client.max_height = 0;
-        let is_drained = self.run_until(PROGRESS_TIMEOUT, |world| {
-            world.client.acknowledged_height() == world.client.get_tip().height
-        })?;
-        require!(
-            is_drained,
-            "progress",
-            "the last blocks do not commit, at height {}",
-            self.client.acknowledged_height()
-        );
+        while self.client.acknowledged_height()
+            < self
+                .client
+                .submitted_height
+                .max(self.client.get_tip().height)
+        {
+            self.client.max_height = self.client.submitted_height;
+            self.wait_for_height(self.client.acknowledged_height() + 1, "at the end")?;
+        }
         self.client.abandon_proposals();
         self.send_client_outputs()?;
         self.is_client_stopped = true;
