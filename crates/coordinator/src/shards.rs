@@ -124,7 +124,13 @@ impl Shards {
             .filter(|(_, shard)| is_connected(shard))
             .map(|(index, _)| index)
             .collect();
-        let is_released = |index: &u16| now >= self.all[usize::from(*index)].quarantine_end;
+        // A shard whose status arrives may still be unable to deliver its summaries.
+        let coordinator =
+            NodeId::Coordinator((epoch % u64::from(self.topology.coordinator_count)) as u16);
+        let is_released = |index: &u16| {
+            let shard = &self.all[usize::from(*index)];
+            now >= shard.quarantine_end && !shard.unreachable_peers.contains_key(&coordinator)
+        };
         if usable.iter().any(is_released) {
             usable.retain(is_released);
         }

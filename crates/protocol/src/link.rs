@@ -3,6 +3,9 @@
 //! A connection keeps frames in order, so an acknowledgement that overtakes an earlier frame shows
 //! that the earlier one is late. If nothing follows a frame, a small probe does. A message is
 //! therefore resent only on evidence, and a peer that is merely slow receives only probes.
+//!
+//! A path that passes probes but keeps losing a message counts as unreachable until that message
+//! arrives, so a working heartbeat does not hide a blocked data path.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -16,6 +19,10 @@ const MAX_PENDING_FRAMES: usize = 4096;
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(1);
 /// Upper bound on the interval between probes, which bounds the time to notice a recovered peer.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A message that later frames overtake this many times shows a path that passes only some frames.
+const MAX_RESENDS: u8 = 10;
+/// Interval between transmissions of such a message, which bounds the time to notice a repair.
+const BLOCKED_RESEND_INTERVAL: Duration = Duration::from_millis(100);
 /// Upper bound on the round-trip estimate.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// The slowest transfer rate that does not count as a stall: 25 MB/s.
@@ -61,6 +68,14 @@ struct Pending {
     /// `None` for a probe.
     message: Option<Message>,
     byte_count: usize,
+    resend_count: u8,
+}
+
+/// The first message that exceeded [`MAX_RESENDS`]. Further ones are dropped while it is pending.
+#[derive(Debug)]
+struct Blocked {
+    pending: Pending,
+    resend_at: Timestamp,
 }
 
 #[derive(Debug)]
@@ -76,10 +91,16 @@ pub(crate) struct Link {
     silent_since: Timestamp,
     probe_count: u32,
     next_probe_at: Timestamp,
-    is_reachable: bool,
+    /// Whether the peer acknowledges any frames.
+    is_responsive: bool,
+    blocked: Option<Blocked>,
     /// Sequences to acknowledge, on the lane that delivered the latest.
     acknowledgements: (u8, Vec<u64>),
     frames: VecDeque<Frame>,
+}
+
+fn estimate_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_nanos(byte_count as u64 * NANOSECONDS_PER_BYTE)
 }
 
 impl Link {
@@ -95,18 +116,23 @@ impl Link {
             silent_since: Duration::ZERO,
             probe_count: 0,
             next_probe_at: Duration::ZERO,
-            is_reachable: true,
+            is_responsive: true,
+            blocked: None,
             acknowledgements: (0, Vec::new()),
             frames: VecDeque::new(),
         }
     }
 
     pub(crate) fn is_reachable(&self) -> bool {
-        self.is_reachable
+        self.is_responsive && self.blocked.is_none()
     }
 
     pub(crate) fn pending_bytes(&self) -> usize {
         self.pending_bytes
+            + self
+                .blocked
+                .as_ref()
+                .map_or(0, |blocked| blocked.pending.byte_count)
     }
 
     pub(crate) fn send_message(
@@ -119,7 +145,7 @@ impl Link {
             self.restart_timer(now);
         }
         counters.messages += 1;
-        counters.message_bytes += self.push_frame(now, Some(message), counters);
+        counters.message_bytes += self.push_frame(now, Some(message), 0, counters);
     }
 
     /// Queues a frame and returns the size of its message. An unreachable peer gets only probes;
@@ -128,12 +154,13 @@ impl Link {
         &mut self,
         now: Timestamp,
         message: Option<Message>,
+        resend_count: u8,
         counters: &mut LinkCounters,
     ) -> u64 {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         let byte_count = message.as_ref().map_or(0, Message::estimate_bytes);
-        if self.is_reachable || message.is_none() {
+        if self.is_responsive || message.is_none() {
             self.frames.push_back(Frame {
                 lane: self.lane,
                 acknowledgements: Vec::new(),
@@ -152,6 +179,7 @@ impl Link {
             sent_at: now,
             message,
             byte_count,
+            resend_count,
         });
         self.pending_bytes += byte_count;
         byte_count as u64
@@ -183,6 +211,8 @@ impl Link {
             self.acknowledgements.0 = frame.lane % LANE_COUNT;
             self.acknowledgements.1.push(sequence);
         }
+        self.blocked
+            .take_if(|blocked| frame.acknowledgements.contains(&blocked.pending.sequence));
         let mut newest = None;
         for sequence in &frame.acknowledgements {
             if let Some(acknowledged) = self
@@ -203,7 +233,7 @@ impl Link {
             .saturating_sub(sent_at)
             .min(self.round_trip * 4 + self.options.probe_delay);
         self.round_trip = ((self.round_trip * 7 + sample) / 8).min(MAX_ROUND_TRIP);
-        self.is_reachable = true;
+        self.is_responsive = true;
         self.restart_timer(now);
         while self
             .pending
@@ -215,9 +245,53 @@ impl Link {
     }
 
     fn resend_oldest(&mut self, now: Timestamp, counters: &mut LinkCounters) {
-        if let Some(message) = self.pop_pending().and_then(|oldest| oldest.message) {
+        let Some(pending) = self.pop_pending().filter(|oldest| oldest.message.is_some()) else {
+            return;
+        };
+        if pending.resend_count < MAX_RESENDS {
             counters.resends += 1;
-            counters.resend_bytes += self.push_frame(now, Some(message), counters);
+            counters.resend_bytes +=
+                self.push_frame(now, pending.message, pending.resend_count + 1, counters);
+        } else if self.blocked.is_some() {
+            counters.drops += 1;
+        } else {
+            self.blocked = Some(Blocked {
+                pending,
+                resend_at: now + BLOCKED_RESEND_INTERVAL,
+            });
+        }
+    }
+
+    /// Repeats the blocked message under its last sequence, so an acknowledgement of any copy counts.
+    fn resend_blocked(&mut self, now: Timestamp, counters: &mut LinkCounters) {
+        let Some(blocked) = self
+            .blocked
+            .as_mut()
+            .filter(|blocked| now >= blocked.resend_at)
+        else {
+            return;
+        };
+        let Pending {
+            sequence,
+            message,
+            byte_count,
+            ..
+        } = &blocked.pending;
+        blocked.resend_at = now + BLOCKED_RESEND_INTERVAL + estimate_transfer_time(*byte_count);
+        if self.is_responsive {
+            counters.resends += 1;
+            counters.resend_bytes += *byte_count as u64;
+            self.frames.push_back(Frame {
+                lane: self.lane,
+                acknowledgements: Vec::new(),
+                sequence: Some(*sequence),
+                message: message.clone(),
+            });
+        }
+        // A probe detects a peer or a lane that has meanwhile failed entirely.
+        if self.pending.is_empty() {
+            self.restart_timer(now);
+            self.push_frame(now, None, 0, counters);
         }
     }
 
@@ -231,7 +305,7 @@ impl Link {
     fn schedule_probe(&mut self, now: Timestamp) {
         let interval = (self.options.probe_delay + self.round_trip * 3 / 2)
             * (1 << self.probe_count.saturating_sub(1).min(8));
-        let limit = if self.is_reachable {
+        let limit = if self.is_responsive {
             self.options.lane_timeout + self.round_trip * 2
         } else {
             MAX_PROBE_INTERVAL
@@ -240,11 +314,16 @@ impl Link {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        (!self.pending.is_empty()).then_some(self.next_probe_at)
+        let probe_at = (!self.pending.is_empty()).then_some(self.next_probe_at);
+        probe_at
+            .into_iter()
+            .chain(self.blocked.as_ref().map(|blocked| blocked.resend_at))
+            .min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, counters: &mut LinkCounters) {
-        if self.poll_timeout().is_none_or(|deadline| now < deadline) {
+        self.resend_blocked(now, counters);
+        if self.pending.is_empty() || now < self.next_probe_at {
             return;
         }
         // Time for which this node itself did not run is no evidence against the peer.
@@ -255,17 +334,15 @@ impl Link {
             .map(|pending| pending.byte_count)
             .max()
             .unwrap_or(0);
-        let silence = now.saturating_sub(
-            self.silent_since + Duration::from_nanos(largest_bytes as u64 * NANOSECONDS_PER_BYTE),
-        );
+        let silence = now.saturating_sub(self.silent_since + estimate_transfer_time(largest_bytes));
         if silence >= self.options.lane_timeout + self.round_trip * 6 {
             self.lane = (self.lane + 1) % LANE_COUNT;
-            counters.lane_switches += u64::from(self.is_reachable);
+            counters.lane_switches += u64::from(self.is_responsive);
         }
         if silence >= self.options.peer_timeout + self.round_trip * 12 {
-            self.is_reachable = false;
+            self.is_responsive = false;
         }
-        while !self.is_reachable
+        while !self.is_responsive
             && self
                 .pending
                 .front()
@@ -274,7 +351,7 @@ impl Link {
             self.drop_oldest(counters);
         }
         counters.probes += 1;
-        self.push_frame(now, None, counters);
+        self.push_frame(now, None, 0, counters);
         self.probe_count = self.probe_count.saturating_add(1);
         self.schedule_probe(now);
     }

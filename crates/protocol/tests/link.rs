@@ -172,3 +172,22 @@ fn queue_for_a_silent_peer_is_bounded() {
     }
     assert!(network.get_sender_metric("link_pending_bytes") <= 256 << 20);
 }
+
+/// P5: acknowledged probes must neither hide the lost message nor drive a resend each round trip.
+#[test]
+fn path_that_passes_only_probes_is_unreachable_until_the_message_arrives() {
+    let mut network = Network::new();
+    network.send_message(Bytes::new());
+    network.run_until(TAIL, |_, frame| frame.message.is_none().then_some(LATENCY));
+    assert!(network.get_sender_metric("link_resends") <= 30);
+    network.run_until(TAIL * 2, |_, _| Some(LATENCY));
+    let [(blocked_at, false), (repaired_at, true)] =
+        network.endpoints[0].machine().reachability[..]
+    else {
+        panic!("expected one outage");
+    };
+    assert!(blocked_at < Duration::from_millis(60));
+    assert!(repaired_at < TAIL + Duration::from_millis(110));
+    assert_eq!(network.endpoints[1].machine().arrivals.len(), 1);
+    assert_eq!(network.endpoints[0].poll_timeout(), None);
+}
