@@ -6,8 +6,8 @@ use crate::portable;
 
 /// The most signatures that are decoded together; their points fit the L2 cache.
 pub(crate) const MAX_BATCH_SIZE: usize = 2048;
-/// The first groups hold this many invalid signatures on average.
-const TARGET_INVALID_PER_GROUP: f64 = 0.25;
+/// Above this failure rate, group tests cost more than they save.
+const MAX_GROUP_TEST_RATE: f64 = 0.02;
 /// The failure rate is estimated over about this many recent signatures.
 const RATE_WINDOW_SIZE: f64 = 4096.0;
 
@@ -129,6 +129,15 @@ fn search_batch(
     decoded_count - count_valid(verdicts)
 }
 
+/// Fits the best measured sizes: about 200 at a rate of 0.1%, and 32 at 1%.
+fn choose_group_size(failure_rate: f64) -> usize {
+    if failure_rate > MAX_GROUP_TEST_RATE {
+        1
+    } else {
+        (12.0 + 0.2 / failure_rate) as usize
+    }
+}
+
 /// Verifies signatures and adapts its group size to their recent failure rate. The rate affects
 /// only the cost, never a verdict.
 #[derive(Clone, Debug)]
@@ -171,7 +180,7 @@ impl Verifier {
         {
             let group_size = self
                 .fixed_group_size
-                .unwrap_or((TARGET_INVALID_PER_GROUP / self.failure_rate) as usize);
+                .unwrap_or(choose_group_size(self.failure_rate));
             let failure_count = self.backend.verify_batch(items, group_size, verdicts);
             self.failure_rate = (self.failure_rate * RATE_WINDOW_SIZE + failure_count as f64)
                 / (RATE_WINDOW_SIZE + items.len() as f64);

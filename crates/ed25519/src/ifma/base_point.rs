@@ -35,7 +35,9 @@ fn build_table() -> Vec<Vec<AddendRow>> {
         let unit = Addend::from_affine(&unit.x, &unit.y);
         let mut multiples = vec![Point::IDENTITY];
         for index in 1..MULTIPLE_COUNT {
-            multiples.push(multiples[index - 1].add_affine(&unit, 0));
+            multiples
+                .push_mut(multiples[index - 1])
+                .add_affine(&unit, 0);
         }
         table.resize(first_window + 8, Vec::new());
         for (x, y) in normalize_points(&multiples) {
@@ -63,7 +65,7 @@ pub(super) fn add_base_multiples(
     for (window, rows) in TABLE.get_or_init(|| build_table()).iter().enumerate() {
         let (magnitudes, digit_signs) = CODEC.get_digits(&scalars, window);
         let addend = Addend::from_rows(magnitudes.map(|magnitude| &rows[magnitude as usize]));
-        point = point.add_affine(&addend, digit_signs ^ negative_mask);
+        point.add_affine(&addend, digit_signs ^ negative_mask);
     }
     point
 }

@@ -150,7 +150,7 @@ impl<'a> IfmaBatch<'a> {
         let mut multiples = [ProjectiveAddend::IDENTITY; CODEC.get_max_magnitude()];
         let mut point = Point::IDENTITY;
         for multiple in &mut multiples {
-            point = point.add_affine(&key, 0);
+            point.add_affine(&key, 0);
             *multiple = point.to_addend();
         }
         let words = self.challenges[first / 8].multiply_to_words([splat(1), ZERO]);
@@ -159,15 +159,14 @@ impl<'a> IfmaBatch<'a> {
         for window in (0..CODEC.count_windows(SCALAR_BITS)).rev() {
             let (magnitudes, negative_mask) = CODEC.get_digits(&challenges, window);
             let addend = ProjectiveAddend::select(&multiples, from_array(magnitudes));
-            sum = sum
-                .multiply_by_power_of_two(WINDOW_BITS)
-                .add_projective(&addend, negative_mask);
+            sum.multiply_by_power_of_two(WINDOW_BITS);
+            sum.add_projective(&addend, negative_mask);
         }
         let responses = std::array::from_fn(|lane| {
             decode_words(get_lane(&self.items[first..], lane).get_response())
         });
-        add_base_multiples(sum.add_affine(&commitment, 0), &responses, u8::MAX)
-            .find_small_order_lanes()
+        sum.add_affine(&commitment, 0);
+        add_base_multiples(sum, &responses, u8::MAX).find_small_order_lanes()
     }
 }
 

@@ -118,11 +118,11 @@ fn run_tasks(points: &[AddendRow], tasks: &[TermLists], saved_sums: &mut [Point]
             };
             ended_mask |= u8::from(links[lane] == END_OF_LIST) << lane;
         }
-        sum = sum.add_affine(&addend, negative_mask);
+        sum.add_affine(&addend, negative_mask);
     }
     let mut total = saved_sums[0];
     for saved_sum in &saved_sums[1..] {
-        total = total.add(saved_sum);
+        total.add(saved_sum);
     }
     total
 }
@@ -192,9 +192,8 @@ pub(super) fn sum_groups(terms: &Terms, groups: &[Range<usize>]) -> Vec<Point> {
         let get_first_task = |window: usize| window * groups.len() + first_group;
         let mut sum = load_results(&results, get_first_task(window_count - 1));
         for window in (0..window_count - 1).rev() {
-            sum = sum
-                .multiply_by_power_of_two(window_bits)
-                .add(&load_results(&results, get_first_task(window)));
+            sum.multiply_by_power_of_two(window_bits);
+            sum.add(&load_results(&results, get_first_task(window)));
         }
         sums.push(sum);
     }

@@ -129,10 +129,10 @@ impl Point {
         }
     }
 
-    /// `z_product` is the product of the two points' z coordinates.
+    /// Adds `other` in place. `self.z` must hold the product of the two points' z coordinates.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn add_numerators(&self, other: &Addend, z_product: &Unreduced, negative_mask: u8) -> Self {
+    fn add_numerators(&mut self, other: &Addend, negative_mask: u8) {
         let sums = self
             .y
             .add(&self.x)
@@ -144,7 +144,7 @@ impl Point {
             .reduce()
             .multiply(&other.difference.blend(negative_mask, &other.sum));
         let products = self.t.reduce().multiply(&other.product);
-        let doubled_z = z_product.add(z_product);
+        let doubled_z = self.z.add(&self.z);
         let (e, h) = (
             sums.subtract(&differences).reduce(),
             sums.add(&differences).reduce(),
@@ -157,7 +157,7 @@ impl Point {
             minus.blend(negative_mask, &plus),
             plus.blend(negative_mask, &minus),
         );
-        Self {
+        *self = Self {
             t: e.multiply(&h),
             x: e.multiply(&f),
             y: g.multiply(&h),
@@ -168,56 +168,52 @@ impl Point {
     /// Adds `other`, or subtracts it in the lanes of `negative_mask`.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn add_affine(&self, other: &Addend, negative_mask: u8) -> Self {
-        self.add_numerators(other, &self.z, negative_mask)
+    pub(super) fn add_affine(&mut self, other: &Addend, negative_mask: u8) {
+        self.add_numerators(other, negative_mask);
     }
 
     /// Adds `other`, or subtracts it in the lanes of `negative_mask`.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn add_projective(&self, other: &ProjectiveAddend, negative_mask: u8) -> Self {
-        self.add_numerators(
-            &other.numerators,
-            &self.z.reduce().multiply(&other.z),
-            negative_mask,
-        )
+    pub(super) fn add_projective(&mut self, other: &ProjectiveAddend, negative_mask: u8) {
+        self.z = self.z.reduce().multiply(&other.z);
+        self.add_numerators(&other.numerators, negative_mask);
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn add(&self, other: &Self) -> Self {
-        self.add_projective(&other.to_addend(), 0)
+    pub(super) fn add(&mut self, other: &Self) {
+        self.add_projective(&other.to_addend(), 0);
     }
 
     /// Multiplies by 2^`exponent`. Only the last doubling computes t, which doubling does not read.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn multiply_by_power_of_two(&self, exponent: u32) -> Self {
-        let mut point = *self;
+    pub(super) fn multiply_by_power_of_two(&mut self, exponent: u32) {
         for remaining_count in (0..exponent).rev() {
-            let (xx, yy) = (point.x.reduce().square(), point.y.reduce().square());
+            let (xx, yy) = (self.x.reduce().square(), self.y.reduce().square());
             let (sum_squared, zz) = (
-                point.x.add(&point.y).reduce().square(),
-                point.z.reduce().square(),
+                self.x.add(&self.y).reduce().square(),
+                self.z.reduce().square(),
             );
             let (g, h) = (yy.subtract(&xx).reduce(), yy.add(&xx).reduce());
             let (e, f) = (
                 sum_squared.subtract(&yy.add(&xx)).reduce(),
                 zz.add(&zz).add(&xx).subtract(&yy).reduce(),
             );
-            (point.y, point.x, point.z) = (g.multiply(&h), e.multiply(&f), f.multiply(&g));
+            (self.y, self.x, self.z) = (g.multiply(&h), e.multiply(&f), f.multiply(&g));
             if remaining_count == 0 {
-                point.t = e.multiply(&h);
+                self.t = e.multiply(&h);
             }
         }
-        point
     }
 
     /// Returns the mask of the lanes whose order divides the cofactor 8.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn find_small_order_lanes(&self) -> u8 {
+    pub(super) fn find_small_order_lanes(mut self) -> u8 {
         // Only the points of order 1 and 2 have x = 0.
-        self.multiply_by_power_of_two(2).x.find_zero_lanes()
+        self.multiply_by_power_of_two(2);
+        self.x.find_zero_lanes()
     }
 
     /// Overwrites the lanes of `mask` with those of `source`.
