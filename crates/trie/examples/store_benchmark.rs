@@ -61,7 +61,7 @@ impl Timings {
     }
 
     fn print_table(self) {
-        println!("stage (ms)          wall p50   wall p99   wall max    CPU p50");
+        println!("stage (ms)          wall p50   wall p99   wall max    CPU p50    CPU p10");
         for (stage, [mut wall, mut cpu]) in self.0 {
             wall.sort();
             cpu.sort();
@@ -71,6 +71,7 @@ impl Timings {
                 wall[last * 99 / 100],
                 wall[last],
                 cpu[last / 2],
+                cpu[last / 10],
             ];
             println!(
                 "{stage:<17}{}",

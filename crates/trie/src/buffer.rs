@@ -12,6 +12,8 @@ use zerocopy::{FromBytes, IntoBytes};
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers live on the heap.
 const MIN_MAPPED_BYTES: usize = 256 << 10;
+/// From this size, a partly used huge page is a small enough share of a buffer.
+const MIN_LARGE_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 /// Address space that a mapping reserves. Only touched pages use memory.
 const MIN_RESERVED_BYTES: usize = 1 << 30;
 
@@ -58,18 +60,27 @@ impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
         let byte_count = length * size_of::<T>();
         if byte_count < MIN_MAPPED_BYTES {
             self.heap.resize(length, T::new_zeroed());
-        } else if self
-            .mapping
-            .as_ref()
-            .is_none_or(|mapping| mapping.len() < byte_count)
-        {
+        } else if self.needs_new_mapping(byte_count) {
             self.move_to_mapping(byte_count);
-        } else if byte_count / HUGE_PAGE_BYTES > self.length * size_of::<T>() / HUGE_PAGE_BYTES {
+        } else if byte_count / HUGE_PAGE_BYTES > size_of_val(&self[..]) / HUGE_PAGE_BYTES {
             self.mapping
                 .iter()
                 .for_each(|mapping| advise_huge_pages(mapping, byte_count));
         }
         self.length = length;
+    }
+
+    /// On becoming large the items move once more, because the kernel takes minutes to merge the
+    /// small pages that they grew into.
+    #[inline]
+    fn needs_new_mapping(&self, byte_count: usize) -> bool {
+        let becomes_large =
+            size_of_val(&self[..]) < MIN_LARGE_BYTES && byte_count >= MIN_LARGE_BYTES;
+        becomes_large
+            || self
+                .mapping
+                .as_ref()
+                .is_none_or(|mapping| mapping.len() < byte_count)
     }
 
     #[cold]
@@ -95,7 +106,7 @@ impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
 /// the buffer is large enough for its waste not to matter.
 #[cold]
 fn advise_huge_pages(mapping: &MmapMut, byte_count: usize) {
-    let is_large = byte_count >= 4 * HUGE_PAGE_BYTES;
+    let is_large = byte_count >= MIN_LARGE_BYTES;
     let advised_bytes = if is_large {
         mapping.len()
     } else {

@@ -87,14 +87,17 @@ impl Store {
         })?;
         let part_bits = (bucket_count / BUCKETS_PER_LOCK).max(1).ilog2();
         let mut bytes = Vec::with_capacity(record_count * 43);
+        // Parts are packed into a reused buffer, so that page faults in `bytes` hold no lock.
+        let mut part = Vec::new();
         for part_index in 0..1 << part_bits {
             reader.view_records(stripe, |view| {
                 let mut records = Vec::with_capacity(2 * (record_count >> part_bits));
                 view.collect_records(range.select_part(part_bits, part_index), &mut records);
                 records
                     .into_iter()
-                    .for_each(|record| append_record(&mut bytes, record));
+                    .for_each(|record| append_record(&mut part, record));
             })?;
+            bytes.append(&mut part);
         }
         Ok(bytes.into())
     }

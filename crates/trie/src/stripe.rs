@@ -16,8 +16,8 @@ use crate::{
     view::View,
 };
 
-/// Number of leading hash tree entries that each version keeps: five levels.
-const TOP_NODE_COUNT: usize = 32;
+/// Number of leading hash tree entries that each version keeps: seven levels.
+const TOP_NODE_COUNT: usize = 128;
 
 struct Contents {
     table: Table,
