@@ -40,6 +40,7 @@ impl Credentials {
         #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
             ..ring::default_provider()
         });
         let key = Arc::new(load_certified_key(directory, identity, &provider)?.into());
