@@ -33,6 +33,16 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     }
 }
 
+/// Prefetches up to the first `LINE_COUNT` cache lines of `items`. A fixed count avoids a
+/// mispredicted loop exit; the surplus repeats the last line.
+#[inline(always)]
+pub(crate) fn prefetch_lines<const LINE_COUNT: usize, T>(items: &[T]) {
+    let last_offset = size_of_val(items).saturating_sub(1);
+    for line in 0..LINE_COUNT {
+        prefetch_line(items.as_ptr().wrapping_byte_add(last_offset.min(64 * line)));
+    }
+}
+
 /// An array of plain data that only grows.
 #[derive(Debug)]
 pub(crate) struct Buffer<T> {

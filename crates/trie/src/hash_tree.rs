@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use kiroa_types::{Hash, hash_pairs};
 
 use crate::{
-    buffer::{Buffer, prefetch_line},
+    buffer::{Buffer, prefetch_line, prefetch_lines},
     node::{find_trivial_parent, tag_digest},
     subtree_hasher::SubtreeHasher,
     table::Table,
@@ -16,6 +16,12 @@ const BATCH_SIZE: usize = 128;
 
 /// Levels above a bucket whose nodes are prefetched. Higher ones are dense or cached.
 const PREFETCH_LEVELS: usize = 10;
+
+/// Buckets prefetched between two runs of leaf hashes: about as many as such a run covers.
+const BUCKETS_PER_PREFETCH: usize = 3;
+
+/// Cache lines prefetched for a bucket that will be read whole: about 15 records.
+const BUCKET_LINES: usize = 10;
 
 #[derive(Default)]
 struct Scratch {
@@ -69,8 +75,10 @@ impl HashTree {
         let bucket_count = table.shape().bucket_count;
         self.nodes.grow(2 * bucket_count);
         SCRATCH.with_borrow_mut(|scratch| {
-            for batch in buckets.chunks(BATCH_SIZE) {
-                self.hash_buckets(table, batch, &mut scratch.hasher);
+            let mut batches = buckets.chunks(BATCH_SIZE).peekable();
+            while let Some(batch) = batches.next() {
+                let next_batch = batches.peek().copied().unwrap_or_default();
+                self.hash_buckets(table, batch, next_batch, &mut scratch.hasher);
             }
             // Buckets are on two levels. The parents of the deeper ones precede the others.
             let upper_count = buckets.partition_point(|&node| node < 2 << bucket_count.ilog2());
@@ -83,19 +91,32 @@ impl HashTree {
         });
     }
 
-    fn hash_buckets(&mut self, table: &Table, buckets: &[usize], hasher: &mut SubtreeHasher) {
-        let nodes = self.nodes.as_ptr();
+    fn hash_buckets(
+        &mut self,
+        table: &Table,
+        buckets: &[usize],
+        next_buckets: &[usize],
+        hasher: &mut SubtreeHasher,
+    ) {
         for &node in buckets {
-            for ancestor_level in 0..PREFETCH_LEVELS {
-                prefetch_line(nodes.wrapping_add(node >> ancestor_level));
-            }
             let records = table
                 .get_bucket(node)
                 .iter()
                 .map(|record| table.borrow_record(record));
             hasher.push_subtree(table.shape().get_range(node).depth, records);
         }
-        for (&node, hash) in buckets.iter().zip(hasher.hash_subtrees()) {
+        let (nodes, mut chunks) = (self.nodes.as_ptr(), buckets.chunks(BUCKETS_PER_PREFETCH));
+        let mut next_chunks = next_buckets.chunks(BUCKETS_PER_PREFETCH);
+        let hashes = hasher.hash_subtrees_with(|| {
+            for &node in chunks.next().unwrap_or_default() {
+                (0..PREFETCH_LEVELS)
+                    .for_each(|level| prefetch_line(nodes.wrapping_add(node >> level)));
+            }
+            for &node in next_chunks.next().unwrap_or_default() {
+                prefetch_lines::<BUCKET_LINES, _>(table.get_bucket(node));
+            }
+        });
+        for (&node, hash) in buckets.iter().zip(hashes) {
             self.nodes[node] = *hash;
         }
     }

@@ -10,6 +10,9 @@ use crate::{
 /// Number of records whose next key bit one integer operation tests.
 const WINDOW_RECORDS: usize = 16;
 
+/// Number of leaves hashed between two prefetch calls.
+const LEAF_CHUNK_SIZE: usize = 32;
+
 /// The records under one node.
 #[derive(Clone, Copy, Debug, Default)]
 struct Span {
@@ -67,12 +70,18 @@ impl SubtreeHasher {
 
     /// Returns the root of each subtree added since the last call.
     pub(crate) fn hash_subtrees(&mut self) -> &[Hash] {
+        self.hash_subtrees_with(|| ())
+    }
+
+    /// Like `hash_subtrees`, and calls `prefetch` twice for every [`LEAF_CHUNK_SIZE`] records, so
+    /// that the caller's cache misses overlap with the arithmetic.
+    pub(crate) fn hash_subtrees_with(&mut self, prefetch: impl FnMut()) -> &[Hash] {
         let root_count = self.subtrees.len();
         let level_ends = self.list_branches();
         let branch_count = level_ends.last().copied().unwrap_or(0);
         self.nodes.clear();
         self.nodes.resize(root_count + 2 * branch_count, Hash::ZERO);
-        self.hash_leaves();
+        self.hash_leaves(prefetch);
         for level in level_ends.windows(2).rev() {
             let branches = &self.branches[level[0]..level[1]];
             let children = &self.nodes[root_count..].as_chunks().0[level[0]..level[1]];
@@ -89,18 +98,26 @@ impl SubtreeHasher {
         &self.nodes[..root_count]
     }
 
-    fn hash_leaves(&mut self) {
+    fn hash_leaves(&mut self, mut prefetch: impl FnMut()) {
         if self.digests.len() < self.leaves.len() {
             self.digests.resize(self.leaves.len(), Hash::ZERO);
         }
-        let digests = &mut self.digests[..self.leaves.len()];
-        hash_many(&self.values, digests);
-        for (leaf, digest) in self.leaves.iter_mut().zip(&*digests) {
-            leaf[1] = *digest;
-        }
-        hash_pairs(&self.leaves, digests);
-        for (&target, digest) in self.leaf_targets.iter().zip(digests) {
-            self.nodes[target as usize] = tag_digest(*digest, true);
+        let inputs = self
+            .values
+            .chunks(LEAF_CHUNK_SIZE)
+            .zip(self.leaves.chunks_mut(LEAF_CHUNK_SIZE));
+        for ((values, leaves), targets) in inputs.zip(self.leaf_targets.chunks(LEAF_CHUNK_SIZE)) {
+            let digests = &mut self.digests[..leaves.len()];
+            prefetch();
+            hash_many(values, digests);
+            for (leaf, digest) in leaves.iter_mut().zip(&*digests) {
+                leaf[1] = *digest;
+            }
+            prefetch();
+            hash_pairs(leaves, digests);
+            for (&target, digest) in targets.iter().zip(digests) {
+                self.nodes[target as usize] = tag_digest(*digest, true);
+            }
         }
     }
 

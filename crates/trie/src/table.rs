@@ -5,7 +5,7 @@ use kiroa_types::Key;
 use crate::{
     StoreError,
     arena::{Arena, Run},
-    buffer::{Buffer, prefetch_line},
+    buffer::{Buffer, prefetch_line, prefetch_lines},
     changes::{Change, Delta},
     record::{Record, RecordRef, ValuePool, compare_keys},
     shape::{PrefixRange, Shape},
@@ -166,16 +166,7 @@ impl Table {
 
     #[inline(always)]
     fn prefetch_bucket(&self, run: Run) {
-        let bucket = self.arena.get_records(run);
-        let last_offset = size_of_val(bucket).saturating_sub(1);
-        // A fixed count avoids a mispredicted loop exit; the surplus repeats the last line.
-        for line in 0..PREFETCH_LINES {
-            prefetch_line(
-                bucket
-                    .as_ptr()
-                    .wrapping_byte_add(last_offset.min(64 * line)),
-            );
-        }
+        prefetch_lines::<PREFETCH_LINES, _>(self.arena.get_records(run));
     }
 
     /// Returns the value of `key`, which belongs in `bucket`; empty if it is absent.

@@ -1,0 +1,88 @@
+# Trie layout against memory
+
+## The problem
+
+A state node has 80 bytes a key, and a key with its counter takes 41. A stored trie needs about 2.44
+nodes of 32 bytes a key (78 bytes), so most nodes must be recomputed instead of stored. The same
+structure has to serve reads at any of 64 versions while it is hashed, and grow without a rebuild.
+
+All figures come from `cargo run --release -p kiroa-trie --example store_benchmark`, on a 32-core
+EPYC virtual machine that was **overloaded by other work (load average 60 to 135)**. Wall times mean
+little under that load, so the tables give CPU times of one thread on one partition:
+`RAYON_NUM_THREADS=1 ... -- --keys 12500000 --partitions 1 --updates 14900 --creations 100 --blocks 150`.
+Multiply by 4 for a whole block. Variants ran at the same time, three times each; ranges cover all runs.
+
+## The design
+
+- A partition has up to 32 *stripes*, each with one lock, one copy of its records and one hash tree.
+  Segments are only key ranges, so the checkpoint size does not affect the layout.
+- Records are in exact-size sorted buckets. The nodes from the stripe's root to the buckets are a
+  complete binary tree in heap order, where two siblings are one cache line and one hash input.
+- The tree grows by splitting one bucket at a time (linear hashing). The mean bucket size is
+  therefore constant. With a power-of-two bucket count it would vary twofold, and each doubling would
+  rehash everything.
+- A version is a reversible write set, about 57 bytes a change. Staging only links it. Hashing moves
+  the stripes' cursors, and reads of other versions overlay the write sets in between.
+
+## Roofline
+
+| quantity | measured |
+|---|---|
+| dependent random load in 512 MB | 319 ns on huge pages, 421 ns on small ones |
+| prefetched random access of 1, 4, 8 adjacent lines | 13, 17, 35 ns on huge pages; 25, 40, 75 ns on small ones |
+| BLAKE3 of one block, 16 lanes | 9 ns (113 ns by `blake3::hash`) |
+
+An update in buckets of 5 needs about 28 hashes (estimated: 13 for leaves, 7 in the bucket, 8 above
+it), or 250 ns, and about 130 ns of memory traffic. A lookup needs about 50 ns. For 60,000 reads and
+updates that is 3 + 3 + 23 = 29 ms of CPU.
+
+## Bucket size
+
+Memory is the process's resident size after 150 blocks with 64 versions retained. It includes about
+3 bytes a key of mimalloc's caches. Times are medians in ms.
+
+| records a bucket | bytes a key | read | resolve | root |
+|---|---|---|---|---|
+| 3 | 74.9 to 75.4 | 1.9 to 2.2 | 2.0 to 2.7 | 8.1 to 8.8 |
+| 4 | 69.2 to 69.4 | 2.1 to 2.3 | 2.6 to 3.0 | 9.5 to 10.4 |
+| **5** | 65.5 to 65.8 | 2.3 to 2.5 | 3.1 to 3.3 | 10.8 to 12.6 |
+| 8 | 60.0 to 61.2 | 2.8 to 2.9 | 4.1 to 4.3 | 13.5 to 16.9 |
+| 16 | 61.1 to 61.9 | 4.3 to 4.7 | 5.8 to 6.3 | 22.6 to 25.7 |
+
+5 is the smallest size that leaves the rest of the node about 15 bytes a key. Changing it is one
+constant, `RECORDS_PER_BUCKET`, and affects no stored format. 16 was expected to be the smallest in
+memory and is not; the likely cause is that buckets above 32 records round up to a power of two.
+
+## Changes, each by itself
+
+| change | before | after | kept |
+|---|---|---|---|
+| locate a batch's buckets in separate tight loops, scan instead of bisecting, counting sort in resolve (measured together) | read 5.0 to 5.3, resolve 5.8 to 6.6 | 2.8 to 3.4, 3.4 to 4.2 | yes |
+| mimalloc, as in the node, instead of glibc | resolve 3.4 to 4.2; 62.3 bytes a key | 3.1; 65.9 to 66.5 | yes |
+| copy a buffer onto huge pages when it reaches 8 MB (only half the memory was on them) | read 3.3 to 3.4, resolve 4.0 to 4.5, root 14.7 to 15.1 | 2.3 to 2.8, 2.6 to 3.4, 10.5 to 13.9 | yes |
+| prefetch tree nodes between leaf hashes (10th percentile, six runs) | root 9.0 to 10.3 | 9.1 to 9.5 | yes; near the noise |
+| prefetch in bursts of 16 buckets, to overlap page walks | root 10.0 to 13.3 | 10.8 to 12.6 | no gain |
+| 16 stripes instead of 32 | root 10.3 to 15.0 | 13.3 to 14.0 | no gain, half the parallelism |
+| two interleaved 16-lane BLAKE3 states | 9.2 to 12.6 ns | 8.4 to 10.8 ns | no clear gain; the kernel was wrongly assumed to be bound by latency |
+| a proof 64 versions back merges the write sets first | 6.2 to 8.1 | 3.7 to 5.0 | yes |
+| each version keeps 7 tree levels of a stripe instead of 5 (0.5 bytes a key) | that proof 4.3 to 4.9 | 0.9 to 1.1 | yes |
+
+A block now costs about 70 ms of CPU under this load (4 x (2.7 + 3.2 + 11.6)), 2.4 times the roofline.
+The profile puts a third of the root's time in the hash kernel, and most of the lookups' time on the
+first prefetch of each bucket, which waits for a page walk.
+
+## Write set encoding
+
+An existing key is named by its first 40 bits and its rank among the base version's keys that share
+them, and a counter by its difference. An ordinal in the table would be no shorter and would tie the
+log to the layout. A block of 60,000 changes with 400 new keys takes 392 KB instead of 2.46 MB.
+
+## Growth and limits
+
+- From empty to 15 million keys in 1,000 blocks, one thread: 67.3 bytes a key; root p50 17 ms, p99
+  41 ms, worst 116 ms. The worst block is probably the one in which all 32 stripes reach 8 MB and are
+  copied. From 8 to 13 million keys: 69.3 bytes a key, worst root 44 ms. Freed runs are reused but
+  never returned to the system.
+- A changed bucket is rehashed whole. Keys that were ground to share a bucket's prefix (about 24 bits
+  at 50 million keys) cost about 3.4 hashes each in every block that touches that bucket: linear in
+  the bucket, once a block, however many of its keys change.
