@@ -71,6 +71,11 @@ A block now costs about 70 ms of CPU under this load (4 x (2.7 + 3.2 + 11.6)), 2
 The profile puts a third of the root's time in the hash kernel, and most of the lookups' time on the
 first prefetch of each bucket, which waits for a page walk.
 
+With the default options (50 million keys, 4 partitions, 32 threads, load average 85) the medians are
+19.7, 19.8 and 53.5 ms of CPU, which includes rayon's idle spinning, and 6.4, 5.4 and 13.3 ms of wall
+time; memory is 67.2 bytes a key. The goals of 40 ms and 65 bytes are missed. Reloading a partition
+of 12.5 million keys takes 0.7 s of wall time and 5.1 s of CPU.
+
 ## Write set encoding
 
 An existing key is named by its first 40 bits and its rank among the base version's keys that share
