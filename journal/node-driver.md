@@ -99,8 +99,9 @@ where huge pages should help, is measured.
 
 ## Open
 
-The coordinator's API threads used about 8 ms of CPU time for each block of 20,000 transactions under
-this load, against a goal of 2 ms of elapsed time. `Block::parse` took 1.3 ms of it, copies 1.2 ms and
+The API threads of all nodes, which also answered the benchmark's diagnostics, used about 8 ms of CPU
+time for each block of 20,000 transactions under this load. The goal for receiving a block is 2 ms of
+elapsed time. `Block::parse` took 1.3 ms of it, copies 1.2 ms and
 decryption 0.3 ms. Parsing could overlap with hashing. The I/O threads used a third of the nodes' CPU
 time, spread over wakeups, system calls and copies for about 570 messages a block and their
 acknowledgements.
