@@ -1,0 +1,61 @@
+# Log format and replay
+
+## Problem
+
+The log's fsync is on the commit path of every block, and recovery must never take damage for a torn
+tail. All figures are from a 32-core virtual machine with ext4, while other builds were running.
+
+## Writing
+
+Four processes each wrote and synced a file every 10 ms, 100 times. Median `pwrite` plus `fdatasync` in
+ms, two rounds (a Python script; p99 was 4 to 8 ms for every option):
+
+| file | 4 KiB | 4 KiB, `O_DIRECT` | 280 KiB | 280 KiB, `O_DIRECT` |
+|---|---|---|---|---|
+| extended by each write | 1.89, 1.72 | 1.48, 1.57 | 2.71, 2.14 | 2.23, 1.99 |
+| `fallocate` first | 1.57, 1.58 | 1.52, 1.20 | 2.05, 2.05 | 2.21, 1.98 |
+| overwritten | 1.34, 1.22 | 1.32, 1.18 | 1.73, 1.82 | 1.62, 1.78 |
+
+Overwriting gains 0.3 to 1.0 ms and `fallocate` 0.1 to 0.7 ms. On an overwritten file `O_DIRECT` adds at
+most 0.1 ms, which is within the noise, and it would make catch-up read recent blocks from the disk.
+So writes are buffered, segments are reused, and new ones after the first are allocated. Filling new
+segments with zeros was not tried: it doubles the bytes written to a disk that all partitions share.
+
+## Torn tail or damage
+
+| option | weakness |
+|---|---|
+| a checksum for each frame; stop at the first bad one | damage anywhere silently drops everything after it |
+| also a synced position in each frame | a flipped bit in the last synced frame still looks torn |
+| a bad frame is torn only if it has a zero sector | receipts of successful transactions are zeros, and a reused segment has no zeros |
+| a position tag and checksum in each sector, and the synced position | 1.6% more bytes |
+
+The last is used; the others were rejected on paper. A sector is current, stale or zero, and anything
+else is damage. The tag is also what makes reuse of a segment safe without erasing it.
+
+Two more cases shaped recovery. After a failed fsync Linux keeps the data readable but marks it clean,
+so recovery writes the frames after the last recorded synced position again before it reports them as
+durable. And the first version repaired the tail before it read the recent headers; the test that flips
+random bits and requires a failed open to change nothing found that.
+
+## Replay
+
+`cargo run --release -p kiroa-storage --example measure_replica -- DIRECTORY 12500000 1000`: one
+partition of 12.5 million keys, 1,000 blocks of 20,000 changes (159 MB of log), files in the page cache.
+The load average was 65 to 95. The two versions ran alternately.
+
+| replay | recovery without log | recovery with 1,000 blocks |
+|---|---|---|
+| one block at a time, parallel within it | 2.95, 0.60, 0.22 s | 5.51, 5.38, 5.97 s |
+| 8 MiB of blocks at a time, each stripe on its own | 0.20, 0.24, 0.33 s | 1.45, 0.95, 3.00 s |
+
+I expected loading to dominate. It was the serial parse and the join of 32 threads after every block.
+The first column runs the same code in both rows, so it shows the noise.
+
+A checkpoint is due after as much log as its own size. That writes as many checkpoint bytes as log
+bytes, and leaves up to about 4,800 such blocks to replay, which extrapolates to 4 to 13 s. Halving
+`checkpoint_log_percent` halves the replay and doubles the checkpoint traffic.
+
+In the same six runs, with a block committed every 15 to 25 ms, an unpaced checkpoint took 1.3 to 5.0 s
+into a new file and 0.7 to 3.9 s into the reused one. A transfer, without a network and with its final
+recovery, took 2.4 to 10.9 s.

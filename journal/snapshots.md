@@ -1,0 +1,41 @@
+# Snapshot export and import
+
+## Problem
+
+A snapshot needs every partition at one height, but a replica keeps only a few recent versions, and
+an export takes many blocks' time.
+
+## Options
+
+Only the chosen ones were built; the others were rejected on paper.
+
+| export | cost |
+|---|---|
+| every replica retains one version until the export ends | memory grows with the export's duration, and a dead exporter must be detected |
+| read stopped data directories | downtime, and access to every host |
+| **segments at their own heights, plus the blocks between them** | the exporter needs memory for one partition |
+
+The last one reuses the requests that replicas already answer for each other, so a state node has no
+export code and no export state. The exporter fetches new blocks between segments, which makes its
+duration independent of the log retention.
+
+| import | cost |
+|---|---|
+| replace data directories of an existing cluster | a host that was missed rejoins with another base; it overwrites data |
+| put the whole file in every bundle | each host receives every partition |
+| build each replica's checkpoint at import | the store is rebuilt and written once for each replica |
+| **a new cluster, with each partition's part hard-linked into its data directories** | clients need new credentials |
+
+## Measurements
+
+50 million keys (a file of 2.05 GB), an idle cluster on loopback, one run, on a 32-core machine with a
+load average near 65:
+
+| step | time |
+|---|---|
+| `snapshot export` from 4 partitions | 6.4 s |
+| `snapshot verify` | 2.0 s |
+| `snapshot import` to 8 partitions | 3.8 s |
+| first start of the imported cluster, until `status` succeeds | 1.9 s |
+
+An import for three hosts with three replicas used 2.0 GB in all.
