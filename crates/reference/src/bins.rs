@@ -1,6 +1,6 @@
 //! Parallel distribution sort of genesis records.
 
-use kiroa_types::{GenesisSource, Key, Partitioning};
+use kiroa_types::{GenesisSource, Key, Partitioning, limits::MAX_VALUE_BYTES};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -8,6 +8,9 @@ use crate::root::{Record, append_record, iter_records};
 
 /// The approximate number of records in a bin; one bin is sorted within the L2 and L3 caches.
 const BIN_RECORD_COUNT: u64 = 1 << 16;
+/// Buffers have a fixed size because doubling them would waste a third of the memory.
+const BUFFER_BYTES: usize = 8192;
+const MAX_RECORD_BYTES: usize = size_of::<Key>() + 1 + MAX_VALUE_BYTES;
 
 /// Returns the number of leading key bits that select a bin.
 pub(crate) fn choose_bin_depth(genesis: &dyn GenesisSource) -> u32 {
@@ -18,10 +21,9 @@ pub(crate) fn choose_bin_depth(genesis: &dyn GenesisSource) -> u32 {
 
 /// The records of one partition, grouped by the first `depth` bits of their keys.
 pub(crate) struct Bins {
-    /// One row of bins for each thread, allocated on first use.
-    rows: Vec<Mutex<Vec<Vec<u8>>>>,
+    /// The buffers of each bin.
+    columns: Vec<Mutex<Vec<Vec<u8>>>>,
     depth: u32,
-    bin_count: usize,
 }
 
 impl Bins {
@@ -32,25 +34,32 @@ impl Bins {
         partition: u16,
         depth: u32,
     ) -> Self {
-        let bins = Self {
-            rows: (0..rayon::current_num_threads())
-                .map(|_| Mutex::default())
-                .collect(),
-            depth,
-            bin_count: 1 << (depth - partitioning.prefix_bits()),
-        };
+        let bin_count = 1 << (depth - partitioning.prefix_bits());
+        let columns: Vec<Mutex<Vec<_>>> = (0..bin_count).map(|_| Mutex::default()).collect();
+        // Each thread fills its own buffer for each bin, and moves it to the bin when it is full.
+        let rows: Vec<Mutex<Vec<Vec<u8>>>> = (0..rayon::current_num_threads())
+            .map(|_| Mutex::default())
+            .collect();
         genesis.emit_records(partitioning, partition, &|records| {
-            let mut row =
-                bins.rows[rayon::current_thread_index().unwrap_or(0) % bins.rows.len()].lock();
-            row.resize(bins.bin_count, Vec::new());
+            let mut row = rows[rayon::current_thread_index().unwrap_or(0) % rows.len()].lock();
+            row.resize(bin_count, Vec::new());
             for (key, value) in records {
-                append_record(
-                    &mut row[find_bin(key, depth) & (bins.bin_count - 1)],
-                    (key, value.as_bytes()),
-                );
+                let bin = find_bin(key, depth) & (bin_count - 1);
+                append_record(&mut row[bin], (key, value.as_bytes()));
+                if row[bin].len() + MAX_RECORD_BYTES > BUFFER_BYTES {
+                    columns[bin].lock().push(std::mem::replace(
+                        &mut row[bin],
+                        Vec::with_capacity(BUFFER_BYTES),
+                    ));
+                }
             }
         });
-        bins
+        for row in rows {
+            for (column, buffer) in columns.iter().zip(row.into_inner()) {
+                column.lock().push(buffer);
+            }
+        }
+        Self { columns, depth }
     }
 
     /// Applies `transform` to the index and sorted records of each bin, in parallel. Each bin is
@@ -59,13 +68,8 @@ impl Bins {
         self,
         transform: impl Fn(usize, &[Record<'_>]) -> T + Sync,
     ) -> Vec<T> {
-        let mut columns = vec![Vec::new(); self.bin_count];
-        for row in self.rows {
-            for (column, buffer) in columns.iter_mut().zip(row.into_inner()) {
-                column.push(buffer);
-            }
-        }
-        let transform_column = |(index, column): (usize, Vec<Vec<u8>>)| {
+        let transform_column = |(index, column): (usize, Mutex<Vec<Vec<u8>>>)| {
+            let column = column.into_inner();
             let mut entries: Vec<_> = column
                 .iter()
                 .flat_map(|buffer| iter_records(buffer))
@@ -80,7 +84,7 @@ impl Bins {
                     .collect::<Vec<_>>(),
             )
         };
-        columns
+        self.columns
             .into_par_iter()
             .enumerate()
             .map(transform_column)

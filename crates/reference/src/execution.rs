@@ -6,8 +6,8 @@ use rayon::prelude::*;
 
 /// The number of transactions in one parallel verification task.
 const VERIFICATION_CHUNK_SIZE: usize = 512;
-/// The minimum number of keys in one parallel lookup task.
-const LOOKUP_CHUNK_SIZE: usize = 1024;
+/// The number of keys in one parallel lookup task.
+const LOOKUP_CHUNK_SIZE: usize = 512;
 
 /// The block does not directly follow the executor's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,10 +71,10 @@ impl<'a> DeclaredBlock<'a> {
         &self.keys
     }
 
-    /// Verifies signatures and reads the state through `get_value` in parallel, then executes.
+    /// Verifies signatures and reads the state through `get_values` in parallel, then executes.
     pub(crate) fn verify_and_execute(
         &self,
-        get_value: impl Fn(&Key) -> Value + Sync,
+        get_values: impl Fn(&[Key]) -> Vec<Value> + Sync,
     ) -> (Vec<u8>, Vec<(Key, Value)>) {
         let verify_chunk = |chunk| self.runtime.verify_transactions(chunk);
         let verdicts: Vec<_> = self
@@ -82,12 +82,17 @@ impl<'a> DeclaredBlock<'a> {
             .par_chunks(VERIFICATION_CHUNK_SIZE)
             .map(verify_chunk)
             .collect();
-        let keys = self.keys.par_iter().with_min_len(LOOKUP_CHUNK_SIZE);
-        let cells = keys.map(|key| Cell {
-            value: get_value(key),
+        let values: Vec<_> = self
+            .keys
+            .par_chunks(LOOKUP_CHUNK_SIZE)
+            .map(&get_values)
+            .collect();
+        let mut cells = Vec::with_capacity(self.keys.len());
+        cells.extend(values.into_iter().flatten().map(|value| Cell {
+            value,
             ..Cell::default()
-        });
-        self.execute(&verdicts.concat(), cells.collect())
+        }));
+        self.execute(&verdicts.concat(), cells)
     }
 
     /// Executes the transactions in order. `cells` holds the base value of each of [`Self::keys`].

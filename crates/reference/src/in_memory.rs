@@ -44,7 +44,7 @@ impl Reference {
     pub fn execute_block(&mut self, block: &Block) -> Result<BlockResult, HeightError> {
         check_height(self.header.version.height, block)?;
         let (statuses, changes) = DeclaredBlock::new(&*self.runtime, block)
-            .verify_and_execute(|key| self.tree.get_value(key));
+            .verify_and_execute(|keys| self.tree.get_values(keys));
         self.tree.apply_updates(
             &sort_updates(changes.iter().map(|(key, value)| (key, value))),
             0,
@@ -69,7 +69,7 @@ impl Reference {
 
     /// Returns the current value of `key`.
     pub fn get_value(&self, key: &Key) -> Value {
-        self.tree.get_value(key)
+        self.tree.get_values(&[*key])[0]
     }
 
     /// Returns every record in key order.

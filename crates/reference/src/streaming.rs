@@ -165,12 +165,14 @@ impl StreamingReference<'_> {
         let height = block.context().height;
         let declared_block = DeclaredBlock::new(&*self.runtime, block);
         let unloaded_key = Mutex::new(None);
-        let (statuses, changes) = declared_block.verify_and_execute(|key| {
+        let get_value = |key: &Key| {
             self.values.get(key).copied().unwrap_or_else(|| {
                 *unloaded_key.lock() = Some(*key);
                 Value::ABSENT
             })
-        });
+        };
+        let (statuses, changes) =
+            declared_block.verify_and_execute(|keys| keys.iter().map(get_value).collect());
         if let Some(key) = unloaded_key.into_inner() {
             return Err(StreamingError::UnloadedKey { height, key });
         }

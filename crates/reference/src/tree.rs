@@ -78,21 +78,32 @@ impl Tree {
         self.hash
     }
 
-    /// Looks up `key` in the tree of the whole key space.
-    pub(crate) fn get_value(&self, key: &Key) -> Value {
-        let (mut tree, mut depth) = (self, 0);
-        loop {
-            match &tree.content {
-                Content::Branch(children) => tree = &children[usize::from(get_key_bit(key, depth))],
-                Content::Bucket(bytes) => {
-                    let record = iter_records(bytes).find(|record| record.0 == key);
-                    return record
-                        .and_then(|(_, value)| Value::new(value))
-                        .unwrap_or_default();
+    /// Looks up `keys` in the tree of the whole key space. All lookups descend one level at a time,
+    /// so their cache misses overlap.
+    pub(crate) fn get_values(&self, keys: &[Key]) -> Vec<Value> {
+        let mut trees = vec![self; keys.len()];
+        for depth in 0.. {
+            let mut has_descended = false;
+            for (tree, key) in trees.iter_mut().zip(keys) {
+                if let Content::Branch(children) = &tree.content {
+                    *tree = &children[usize::from(get_key_bit(key, depth))];
+                    has_descended = true;
                 }
             }
-            depth += 1;
+            if !has_descended {
+                break;
+            }
         }
+        let find_value = |(tree, key): (&Self, &Key)| {
+            let mut value = None;
+            tree.visit_records(&mut |record| {
+                if record.0 == key {
+                    value = Value::new(record.1);
+                }
+            });
+            value.unwrap_or_default()
+        };
+        trees.into_iter().zip(keys).map(find_value).collect()
     }
 
     /// Applies sorted `updates` to this tree, whose prefix has `depth` bits.
