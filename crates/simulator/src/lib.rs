@@ -23,6 +23,7 @@ mod world;
 pub use fault::{
     DiskError, DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger,
 };
+pub use random::mutate_bytes;
 pub use report::{Coverage, Report, Violation};
 pub use runner::{Summary, run_scenario, run_seeds, trace_scenario};
 pub use scenario::{

@@ -66,3 +66,36 @@ impl Random {
         micros(self.draw_between(lower, (2 * lower).min(max).max(lower)))
     }
 }
+
+/// Returns `bytes` with one to three edits that `seed` determines. The edits favour the values
+/// that length and tag fields reject.
+pub fn mutate_bytes(bytes: &[u8], seed: u64) -> Vec<u8> {
+    /// The largest `u64` as a variable-length integer.
+    const MAX_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
+    let mut random = Random::new(seed, 3);
+    let mut bytes = bytes.to_vec();
+    for _ in 0..random.choose_item(&[1, 1, 1, 2, 3]) {
+        let window = random
+            .choose_item(&[64, usize::MAX, usize::MAX])
+            .min(bytes.len());
+        let start = random.draw_index(window + 1);
+        let (removed_count, inserted) = match random.draw_index(12) {
+            0 => (usize::MAX, Vec::new()),
+            1 => (1, Vec::new()),
+            2 => (0, vec![random.draw_u64() as u8]),
+            3 => (1, MAX_VARINT.to_vec()),
+            4 => (4, vec![0xff; 4]),
+            5 => (8, vec![random.choose_item(&[0, 0xff]); 8]),
+            6..=8 => (
+                1,
+                vec![bytes.get(start).unwrap_or(&0) ^ (1 << random.draw_index(8))],
+            ),
+            _ => (1, vec![random.choose_item(&[0, 1, 2, 3, 0x7f, 0xff])]),
+        };
+        bytes.splice(
+            start..start.saturating_add(removed_count).min(bytes.len()),
+            inserted,
+        );
+    }
+    bytes
+}

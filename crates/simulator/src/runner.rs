@@ -32,7 +32,7 @@ fn run_on_own_thread<'a>(
             .map(String::as_str)
             .or(payload.downcast_ref::<&str>().copied());
         Report {
-            violation: Some(violation!("P5", "panic: {}", message.unwrap_or_default())),
+            violation: Some(violation!("panic", "{}", message.unwrap_or_default())),
             ..Report::default()
         }
     })

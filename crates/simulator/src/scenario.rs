@@ -67,6 +67,9 @@ pub struct NetworkNoise {
     pub tail_delay: f64,
     /// A session message is preceded by an altered copy that the receiver must not use.
     pub alteration: f64,
+    /// The bytes of a message are mutated; ten times as often for catch-up, which is rare. TLS rules
+    /// this out, so the cluster then only has to avoid a panic. [`Scenario::from_seed`] leaves it 0.
+    pub corruption: f64,
 }
 
 /// The source of blocks.

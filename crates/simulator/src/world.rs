@@ -102,6 +102,7 @@ pub(crate) struct World<'a> {
     checker: Checker,
     client: Client<'a>,
     is_client_stopped: bool,
+    has_corrupted_frame: bool,
     /// The faults that wait for their trigger.
     armed_faults: Vec<Fault>,
     instant_event_count: u64,
@@ -141,6 +142,7 @@ impl<'a> World<'a> {
             client: Client::new(scenario, oracle.base().version),
             checker: Checker::new(scenario.topology, oracle),
             is_client_stopped: false,
+            has_corrupted_frame: false,
             armed_faults: Vec::new(),
             instant_event_count: 0,
             event_count: 0,

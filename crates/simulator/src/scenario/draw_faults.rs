@@ -82,6 +82,7 @@ pub(super) fn draw_arbitrary_phase(
         reordering: draw_probability(),
         tail_delay: draw_probability(),
         alteration: draw_probability(),
+        corruption: 0.0,
     };
     let mut drawer = FaultDrawer {
         random,

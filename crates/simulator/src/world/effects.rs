@@ -10,7 +10,7 @@ use crate::{
     Trigger,
     checker::ApiResult,
     process::{ErasedEffect, ErasedJob, Payload, unwrap_payload},
-    random::{micros, millis},
+    random::{micros, millis, mutate_bytes},
     report::{CheckResult, require, violation},
     unexpected::{UnexpectedMessage, alter_envelope},
 };
@@ -109,6 +109,7 @@ impl World<'_> {
             );
             self.inject_message(arrival, altered)?;
         }
+        let bytes = self.corrupt_frame(frame, bytes)?;
         if let Some(time) = duplicate {
             self.schedule_arrival(
                 time,
@@ -121,6 +122,35 @@ impl World<'_> {
         }
         self.schedule_arrival(arrival, receiver, NodeInput::Frame { sender, bytes });
         Ok(())
+    }
+
+    /// Returns `bytes`, or sometimes a mutation of them that still decodes.
+    fn corrupt_frame(&mut self, frame: &Frame, bytes: Vec<u8>) -> CheckResult<Vec<u8>> {
+        let (factor, counter) = match frame.message {
+            None => return Ok(bytes),
+            Some(Message::CatchUp(_)) => (10.0, "frame.corrupted_catch_up"),
+            Some(_) => (1.0, "frame.corrupted"),
+        };
+        if !self
+            .random
+            .draw_bool((self.network.noise.corruption * factor).min(0.5))
+        {
+            return Ok(bytes);
+        }
+        let mutated = mutate_bytes(&bytes, self.random.draw_u64());
+        let Ok(decoded) = Frame::decode(&mutated) else {
+            self.checker.coverage.count_event("frame.undecodable");
+            return Ok(bytes);
+        };
+        let encoded = decoded.encode(Vec::new());
+        require!(
+            Frame::decode(&encoded).is_ok_and(|copy| copy == decoded),
+            "encoding",
+            "{decoded:?} changes when encoded"
+        );
+        self.checker.coverage.count_event(counter);
+        (self.has_corrupted_frame, self.checker.is_beyond_tolerance) = (true, true);
+        Ok(mutated)
     }
 
     pub(super) fn inject_message(

@@ -59,7 +59,11 @@ impl World<'_> {
             self.heal_faults();
             if self.checker.is_beyond_tolerance {
                 self.checker.coverage.count_event("run.beyond_tolerance");
-                self.run_for(REFUSAL_PERIOD)?;
+                self.run_for(if self.has_corrupted_frame {
+                    millis(200)
+                } else {
+                    REFUSAL_PERIOD
+                })?;
                 return self.checker.check_proposals_absent();
             }
             self.wait_for_commits(2, "after healing")?;
@@ -110,7 +114,13 @@ impl World<'_> {
                 "bounds",
                 "more than {MAX_EVENTS_PER_NODE} events for each node within {timeout:?}"
             );
-            self.handle_next_event()?;
+            match self.handle_next_event() {
+                // A frame that lies can cause wrong results; the run continues to look for a panic.
+                Err(violation)
+                    if self.has_corrupted_frame
+                        && !["P5", "encoding"].contains(&violation.rule) => {}
+                result => result?,
+            }
         }
         Ok(true)
     }

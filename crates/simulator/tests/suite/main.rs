@@ -1,0 +1,9 @@
+//! Whole clusters under seeded and named faults, and mutation fuzzing of the decoders.
+
+mod decoder_checks;
+mod decoders;
+mod production_cases;
+mod replication;
+mod seeds;
+mod support;
+mod vectors;

@@ -1,0 +1,182 @@
+//! Lost disks, lost power and lost coordinators. Every run checks P1 to P5.
+
+use kiroa_protocol::{JobClass, Stage};
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, NodeSet, Trigger};
+
+use crate::support::{
+    assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+};
+
+/// P3: blocks that only the wiped and the isolated replica synced must survive.
+#[test]
+fn one_replica_wiped_a_second_cut_off_and_the_coordinator_restarted() {
+    let faults = vec![
+        Fault::new(
+            millis(0),
+            millis(400),
+            name_replica(0, 2),
+            FaultKind::isolate_nodes(),
+        ),
+        Fault::new(
+            millis(400),
+            millis(50),
+            name_replica(0, 0),
+            FaultKind::Crash(DiskOutcome::Wiped),
+        ),
+        Fault::new(
+            millis(400),
+            millis(2000),
+            name_replica(0, 1),
+            FaultKind::isolate_nodes(),
+        ),
+        Fault::new(
+            millis(400),
+            millis(50),
+            NodeSet::ActiveCoordinator,
+            FaultKind::Crash(DiskOutcome::Intact),
+        ),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 3, 2, 3), millis(2500), faults);
+    scenario.client.replacement_probability = 0.5;
+    assert_scenario_passes(
+        scenario,
+        &[
+            "check.lost_disk_recovered",
+            "error.partition_unavailable",
+            "run.recovered",
+        ],
+    );
+}
+
+/// P3.
+#[test]
+fn recovered_replica_replaces_another_in_the_majority() {
+    for outcome in [
+        DiskOutcome::Wiped,
+        DiskOutcome::Old,
+        DiskOutcome::Corrupt,
+        DiskOutcome::Foreign,
+    ] {
+        let faults = vec![
+            Fault::new(
+                millis(100),
+                millis(0),
+                name_replica(0, 0),
+                FaultKind::CopyDisk,
+            ),
+            Fault::new(
+                millis(500),
+                millis(50),
+                name_replica(0, 0),
+                FaultKind::Crash(outcome),
+            ),
+        ];
+        let mut scenario = build_scenario(build_topology(1, 2, 2, 3), millis(700), faults);
+        let loss = Fault::new(
+            millis(0),
+            Fault::WHOLE_PHASE,
+            name_replica(0, 1),
+            FaultKind::Crash(DiskOutcome::PowerLoss),
+        );
+        scenario.phases.push(kiroa_simulator::Phase {
+            required_block_count: 10,
+            faults: vec![loss],
+            ..Default::default()
+        });
+        assert_scenario_passes(
+            scenario,
+            &["check.lost_disk_recovered", "check.progress_under_faults"],
+        );
+    }
+}
+
+/// P3.
+#[test]
+fn power_loss_of_every_node_at_a_commit_a_checkpoint_and_a_recovery_loses_nothing() {
+    for replica_count in [1, 3] {
+        let lose_power = |start, trigger| {
+            Fault::new(
+                millis(start),
+                millis(10),
+                NodeSet::All,
+                FaultKind::Crash(DiskOutcome::PowerLoss),
+            )
+            .with_trigger(trigger)
+        };
+        let inside_job = |class, operation_count| Trigger::DiskJob {
+            class,
+            operation_count,
+        };
+        let faults = vec![
+            lose_power(100, Trigger::Stage(Stage::Committed)),
+            lose_power(900, inside_job(JobClass::Log, 1)),
+            lose_power(1800, inside_job(JobClass::Background, 1)),
+            lose_power(1800, inside_job(JobClass::Background, 2)),
+        ];
+        let mut scenario =
+            build_scenario(build_topology(1, 2, 2, replica_count), millis(2500), faults);
+        scenario.client.replacement_probability = 0.5;
+        assert_scenario_passes(
+            scenario,
+            &[
+                "fault.during_log_write",
+                "fault.during_checkpoint",
+                "fault.during_recovery",
+            ],
+        );
+    }
+}
+
+/// P3.
+#[test]
+fn deposed_coordinator_that_resumes_does_no_harm() {
+    let pause = Fault::new(
+        millis(100),
+        millis(1500),
+        NodeSet::ActiveCoordinator,
+        FaultKind::Pause,
+    )
+    .with_trigger(Trigger::Stage(Stage::Executed));
+    let mut scenario = build_scenario(build_topology(2, 3, 2, 3), millis(2000), vec![pause]);
+    scenario.client.timeout = millis(200);
+    scenario.client.replacement_probability = 1.0;
+    assert_scenario_passes(
+        scenario,
+        &[
+            "client.replaced_block",
+            "error.not_active",
+            "node.rejected_directives",
+        ],
+    );
+}
+
+/// P3.
+#[test]
+fn cluster_without_replicas_refuses_blocks_after_losing_a_disk() {
+    for (outcome, nodes, refusal) in [
+        (
+            DiskOutcome::Wiped,
+            name_replica(1, 0).into(),
+            "error.partition_unavailable",
+        ),
+        (
+            DiskOutcome::Old,
+            name_replica(1, 0).into(),
+            "error.stale_partition",
+        ),
+        (DiskOutcome::Old, NodeSet::All, "error.behind_client"),
+    ] {
+        let faults = vec![
+            Fault::new(
+                millis(100),
+                millis(0),
+                NodeSet::Replicas,
+                FaultKind::CopyDisk,
+            ),
+            Fault::new(millis(500), millis(50), nodes, FaultKind::Crash(outcome)),
+        ];
+        let mut scenario = build_scenario(build_topology(1, 2, 2, 1), millis(1000), faults);
+        scenario.may_exceed_tolerance = true;
+        assert_scenario_passes(scenario, &[refusal, "run.beyond_tolerance"]);
+    }
+}

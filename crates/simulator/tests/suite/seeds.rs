@@ -1,0 +1,67 @@
+//! Random scenarios.
+
+use kiroa_simulator::{Scenario, run_scenario, run_seeds, trace_scenario};
+
+use crate::support::assert_counters_occur;
+
+const SEED_COUNT: u64 = 2000;
+
+/// Every kind of fault, check and recovery path that the seeds must exercise.
+const REQUIRED_COUNTERS: &str = "
+    check.commit_durable check.committed_result check.epoch_start check.lost_disk_recovered
+    check.progress_under_faults check.proof check.proposal_absent_from_disks check.read_reply
+    check.speculative_result check.staged_version check.transaction_inputs
+    client.abandonment client.finalization client.preloaded_block client.replaced_block
+    client.resubmitted_committed_block client.rival_proposal client.timeout
+    disk.corrupt disk.foreign disk.full disk.old disk.power_loss disk.sync_error disk.wiped
+    disk.write_error stop.damaged_disk stop.disk_error stop.foreign_disk
+    error.abandoned error.batch_unavailable error.busy error.conflicting_block error.no_usable_shard
+    error.not_active error.not_retained error.partition_unavailable error.stale_partition
+    error.timeout error.unknown_version
+    fault.crash fault.during_checkpoint fault.during_log_write fault.during_recovery
+    fault.in_mid_block fault.one_way_link fault.pause fault.power_loss_of_all_nodes fault.replay
+    fault.replay_after_restart fault.stalled_jobs fault.two_way_link
+    frame.data_path_blocked frame.duplicated frame.lane_stalled frame.lost frame.partitioned
+    frame.reordered frame.repeated_late frame.stalled frame.tail_delayed
+    node.attempt_retries node.catch_up_records node.catch_up_snapshots node.checkpoints
+    node.dependency_messages_sent node.fence_messages.duplicate node.fence_messages.early
+    node.fence_messages.foreign node.fence_messages.stale.six_blocks_late node.link_lane_switches
+    node.read_hedges node.rejected_directives node.relocated_transactions
+    unexpected.control unexpected.failure_report unexpected.future_attempt
+    unexpected.invalid_content unexpected.misrouted unexpected.old_epoch
+    unexpected.other_base_version unexpected.other_block unexpected.other_plan
+    unexpected.other_shard unexpected.receiver_role unexpected.relabelled_attempt
+    unexpected.sender_role unexpected.slice_out_of_range
+    run.beyond_tolerance run.recovered";
+
+/// P1 to P5.
+#[test]
+fn random_scenarios_keep_every_promise_and_exercise_every_fault() {
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    let summary = run_seeds(0..SEED_COUNT, thread_count, |_, _| ());
+    assert!(
+        summary.failures.is_empty(),
+        "replay with `kiroa simulate --seeds SEED --verbose`: {:#?}",
+        summary.failures
+    );
+    assert_counters_occur(
+        &summary.coverage,
+        &REQUIRED_COUNTERS.split_whitespace().collect::<Vec<_>>(),
+    );
+}
+
+#[test]
+fn seed_replays_exactly_with_and_without_a_trace() {
+    let mut digests = std::collections::BTreeSet::new();
+    for seed in 0..40 {
+        let report = run_scenario(&Scenario::from_seed(seed));
+        let mut trace = Vec::new();
+        assert_eq!(
+            trace_scenario(&Scenario::from_seed(seed), &mut trace),
+            report,
+            "seed {seed}"
+        );
+        assert!(!trace.is_empty());
+        assert!(digests.insert(report.digest));
+    }
+}

@@ -1,0 +1,86 @@
+//! Builders that the scenario tests share.
+
+use std::{fs::File, path::PathBuf, time::Duration};
+
+use kiroa_ledger::Genesis;
+use kiroa_simulator::{Coverage, Fault, Phase, Scenario, run_scenario};
+use kiroa_types::{Block, BlockReader, NodeId, Partitioning, Topology};
+
+/// The number of seeds with which each named scenario runs.
+const SEED_COUNT: u64 = 8;
+
+pub(crate) const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub(crate) fn build_topology(
+    coordinator_count: u16,
+    shard_count: u16,
+    partition_count: usize,
+    replica_count: u16,
+) -> Topology {
+    Topology {
+        coordinator_count,
+        shard_count,
+        partitioning: Partitioning::new(partition_count).unwrap(),
+        replica_count,
+    }
+}
+
+pub(crate) fn name_replica(partition: u16, replica: u16) -> NodeId {
+    NodeId::State { partition, replica }
+}
+
+/// Returns a scenario that starts healthy and then has `faults` for `duration`.
+pub(crate) fn build_scenario(
+    topology: Topology,
+    duration: Duration,
+    faults: Vec<Fault>,
+) -> Scenario {
+    let mut scenario = Scenario::new(0, topology);
+    scenario.phases.push(Phase {
+        duration,
+        faults,
+        ..Phase::default()
+    });
+    scenario
+}
+
+/// Runs `scenario` with several seeds. None may break a promise, and each of `counters` must occur.
+pub(crate) fn assert_scenario_passes(mut scenario: Scenario, counters: &[&str]) -> Coverage {
+    let mut coverage = Coverage::default();
+    for seed in 0..SEED_COUNT {
+        scenario.seed = seed;
+        let report = run_scenario(&scenario);
+        assert_eq!(report.violation, None, "seed {seed}");
+        coverage.merge_counts(report.coverage);
+    }
+    assert_counters_occur(&coverage, counters);
+    coverage
+}
+
+pub(crate) fn assert_counters_occur(coverage: &Coverage, counters: &[&str]) {
+    let absent: Vec<_> = counters
+        .iter()
+        .filter(|name| coverage.get_count(name) == 0)
+        .collect();
+    assert!(
+        absent.is_empty(),
+        "{absent:?} never occurred: {coverage:#?}"
+    );
+}
+
+pub(crate) fn locate_vector(name: &str) -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "../../testdata/vectors", name]
+        .iter()
+        .collect()
+}
+
+pub(crate) fn load_vector(name: &str) -> (Genesis, Vec<Block>) {
+    let directory = locate_vector(name);
+    let blocks = BlockReader::new(File::open(directory.join("blocks.bin")).unwrap()).unwrap();
+    (
+        Genesis::load(directory.join("genesis.json")).unwrap(),
+        blocks.map(Result::unwrap).collect(),
+    )
+}
