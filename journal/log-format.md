@@ -59,3 +59,13 @@ bytes, and leaves up to about 4,800 such blocks to replay, which extrapolates to
 In the same six runs, with a block committed every 15 to 25 ms, an unpaced checkpoint took 1.3 to 5.0 s
 into a new file and 0.7 to 3.9 s into the reused one. A transfer, without a network and with its final
 recovery, took 2.4 to 10.9 s.
+
+## Mutations
+
+| removed | detected by the crash tests |
+|---|---|
+| the directory sync after a rotation | yes |
+| the sync of a segment before its rotation | yes |
+| the log sync before a manifest | yes |
+| the directory sync before a manifest | only after adding a checkpoint without appends; rotations had hidden it |
+| the directory sync at the start of `open` | no: bootstrap and recovery sync again before they rely on a name; it is kept for a transfer that resumes after a kill |

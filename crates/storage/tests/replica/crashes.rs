@@ -174,3 +174,29 @@ fn equal_seeds_give_equal_disks_after_a_power_loss() {
     };
     (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
 }
+
+/// Without appends, no log rotation syncs the directory on behalf of a bootstrap or checkpoint.
+#[test]
+fn kill_then_power_loss_during_bootstrap_or_an_idle_checkpoint_keeps_the_base_state() {
+    let run_checkpoint = |disk: &MemoryDisk| -> Result<()> {
+        let Recovered { storage, store, .. } = Replica::open(disk)?.0;
+        while storage.step_checkpoint(&store)? != CheckpointProgress::Completed {}
+        Ok(())
+    };
+    let mut completed_count = 0;
+    for operation_index in 0..50 {
+        for seed in 0..200 {
+            let disk = create_marked_disk();
+            disk.fail_after(operation_index);
+            completed_count += u64::from(run_checkpoint(&disk).is_ok());
+            if seed % 4 != 0 {
+                disk.crash_process();
+                disk.fail_after(seed % 4);
+                run_checkpoint(&disk).unwrap_err();
+            }
+            disk.lose_power(seed);
+            assert_eq!(Replica::open(&disk).unwrap().get_height(), 0);
+        }
+    }
+    assert!(completed_count > 0, "the crashes cover every operation");
+}
