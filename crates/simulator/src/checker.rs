@@ -34,6 +34,12 @@ pub(crate) struct ReplicaRecord {
     pub(crate) is_voting: bool,
     /// The committed height when the running process started.
     pub(crate) start_height: u64,
+    /// The highest promise that the node has reported from its current disk.
+    pub(crate) promised_epoch: u64,
+    /// The value of `promised_epoch` when the running process started.
+    pub(crate) start_promised_epoch: u64,
+    /// The highest `log_epoch` that the node has ever reported.
+    log_epoch: u64,
 }
 
 impl ReplicaRecord {
@@ -218,24 +224,26 @@ impl Checker {
                 "speculation",
                 "speculative version {version} committed"
             );
-            self.check_durability(version)?;
+            self.check_durability(version, epoch)?;
             self.commits.push(Commit { header, epoch });
             self.coverage.count_event("check.commit_durable");
         }
         Ok(())
     }
 
-    fn check_durability(&self, version: StateVersion) -> CheckResult {
+    /// A replica counts only if its log follows `epoch`. Otherwise a later election could prefer a
+    /// rival log from an epoch in between.
+    fn check_durability(&self, version: StateVersion, epoch: u64) -> CheckResult {
         for partition in 0..self.topology.partitioning.partition_count() {
             let holders = self.iter_partition(partition).filter(|(_, record)| {
                 let mut disks = std::iter::once(&record.disk).chain(&record.lost_disks);
-                disks.any(|disk| contains_version(disk, version, true))
+                record.log_epoch >= epoch && disks.any(|disk| contains_version(disk, version, true))
             });
             let holder_count = holders.take(self.topology.majority()).count();
             require!(
                 holder_count == self.topology.majority(),
                 "P3",
-                "version {version} committed, but only {holder_count} of {} replicas of partition {partition} synced it",
+                "version {version} committed, but only {holder_count} of {} replicas of partition {partition} synced it and follow epoch {epoch}",
                 self.topology.replica_count
             );
         }

@@ -1,6 +1,7 @@
 //! The complete input of a run.
 
 mod draw;
+mod draw_elections;
 mod draw_faults;
 mod options;
 

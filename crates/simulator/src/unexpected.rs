@@ -206,6 +206,51 @@ pub(crate) fn alter_envelope(
     }
 }
 
+/// Returns a repetition of `envelope` with other content, which must arrive directly after it.
+pub(crate) fn alter_duplicate(
+    (from, to): (NodeId, NodeId),
+    envelope: &Envelope,
+) -> UnexpectedMessage {
+    let (&tag, body) = envelope.inspect_content();
+    let message = Envelope::new(tag, corrupt_content(body.clone())).into();
+    UnexpectedMessage {
+        from,
+        to,
+        message,
+        counter: "unexpected.altered_duplicate",
+    }
+}
+
+/// Returns an invalid `view` with the highest revision, or `None` if it has no attempt to alter.
+pub(crate) fn alter_view(
+    (from, to): (NodeId, NodeId),
+    view: &View,
+    random: &mut Random,
+) -> Option<UnexpectedMessage> {
+    let mut view = View {
+        revision: u64::MAX,
+        ..view.clone()
+    };
+    let live = view.attempts.first_mut()?;
+    match random.draw_index(5) {
+        0 => live.slice_count = random.choose_item(&[0, u16::MAX]),
+        1 => live.transaction_count = u32::MAX,
+        2 => live.session.height += 1,
+        3 => live.attempt.epoch += 1,
+        _ => live.attempt.sequence = u64::MAX,
+    }
+    let message = Message::ShardDirective {
+        view,
+        is_status_requested: true,
+    };
+    Some(UnexpectedMessage {
+        from,
+        to,
+        message,
+        counter: "unexpected.invalid_view",
+    })
+}
+
 /// Draws a message outside any session, which any node may receive from any other.
 pub(crate) fn draw_control_message(committed: StateVersion, random: &mut Random) -> Message {
     let id = DirectiveId {

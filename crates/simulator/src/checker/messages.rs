@@ -121,9 +121,9 @@ impl Checker {
         } = leadership;
         self.check_view(view)?;
         self.highest_led_epoch = self.highest_led_epoch.max(view.epoch);
-        let is_new_epoch =
-            std::mem::replace(&mut self.led_epochs[usize::from(coordinator)], view.epoch)
-                != view.epoch;
+        let led_epoch = &mut self.led_epochs[usize::from(coordinator)];
+        let is_new_epoch = view.epoch > *led_epoch;
+        *led_epoch = view.epoch.max(*led_epoch);
         if is_new_epoch && !self.is_beyond_tolerance {
             if let Some(commit) = self
                 .commits
@@ -151,6 +151,7 @@ impl Checker {
         partition: u16,
         status: &ReplicaStatus,
     ) -> CheckResult {
+        self.check_promise(node, status)?;
         let Some(watermark) = status
             .headers
             .last()
@@ -184,6 +185,27 @@ impl Checker {
                 durable_heights.max().unwrap_or(watermark.version.height),
             )?;
         }
+        Ok(())
+    }
+
+    /// P3: a restart loses no reported promise.
+    fn check_promise(&mut self, node: NodeId, status: &ReplicaStatus) -> CheckResult {
+        let Some(record) = self
+            .replicas
+            .get_mut(&node)
+            .filter(|_| status.standing != Standing::Loading)
+        else {
+            return Ok(());
+        };
+        require!(
+            status.promised_epoch >= record.start_promised_epoch || !record.is_intact(),
+            "P3",
+            "{node} promised epoch {} before its restart, but now reports {}",
+            record.start_promised_epoch,
+            status.promised_epoch
+        );
+        record.promised_epoch = record.promised_epoch.max(status.promised_epoch);
+        record.log_epoch = record.log_epoch.max(status.log_epoch);
         Ok(())
     }
 

@@ -94,7 +94,7 @@ impl Checker {
                 self.check_records(header, keys, records)
             }
             (Request::GetStatus, Response::Status(status)) => {
-                self.record_commit(&status.committed, status.epoch)
+                self.record_commit(&status.committed, epoch)
             }
             (Request::Abandon { .. }, Response::Abandoned(_)) => Ok(()),
             (request, response) => Err(violation!("responses", "{request:?} got {response:?}")),

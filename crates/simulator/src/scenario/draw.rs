@@ -4,6 +4,7 @@ use kiroa_types::{Partitioning, Topology};
 
 use super::{
     ClientProfile, NodeOptions, Phase, Scenario, TrafficProfile, Workload,
+    draw_elections::draw_election_phase,
     draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
 };
 use crate::random::{Random, micros, millis};
@@ -12,6 +13,32 @@ impl Scenario {
     /// Draws the topology, options, workload and faults from `seed`.
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
+        let mut scenario = Self::draw_general(seed, random);
+        if random.draw_bool(0.25) {
+            scenario.focus_on_elections(random);
+        }
+        scenario
+    }
+
+    /// Replaces the faults with many short epochs, on a small cluster under frequent small blocks.
+    fn focus_on_elections(&mut self, random: &mut Random) {
+        self.topology = Topology {
+            coordinator_count: random.choose_item(&[1, 1, 2, 3]),
+            shard_count: random.choose_item(&[1, 2, 2]),
+            partitioning: Partitioning::new(random.choose_item(&[1, 1, 2]))
+                .expect("the count is a power of two"),
+            replica_count: random.choose_item(&[3, 3, 3, 3, 5]),
+        };
+        self.phases = vec![Phase::default(), draw_election_phase(random, self.topology)];
+        self.may_exceed_tolerance = false;
+        self.client.interval = random.choose_item(&[15, 30, 60].map(millis));
+        self.client.replacement_probability = random.choose_item(&[0.3, 1.0]);
+        self.client.query_probability = 0.1;
+        self.latency = self.latency.min(micros(500));
+        self.job_delay = self.job_delay.min(micros(1000));
+    }
+
+    fn draw_general(seed: u64, random: &mut Random) -> Self {
         let topology = draw_topology(random);
         let may_exceed_tolerance = random.draw_bool(0.06);
         let duration = random.draw_log_uniform(millis(300), millis(4000));

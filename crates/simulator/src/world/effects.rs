@@ -12,7 +12,7 @@ use crate::{
     process::{ErasedEffect, ErasedJob, Payload, unwrap_payload},
     random::{micros, millis, mutate_bytes},
     report::{CheckResult, require, violation},
-    unexpected::{UnexpectedMessage, alter_envelope},
+    unexpected::{UnexpectedMessage, alter_duplicate, alter_envelope, alter_view},
 };
 
 /// No node needs more jobs at once for the simulator's small blocks.
@@ -98,17 +98,8 @@ impl World<'_> {
         ) else {
             return Ok(());
         };
-        if let Some(Message::Session(envelope)) = &frame.message
-            && self.random.draw_bool(self.network.noise.alteration)
-        {
-            let altered = alter_envelope(
-                (from, peer),
-                envelope,
-                self.scenario.topology,
-                &mut self.random,
-            );
-            self.inject_message(arrival, altered)?;
-        }
+        let [preceding, following] = self.draw_altered_messages((from, peer), frame);
+        preceding.map_or(Ok(()), |message| self.inject_message(arrival, message))?;
         let bytes = self.corrupt_frame(frame, bytes)?;
         if let Some(time) = duplicate {
             self.schedule_arrival(
@@ -121,7 +112,36 @@ impl World<'_> {
             );
         }
         self.schedule_arrival(arrival, receiver, NodeInput::Frame { sender, bytes });
-        Ok(())
+        following.map_or(Ok(()), |message| self.inject_message(arrival, message))
+    }
+
+    /// Returns the altered messages that arrive directly before and directly after `frame`.
+    fn draw_altered_messages(
+        &mut self,
+        ends: (NodeId, NodeId),
+        frame: &Frame,
+    ) -> [Option<UnexpectedMessage>; 2] {
+        let random = &mut self.random;
+        match frame
+            .message
+            .as_ref()
+            .filter(|_| random.draw_bool(self.network.noise.alteration))
+        {
+            Some(Message::Session(envelope)) if random.draw_bool(0.2) => {
+                [None, Some(alter_duplicate(ends, envelope))]
+            }
+            Some(Message::Session(envelope)) => [
+                Some(alter_envelope(
+                    ends,
+                    envelope,
+                    self.scenario.topology,
+                    random,
+                )),
+                None,
+            ],
+            Some(Message::ShardDirective { view, .. }) => [alter_view(ends, view, random), None],
+            _ => [None, None],
+        }
     }
 
     /// Returns `bytes`, or sometimes a mutation of them that still decodes.

@@ -126,10 +126,10 @@ impl World<'_> {
         self.trace_node(index, format_args!("starts"));
         let id = self.nodes[index].id;
         let start_height = self.checker.get_committed_version().height;
-        self.checker
-            .replicas
-            .entry(id)
-            .and_modify(|record| record.start_height = start_height);
+        self.checker.replicas.entry(id).and_modify(|record| {
+            record.start_height = start_height;
+            record.start_promised_epoch = record.promised_epoch;
+        });
         self.nodes[index].process = Some(self.create_process(id));
         self.nodes[index].clock_offset = self.random.choose_item(&[0, 1_000_000].map(millis));
         self.rearm_timer(index);
@@ -251,7 +251,7 @@ impl World<'_> {
             return self.checker.coverage.count_event("disk.power_loss");
         }
         record.lost_disks.push(record.disk.copy_contents());
-        record.is_recovering = true;
+        (record.is_recovering, record.promised_epoch) = (true, 0);
         let counter = match outcome {
             DiskOutcome::Old => {
                 let copies = &self.nodes[index].disk_copies;
@@ -297,6 +297,7 @@ impl World<'_> {
             .ok_or_else(|| violation!("P5", "{id} stopped: {error}"))?;
         let counter = if std::mem::take(&mut record.is_foreign) {
             record.disk.wipe_contents();
+            record.promised_epoch = 0;
             "stop.foreign_disk"
         } else if self.nodes[index].disk_error.is_some() {
             "stop.disk_error"

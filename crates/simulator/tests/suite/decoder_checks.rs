@@ -1,6 +1,8 @@
 //! Properties of the decoders that hold for any input. The targets in `fuzz/` also use this file.
 //! Each function returns whether the input was accepted.
 
+#![allow(unreachable_pub, reason = "the fuzz crate exports these functions")]
+
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -17,7 +19,7 @@ static REFERENCE: LazyLock<Reference> = LazyLock::new(|| {
 });
 
 /// A block has one encoding, its views agree, and the file reader accepts it exactly if the parser does.
-pub(crate) fn check_block(bytes: &[u8]) -> bool {
+pub fn check_block(bytes: &[u8]) -> bool {
     let file = [&BLOCK_FILE_MAGIC[..], bytes].concat();
     let first_in_file = BlockReader::new(&file[..])
         .unwrap()
@@ -47,7 +49,7 @@ pub(crate) fn check_block(bytes: &[u8]) -> bool {
 }
 
 /// A transaction has one encoding, uses only its declared keys, and is malformed exactly if it does not parse.
-pub(crate) fn check_transaction(bytes: &[u8]) -> bool {
+pub fn check_transaction(bytes: &[u8]) -> bool {
     let transaction = Transaction::parse(bytes);
     if let Some(transaction) = transaction {
         let mut encoded = Vec::new();
@@ -70,7 +72,7 @@ pub(crate) fn check_transaction(bytes: &[u8]) -> bool {
 }
 
 /// An accepted list iterates over all of its bytes, and rebuilding it gives the same list.
-pub(crate) fn check_packed_lists(bytes: &[u8]) -> bool {
+pub fn check_packed_lists(bytes: &[u8]) -> bool {
     let bytes = Bytes::copy_from_slice(bytes);
     let keys = KeyList::try_from(bytes.clone())
         .inspect(|keys| assert_eq!(KeyList::from_keys(keys.as_keys()), *keys));
@@ -95,7 +97,7 @@ pub(crate) fn check_packed_lists(bytes: &[u8]) -> bool {
 }
 
 /// An accepted genesis means the same after it is written and read again.
-pub(crate) fn check_genesis(bytes: &[u8]) -> bool {
+pub fn check_genesis(bytes: &[u8]) -> bool {
     let check_copy = |genesis: &Genesis| {
         assert_eq!(
             Genesis::parse(genesis.to_json()).unwrap().compute_digest(),

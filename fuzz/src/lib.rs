@@ -1,0 +1,46 @@
+//! The properties that the fuzz targets check. Each function returns whether the input was accepted.
+
+#[path = "../../crates/simulator/tests/suite/decoder_checks.rs"]
+mod decoder_checks;
+mod storage;
+
+use bytes::Bytes;
+pub use decoder_checks::{check_block, check_genesis, check_packed_lists, check_transaction};
+use kiroa_planner::{Program, plan_block};
+use kiroa_protocol::Frame;
+pub use storage::{check_data_directory, check_write_set};
+
+/// A decoded frame survives encoding.
+pub fn check_frame(bytes: &[u8]) -> bool {
+    let check_copy =
+        |frame: &Frame| assert_eq!(Frame::decode(&frame.encode(Vec::new())).unwrap(), *frame);
+    Frame::decode(bytes).inspect(check_copy).is_ok()
+}
+
+/// The input is `max_hops` and the slice count, then one summary that every slice shares, so that
+/// all slices conflict.
+pub fn check_summary(bytes: &[u8]) -> bool {
+    let [max_hops, slice_count, summary @ ..] = bytes else {
+        return false;
+    };
+    let summaries = vec![Bytes::copy_from_slice(summary); usize::from(slice_count % 4) + 1];
+    let check_plan = |plan: &kiroa_planner::Plan| assert_eq!(plan.programs.len(), summaries.len());
+    plan_block(&summaries, *max_hops)
+        .inspect(check_plan)
+        .is_ok()
+}
+
+/// The input is the slice index, the slice count and the transaction count, then the program.
+pub fn check_program(bytes: &[u8]) -> bool {
+    let [slice, slice_count, transaction_count, program @ ..] = bytes else {
+        return false;
+    };
+    slice < slice_count
+        && Program::parse(
+            program,
+            *slice,
+            (*slice_count).into(),
+            (*transaction_count).into(),
+        )
+        .is_ok()
+}
