@@ -25,6 +25,7 @@ mod nodes;
 mod preload;
 mod queries;
 mod speculation;
+mod submit_stream;
 mod submitter;
 
 pub use client::{Client, ClientOptions};

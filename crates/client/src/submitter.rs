@@ -2,16 +2,20 @@
 
 use std::{collections::VecDeque, pin::pin};
 
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::BlockResult;
+use kiroa_types::NodeId;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until, timeout_at},
 };
-use tonic::{Response, Status};
+use tonic::Status;
 
-use crate::{Client, ClientError, Submission, leader::Leader, queries::parse_result};
+use crate::{
+    Client, ClientError, Submission, leader::Leader, queries::parse_result,
+    submit_stream::open_submit_stream,
+};
 
 /// Settings of [`Client::start_submitter`].
 #[derive(Clone, Copy, Debug)]
@@ -183,13 +187,12 @@ impl Submitter {
     /// Uses one stream to `leader` until it fails or the last block is acknowledged.
     async fn run_stream(&mut self, leader: Leader) -> Result<(), ClientError> {
         let client = self.client.clone();
-        let mut coordinator = client.get_coordinator(leader.index)?;
+        let channel = client.get_channel(NodeId::Coordinator(leader.index))?;
         // `max_pending_blocks` bounds this channel.
         let (requests, mut receiver) = mpsc::unbounded_channel();
         self.send_blocks(0, &requests);
-        let call =
-            coordinator.submit_blocks(stream::poll_fn(move |context| receiver.poll_recv(context)));
-        let mut responses = pin!(call.map_ok(Response::into_inner).try_flatten_stream());
+        let request_stream = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let mut responses = pin!(open_submit_stream(channel, request_stream));
         let mut successor = pin!(client.wait_for_successor(leader));
         while self.is_input_open || !self.pending.is_empty() {
             let pending_count = self.pending.len();

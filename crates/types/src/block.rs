@@ -13,6 +13,9 @@ use crate::{
 /// Size of `height`, `fee_recipient` and `batch_count`.
 pub(crate) const BLOCK_PREFIX_BYTES: usize = 44;
 
+/// How far parsing reads ahead of the current transaction.
+const PREFETCH_DISTANCE_BYTES: usize = 2048;
+
 /// The block fields that transactions can observe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockContext {
@@ -112,6 +115,11 @@ fn visit_batch<'a>(
         MAX_BLOCK_TRANSACTIONS,
     )?;
     for _ in 0..count {
+        // Each length depends on the previous one, so their cache misses would be serial. These
+        // independent loads of three cache lines overlap them (journal/client.md).
+        if let Some(ahead) = batch.get(PREFETCH_DISTANCE_BYTES..PREFETCH_DISTANCE_BYTES + 129) {
+            std::hint::black_box(ahead[0] ^ ahead[64] ^ ahead[128]);
+        }
         visit(take_framed(&mut batch).ok_or(BlockError::Truncated("a transaction"))?);
     }
     match batch.len() {
