@@ -75,6 +75,8 @@ pub(crate) struct Checker {
     acknowledged: (u64, u64),
     /// Whether a partition has lost more disks than its replica count tolerates.
     pub(crate) is_beyond_tolerance: bool,
+    /// Whether a shard has restarted or an unexpected message was injected.
+    pub(crate) may_fail_slices: bool,
     pub(crate) coverage: Coverage,
 }
 
@@ -116,6 +118,7 @@ impl Checker {
             highest_led_epoch: 0,
             acknowledged: (0, 0),
             is_beyond_tolerance: false,
+            may_fail_slices: false,
             coverage: Coverage::default(),
         }
     }

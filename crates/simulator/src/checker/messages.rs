@@ -1,8 +1,8 @@
 //! Checks of the messages between nodes.
 
 use kiroa_protocol::{
-    Body, Envelope, Leadership, Message, Phase, RECEIPT_PARTITION, ReplicaStatus, Standing,
-    VersionReport, View,
+    Body, Envelope, Leadership, Message, Phase, RECEIPT_PARTITION, ReplicaStatus, SliceFailure,
+    Standing, VersionReport, View,
 };
 use kiroa_types::{KeyList, NodeId, ValueList, limits::MAX_LIVE_SESSIONS};
 
@@ -54,6 +54,20 @@ impl Checker {
     /// P2: a reply holds the reference's values at the base version in its tag.
     fn check_envelope(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) -> CheckResult {
         self.record_read_request(from, to, envelope);
+        if let (
+            tag,
+            Body::Failed {
+                slice,
+                failure: SliceFailure::InvalidInput,
+            },
+        ) = envelope.inspect_content()
+        {
+            require!(
+                self.may_fail_slices || self.is_beyond_tolerance,
+                "P4",
+                "{from} found the inputs of slice {slice} inconsistent, although all were valid: {tag:?}"
+            );
+        }
         let (
             tag,
             Body::ReadReply {

@@ -191,6 +191,7 @@ impl World<'_> {
             self.checker.record_read_request(from, to, envelope);
         }
         self.checker.coverage.count_event(counter);
+        self.checker.may_fail_slices = true;
         let frame = Frame {
             lane: u8::MAX,
             acknowledgements: vec![self.random.draw_u64()],

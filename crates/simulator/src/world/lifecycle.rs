@@ -209,7 +209,7 @@ impl World<'_> {
             NodeId::Coordinator(coordinator) => {
                 self.checker.led_epochs[usize::from(coordinator)] = 0
             }
-            NodeId::Shard(_) => {}
+            NodeId::Shard(_) => self.checker.may_fail_slices = true,
             NodeId::State { partition, .. } => self.apply_disk_outcome(index, partition, outcome),
         }
     }

@@ -354,3 +354,37 @@ fn early_and_duplicate_messages_cause_no_retry() {
     assert_eq!(coverage.get_count("node.attempt_retries"), 0);
     assert_eq!(coverage.get_count("node.failed_slices"), 0);
 }
+
+/// P4: each epoch numbers its attempts from 0, so the sequence alone does not identify an attempt.
+#[test]
+fn attempt_of_a_new_epoch_inherits_nothing_from_one_with_the_same_sequence() {
+    // The stall lets the view with the new attempt overtake the empty view before it.
+    let stall =
+        FaultKind::affect_links(NodeSet::Coordinators, FrameFilter::All, FrameAction::Stall);
+    let build_round = |round: u64| {
+        let start = millis(round / 2 * 400);
+        [
+            Fault::new(
+                start,
+                millis(1),
+                NodeSet::Coordinators,
+                FaultKind::Crash(DiskOutcome::Intact),
+            )
+            .with_trigger(Trigger::Stage(Stage::Planned)),
+            Fault::new(start, millis(55), NodeSet::Shards, stall.clone())
+                .with_trigger(Trigger::Stage(Stage::Prefetched)),
+        ]
+    };
+    let faults = (0..16).flat_map(build_round).collect();
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(3200), faults);
+    scenario.phases[1].noise.reordering = 0.2;
+    scenario.job_delay = millis(2);
+    scenario.client.window = 1;
+    scenario.client.replacement_probability = 1.0;
+    scenario.options.coordinator.min_attempt_timeout = millis(2000);
+    let coverage = assert_scenario_passes(
+        scenario,
+        &["client.replaced_block", "node.fence_messages.stale"],
+    );
+    assert_eq!(coverage.get_count("node.attempt_retries"), 0);
+}
