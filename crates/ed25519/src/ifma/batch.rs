@@ -186,3 +186,50 @@ impl Batch for IfmaBatch<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Backend, derive_test_keys, sign_messages, verifier::MAX_BATCH_SIZE};
+
+    /// The search hides a group that fails wrongly, so the verdict tests cannot detect one.
+    #[test]
+    fn exactly_the_group_with_the_invalid_signature_fails() {
+        if Backend::detect() == Backend::PORTABLE {
+            return;
+        }
+        let seeds: Vec<_> = (0..MAX_BATCH_SIZE)
+            .map(|index| blake3::hash(&index.to_le_bytes()).into())
+            .collect();
+        let keys = derive_test_keys(&seeds);
+        let message: [&[u8]; 2] = [b"valid", b""];
+        let signatures = sign_messages(&keys.iter().map(|key| (key, message)).collect::<Vec<_>>());
+        let mut items: Vec<_> = keys
+            .iter()
+            .zip(&signatures)
+            .map(|(key, signature)| SignedMessage {
+                public_key: key.public_key(),
+                signature,
+                message,
+            })
+            .collect();
+        items[MAX_BATCH_SIZE - 1].message[1] = b"invalid";
+        // An item that does not decode must not affect its group.
+        items[3].public_key = &[0; 32];
+        // SAFETY: the detected backend implies the target features.
+        let mut batch = unsafe { IfmaBatch::decode(&items, &mut [false; MAX_BATCH_SIZE]) };
+        for group_size in [8, 24, 56, 152, 320, 680, 2040] {
+            let mut groups: Vec<_> = (0..MAX_BATCH_SIZE)
+                .step_by(group_size)
+                .map(|start| start..MAX_BATCH_SIZE.min(start + group_size))
+                .collect();
+            let results = batch.test_groups(&groups);
+            assert_eq!(
+                results.iter().position(|is_valid| !is_valid),
+                Some(groups.len() - 1)
+            );
+            groups.pop();
+            assert!(!batch.test_groups(&groups).contains(&false));
+        }
+    }
+}
