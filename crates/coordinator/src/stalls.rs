@@ -24,6 +24,8 @@ pub(crate) struct StallTimer {
     /// Moving average of the time from runnable to executed, per transaction.
     transaction_time: Duration,
     stall_count: u32,
+    /// The shards that were still computing at a timeout since the last completed attempt.
+    suspects: BTreeSet<u16>,
     last_poll: Timestamp,
     pub(crate) is_overdue: bool,
     pub(crate) next_check: Option<Timestamp>,
@@ -34,6 +36,7 @@ impl Default for StallTimer {
         Self {
             transaction_time: Duration::from_micros(2),
             stall_count: 0,
+            suspects: BTreeSet::new(),
             last_poll: Timestamp::ZERO,
             is_overdue: false,
             next_check: None,
@@ -63,6 +66,7 @@ impl StallTimer {
                 ((self.transaction_time * 7 + sample) / 8).max(Duration::from_nanos(100));
         }
         self.stall_count = 0;
+        self.suspects.clear();
     }
 }
 
@@ -163,17 +167,40 @@ impl Coordinator {
             return;
         }
         tracing::warn!(height = attempt.live.session.height, block_hash = %attempt.live.session.block_hash, ?elapsed, ?busy_shards, "an attempt timed out");
-        self.stall_timer.stall_count += 1;
-        if !is_overloaded || shards.len() < self.shards.usable.len() {
-            for shard in busy_shards {
-                self.shards.quarantine_shard(self.now, shard);
-            }
-        }
+        self.quarantine_busy_shards(&busy_shards, &shards, is_overloaded);
         // Whatever lost this attempt's messages has probably lost those of the later ones too.
         for (offset, session) in self.sessions.all[index..].iter_mut().enumerate() {
             if let Some(attempt) = &mut session.attempt {
                 attempt.is_failed |= offset == 0 || !attempt.is_executed;
             }
+        }
+    }
+
+    /// Moves a stalled attempt's work away from `busy_shards`, a subset of its `assigned_shards`.
+    fn quarantine_busy_shards(
+        &mut self,
+        busy_shards: &[u16],
+        assigned_shards: &BTreeSet<u16>,
+        is_overloaded: bool,
+    ) {
+        let timer = &mut self.stall_timer;
+        let is_untried =
+            |shard| !assigned_shards.contains(shard) && !timer.suspects.contains(shard);
+        let has_untried_shard =
+            !busy_shards.is_empty() && self.shards.usable.iter().any(is_untried);
+        // Overload ends within the longer timeout. A second stall shows that most shards hang.
+        let has_idle_shard = timer.stall_count > 0 && busy_shards.len() < assigned_shards.len();
+        // Trying another shard adds no load to a busy one, so it needs no backoff.
+        timer.stall_count += u32::from(!has_untried_shard);
+        if !is_overloaded || has_untried_shard || has_idle_shard {
+            timer.suspects.extend(busy_shards);
+        } else if timer.stall_count > 1 {
+            timer.suspects.clear();
+        }
+        // A quarantine can be shorter than a timeout. Without its renewal, the work would
+        // alternate between two shards that both hang.
+        for &shard in &timer.suspects {
+            self.shards.quarantine_shard(self.now, shard);
         }
     }
 }

@@ -388,3 +388,21 @@ fn attempt_of_a_new_epoch_inherits_nothing_from_one_with_the_same_sequence() {
     );
     assert_eq!(coverage.get_count("node.attempt_retries"), 0);
 }
+
+/// P4: this is not overload, which only a longer timeout would cure.
+#[test]
+fn work_moves_to_the_one_shard_whose_jobs_still_run() {
+    for min_slice_transactions in [1, 1000] {
+        let shards = NodeSet::List((0..7).map(NodeId::Shard).collect());
+        let fault = Fault::new(
+            millis(0),
+            Fault::WHOLE_PHASE,
+            shards,
+            FaultKind::StallJobs(None),
+        );
+        let mut scenario = build_scenario(build_topology(1, 8, 1, 1), millis(100), vec![fault]);
+        scenario.options.coordinator.min_slice_transactions = min_slice_transactions;
+        scenario.phases[1].required_block_count = 10;
+        assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+    }
+}
