@@ -45,6 +45,10 @@ fn initialize_logging(is_json: bool, default_level: &str) {
 }
 
 fn main() -> ExitCode {
+    // mimalloc's `no_thp` feature spares the first blocks the zeroing of a huge page for each
+    // thread and size class (journal/allocator-huge-pages.md). It disables huge pages for the whole
+    // process, so this restores them for the trie's tables. A failure only costs speed.
+    rustix::thread::disable_transparent_huge_pages(false).ok();
     let cli = Cli::parse();
     initialize_logging(cli.log_json, cli.command.get_default_log_level());
     match cli.command.run() {
