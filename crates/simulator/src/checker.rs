@@ -1,4 +1,4 @@
-//! The checks of the promises. They use only frames, responses and disk contents.
+//! The checks of the promises. They use only frames, responses, stages and disk contents.
 
 mod messages;
 mod responses;
@@ -182,6 +182,16 @@ impl Checker {
         self.coverage
             .count_event("check.proposal_absent_from_disks");
         Ok(())
+    }
+
+    /// Checks a commit at the moment that `coordinator` decides it, before any message announces it.
+    pub(crate) fn check_coordinator_commit(
+        &mut self,
+        coordinator: usize,
+        session: &SessionId,
+    ) -> CheckResult {
+        let header = self.oracle.get_header(session.derive_version())?;
+        self.record_commit(&header, self.led_epochs[coordinator])
     }
 
     /// P1: `header` equals the reference's for its version.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::{Frame, JobClass, Message, RequestId};
+use kiroa_protocol::{Frame, JobClass, Message, RequestId, Stage};
 use kiroa_types::NodeId;
 
 use super::{NodeInput, World};
@@ -37,6 +37,9 @@ impl World<'_> {
                         index,
                         format_args!("{stage:?} {}", session.derive_version()),
                     );
+                    if stage == Stage::Committed {
+                        self.checker.check_coordinator_commit(index, &session)?;
+                    }
                     stages.push(stage);
                 }
                 ErasedEffect::Stop(error) => self.handle_stop(index, &error)?,
