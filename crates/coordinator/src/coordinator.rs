@@ -41,6 +41,8 @@ pub struct Coordinator {
     /// The highest epoch seen; this coordinator's own unless it is a standby.
     pub(crate) epoch: u64,
     pub(crate) last_directive: DirectiveId,
+    /// The number of adoptions that were given up as stalled since this coordinator was last active.
+    pub(crate) stalled_adoption_count: u32,
     /// Set once results disagree. Nothing commits until the process restarts.
     pub(crate) divergence: Option<ApiError>,
     pub(crate) history: History,
@@ -82,6 +84,7 @@ impl Coordinator {
                 incarnation,
                 sequence: 0,
             },
+            stalled_adoption_count: 0,
             divergence: None,
             history: History::new(base),
             replicas: Replicas::new(topology),

@@ -23,6 +23,10 @@ const ELECTION_GRACE: Duration = Duration::from_millis(20);
 /// An adoption that takes longer starts again if the set of available replicas has changed.
 const ADOPTION_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// An adoption that takes this much longer starts again without the logs that its replicas cannot
+/// fetch. The time doubles with each such restart.
+const STALLED_ADOPTION_TIMEOUT: Duration = Duration::from_millis(600);
+
 pub(crate) enum Role {
     /// Probing the replicas.
     Standby,
@@ -165,7 +169,7 @@ impl Coordinator {
     }
 
     fn is_candidate_voter(&self, replica: &Replica) -> bool {
-        self.get_promise(replica).is_some_and(has_state)
+        !replica.is_excluded && self.get_promise(replica).is_some_and(has_state)
     }
 
     fn count_promises(&mut self) {
@@ -194,6 +198,15 @@ impl Coordinator {
             self.next_heartbeat = self.next_heartbeat.min(quorum_since + ELECTION_GRACE);
             return;
         }
+        let (now, epoch) = (self.now, self.epoch);
+        self.replicas.exclude_replicas(
+            |replica| replica.is_excluded,
+            |replica| {
+                replica
+                    .get_recent_status(now)
+                    .is_some_and(|status| status.promised_epoch == epoch)
+            },
+        );
         let quorums: Vec<Vec<_>> = self
             .replicas
             .iter_partitions()
@@ -264,14 +277,17 @@ impl Coordinator {
         if is_adopted && prefix.is_empty() {
             tracing::info!(epoch = self.epoch, committed = %start, "active");
             self.role = Role::Active { start };
+            self.stalled_adoption_count = 0;
+            self.replicas.exclude_replicas(|_| false, |_| true);
             self.next_shard_heartbeat = self.now;
             self.next_heartbeat = self.now;
         } else if self.now >= deadline
-            && self
+            && (self
                 .replicas
                 .all
                 .iter()
                 .any(|replica| replica.is_admitted != self.is_candidate_voter(replica))
+                || self.exclude_stalled_sources(deadline))
         {
             self.step_down(outbox);
         } else {
@@ -281,6 +297,30 @@ impl Coordinator {
                 deadline,
             };
         }
+    }
+
+    /// A minority that alone holds the end of `start` may answer directives and still not serve its
+    /// peers. Those blocks cannot be committed, so the other replicas may elect without it: any
+    /// voting majority is a quorum. Returns whether the exclusions changed.
+    fn exclude_stalled_sources(&mut self, deadline: Timestamp) -> bool {
+        if self.now
+            < deadline + STALLED_ADOPTION_TIMEOUT * (1 << self.stalled_adoption_count.min(6))
+        {
+            return false;
+        }
+        let list_exclusions = |all: &[Replica]| {
+            all.iter()
+                .map(|replica| replica.is_excluded)
+                .collect::<Vec<_>>()
+        };
+        let (previous, epoch) = (list_exclusions(&self.replicas.all), self.epoch);
+        self.replicas.exclude_replicas(
+            |replica| replica.is_excluded || replica.get_voting_status(epoch).is_some(),
+            |replica| replica.is_admitted,
+        );
+        let has_changed = previous != list_exclusions(&self.replicas.all);
+        self.stalled_adoption_count += u32::from(has_changed);
+        has_changed
     }
 
     /// A restarted replica may have forgotten a promise to a newer epoch, so it is admitted only

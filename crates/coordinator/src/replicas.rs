@@ -16,6 +16,8 @@ pub(crate) struct Replica {
     pub(crate) first_sequence: u64,
     /// Whether the current incarnation may vote in the current epoch.
     pub(crate) is_admitted: bool,
+    /// Whether elections leave its log out, because its peers could not fetch the end of it.
+    pub(crate) is_excluded: bool,
 }
 
 impl Replica {
@@ -95,6 +97,7 @@ impl Replicas {
             is_reachable: true,
             first_sequence: 0,
             is_admitted: false,
+            is_excluded: false,
         };
         Self {
             topology,
@@ -158,6 +161,29 @@ impl Replicas {
             >= majority
             || (count_statuses(|status| status.standing != Standing::Loading) == partition.len()
                 && count_statuses(has_state) >= majority)
+    }
+
+    /// Excludes the replicas that `is_selected` accepts, in each partition whose other `is_present`
+    /// replicas are a voting majority, and includes all replicas of any other partition.
+    pub(crate) fn exclude_replicas(
+        &mut self,
+        is_selected: impl Fn(&Replica) -> bool,
+        is_present: impl Fn(&Replica) -> bool,
+    ) {
+        for partition in self.all.chunks_mut(self.topology.replica_count.into()) {
+            let is_remaining_voter = |replica: &&Replica| {
+                !is_selected(replica)
+                    && is_present(replica)
+                    && replica.status.as_ref().is_some_and(|status| {
+                        status.standing == Standing::Voting && has_state(status)
+                    })
+            };
+            let has_majority =
+                partition.iter().filter(is_remaining_voter).count() >= self.topology.majority();
+            for replica in partition {
+                replica.is_excluded = has_majority && is_selected(replica);
+            }
+        }
     }
 
     /// Returns whether no epoch above `epoch` had been granted when directive `sequence` was issued.

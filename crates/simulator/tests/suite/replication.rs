@@ -1,10 +1,10 @@
 //! Lost disks, lost power and lost coordinators. Every run checks P1 to P5.
 
 use kiroa_protocol::{JobClass, Stage};
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, NodeSet, Trigger};
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger};
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
 };
 
 /// P3: blocks that only the wiped and the isolated replica synced must survive.
@@ -179,4 +179,37 @@ fn cluster_without_replicas_refuses_blocks_after_losing_a_disk() {
         scenario.may_exceed_tolerance = true;
         assert_scenario_passes(scenario, &[refusal, "run.beyond_tolerance"]);
     }
+}
+
+/// P5: the majority that is healthy must not wait for blocks that were never committed.
+#[test]
+fn election_proceeds_without_the_longest_log_if_its_replica_serves_no_peer() {
+    let others = NodeSet::List(vec![name_replica(0, 1), name_replica(0, 2)]);
+    let drop_outputs = FaultKind::affect_links(
+        NodeSet::Shards,
+        FrameFilter::Kind("output"),
+        FrameAction::Drop,
+    );
+    let drop_catch_up =
+        FaultKind::affect_links(NodeSet::Replicas, FrameFilter::All, FrameAction::Drop);
+    let faults = vec![
+        Fault::new(millis(0), millis(200), others, drop_outputs),
+        Fault::new(
+            millis(0),
+            Fault::WHOLE_PHASE,
+            name_replica(0, 0),
+            drop_catch_up,
+        ),
+        Fault::new(
+            millis(200),
+            millis(10),
+            NodeSet::Coordinators,
+            FaultKind::Crash(DiskOutcome::Intact),
+        ),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(300), faults);
+    scenario.client.interval = millis(5);
+    scenario.phases[1].required_block_count = 10;
+    let coverage = assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+    assert!(coverage.get_count("node.elections") > 2 * SEED_COUNT);
 }

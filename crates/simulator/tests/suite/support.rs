@@ -7,7 +7,7 @@ use kiroa_simulator::{Coverage, Fault, Phase, Scenario, run_scenario};
 use kiroa_types::{Block, BlockReader, NodeId, Partitioning, Topology};
 
 /// The number of seeds with which each named scenario runs.
-const SEED_COUNT: u64 = 8;
+pub(crate) const SEED_COUNT: u64 = 8;
 
 pub(crate) const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
