@@ -1,0 +1,99 @@
+# The deterministic simulator
+
+## Problem
+
+The promises concern interleavings that a real cluster produces once in many hours, and a wrong read or an unsynced acknowledgement can leave every root unchanged. The simulator had to observe those directly, cost tens of milliseconds a seed, and be shown to fail when the code is wrong. It was written from the promises and the message definitions, before the machines it tests had landed.
+
+## Choices
+
+| question | choice | rejected, and why |
+|---|---|---|
+| Signatures | Generated transactions carry a digest in place of each signature. | Memoized real signatures: nonces and amounts differ in every seed, so a cache would rarely hit and signing would remain. Not measured. |
+| P3 at each commit | Search the synced bytes of each disk for the version's lineage. | Recovering a copy of every disk at every commit costs a store for each replica and block, and trusts the code under test. Power losses exercise recovery anyway. |
+| P2 inside a shard | The runtime wrapper compares the readable slots of each transaction with those that the reference saw. | Checking only read replies misses a shard that uses a correct reply for the wrong attempt. |
+| A crash inside a job | The disk ignores all operations after the first few, and the node crashes when the job returns. | Running jobs as coroutines would change the production interface. |
+| Unexpected messages | Altered copies of live messages, timed just before or after the original. Each has a defect that the receiver can detect. | Random messages almost never match a live attempt, so they test only the first line of the fence. |
+
+A profile of 100 seeds is flat: BLAKE3 7%, `memmove` 6%, the lineage search 4%, then the allocator. No optimization was attempted beyond small blocks.
+
+## Bugs found in the system
+
+All three stop progress. No seed produced a wrong answer or lost a commit.
+
+| bug | frequency | cause | fix |
+|---|---|---|---|
+| A blocked data path stalled the cluster and caused a resend storm. | 62 of 1,000 seeds, with 37 million resends | Probes were acknowledged, so the link reported the peer as reachable and resent the lost message every round trip. | After 10 overtaken resends the peer is unreachable until that message arrives. A shard that cannot deliver to the coordinator gets no work. |
+| Work never left a majority of shards whose jobs hang. | 13 of 40,000 seeds | Most shards being busy counted as overload without end. | A second timeout quarantines them if a shard is idle. That fixed 6 of the first 9 seeds. In the other 3, a 0.5 s quarantine expired before the next timeout and slices alternated between hung shards, so quarantines are now renewed until a block executes. |
+| An election never finished although a majority was healthy. | 1 of 30,000 seeds (104375) | One replica alone held the last uncommitted blocks. It answered directives but served no catch-up request. | After 1 s the coordinator elects again without that log, if the rest are a voting majority. |
+
+## Wrong guesses in the simulator
+
+- The lineage search first reported 14 of 1,000 seeds as unsynced. The log puts a tag and checksum in each sector, which can split the 32 bytes. It now searches for either half.
+- The client ignored answers to requests from before its last failure. A `Busy` then hid a `BatchUnavailable` on every resubmission (seed 236 of that time).
+- The client submitted preloaded blocks without batches, which the coordinator refuses by design.
+- A commit was checked against the epoch that first announced it. A coordinator can commit and step down in one step (seed 103006), so the check now also runs at the moment of the decision, with that epoch.
+
+## Mutation check
+
+Each mutation was applied alone, in a scratch copy. No switch for them exists in the code. The table gives the first failing seed, counting from 0, at the time of the check, and the rule that failed.
+
+| mutation | seed | rule |
+|---|---|---|
+| **Fence** | | |
+| early messages are dropped instead of buffered | named test | `early_and_duplicate_messages_cause_no_retry` |
+| no epoch check | 8 | P2 |
+| a retired attempt's message goes to the session's live attempt | 0 | P2 |
+| no session check | 5 | P2 |
+| no `plan_hash` check | 5 | P2 |
+| no slice range check | 5 | panic |
+| no duplicate check \* | 23 | P2 |
+| an older view is installed \* | 4 | P4 |
+| an invalid view is installed \* | 3 | progress |
+| a job's result needs only the attempt sequence \* | 94 | P4 |
+| a new view reuses the state of an equal sequence \* | named test | `attempt_of_a_new_epoch_inherits_nothing_from_one_with_the_same_sequence` |
+| **Replica** | | |
+| the log append skips its fsync | 0 | P3 |
+| a version is reported as durable while its append runs | 5 | P3 |
+| a failed append is ignored | 8 | P3 |
+| staging with one contribution missing, in every partition | 0 | progress (the receipts no longer cover the block) |
+| the same, only in partitions without receipts | 2 | P4 |
+| reads use the last logged version | 5 | P2 |
+| lower epochs are accepted | 184 | P3 |
+| a restarted replica votes at once | 1 | P3 |
+| an admitted replica votes before it has caught up | 13 | P3 |
+| speculative versions are logged | 0 | speculation |
+| promises are not logged | 3 | P3 |
+| a promise is reported before its fsync \* | 13 | P3 |
+| alignment keeps records above `start` | 850 | progress |
+| **Coordinator** | | |
+| a commit needs one replica less than a majority | 1 | P3 |
+| a commit counts replicas of an older `log_epoch` \* | 1 | P3 |
+| the best log is the longest, whatever its epoch \* | 1537 | responses |
+| unverified replicas count as a voting majority \* | 4 | P3 |
+| a restarted replica is admitted without confirming the epoch \* | 19 | P3 |
+| a new incarnation inherits the old one's admission \* | 19 | P3 |
+| refusals and latest reads skip the confirmation round | 19 | responses |
+| an election adopts nothing above the watermark | 103 | responses |
+| **Storage** | | |
+| directories are never synced | 0 | P3 |
+| the manifest and identity are not synced | 4 | P3 |
+| recovery does not sync the log that it read | 8 | P3 |
+| the header file is not synced | 4 | P3 |
+
+All 36 are caught. The early-message mutation and the 11 marked \* survived the first 400 seeds of the first simulator, although the unmodified code had already passed 10,000 seeds. These additions caught them:
+
+| addition | mutations caught |
+|---|---|
+| an altered duplicate directly after the original | duplicate check |
+| invalid views with the highest revision | view validity |
+| a quarter of the seeds run many short epochs with bare majorities, and split clusters in which a replica forgets its promise | best log, unverified quorum, both admission rules |
+| a restart must not lower a reported promise | promise before fsync |
+| a commit needs a majority that has reported the epoch as its `log_epoch` | older `log_epoch` |
+| valid inputs must never fail a slice | older view, job result |
+| scenarios that allow no retry | early messages, reused state |
+
+The promise mutation first removed only the deferral of the answer to an election. That survived 400 seeds and appears to be harmless, because a status reports only the synced promise, so it was extended to report the unsynced one. Two mutations only cost retries, which random runs cannot tell from the effect of faults; only the named scenarios catch them.
+
+## Fuzzing
+
+Each libFuzzer target ran for 20 s on one core without a failure: 0.2 million inputs for `data_directory`, and 1.7 to 24 million for each of the other eight.
