@@ -120,6 +120,7 @@ impl Coordinator {
             is_failed: false,
             runnable_since: None,
             is_executed: false,
+            stall_count: self.stall_timer.stall_count,
         });
         Ok(())
     }

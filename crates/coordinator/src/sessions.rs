@@ -23,6 +23,9 @@ pub(crate) struct Attempt {
     /// Since when nothing but this attempt's own work has delayed it.
     pub(crate) runnable_since: Option<Timestamp>,
     pub(crate) is_executed: bool,
+    /// The number of consecutive stalls before the attempt started. Later ones do not extend its
+    /// timeout, or the retries of a child could postpone the retry of its parent indefinitely.
+    pub(crate) stall_count: u32,
 }
 
 pub(crate) struct Session {

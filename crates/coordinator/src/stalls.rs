@@ -23,7 +23,7 @@ const OVERLOAD_FACTOR: u32 = 8;
 pub(crate) struct StallTimer {
     /// Moving average of the time from runnable to executed, per transaction.
     transaction_time: Duration,
-    stall_count: u32,
+    pub(crate) stall_count: u32,
     /// The shards that were still computing at a timeout since the last completed attempt.
     suspects: BTreeSet<u16>,
     last_poll: Timestamp,
@@ -161,7 +161,11 @@ impl Coordinator {
         let is_overloaded = attempt.is_executed || busy_shards.len() * 2 > shards.len();
         let timeout = (self.stall_timer.estimate_duration(attempt) * 4)
             .max(self.options.min_attempt_timeout)
-            * (1 << self.stall_timer.stall_count.min(MAX_BACKOFF_EXPONENT))
+            * (1 << self
+                .stall_timer
+                .stall_count
+                .min(attempt.stall_count)
+                .min(MAX_BACKOFF_EXPONENT))
             * if is_overloaded { OVERLOAD_FACTOR } else { 1 };
         if elapsed < timeout {
             return;

@@ -213,3 +213,42 @@ fn election_proceeds_without_the_longest_log_if_its_replica_serves_no_peer() {
     let coverage = assert_scenario_passes(scenario, &["check.progress_under_faults"]);
     assert!(coverage.get_count("node.elections") > 2 * SEED_COUNT);
 }
+
+/// P5: only a retry gives the block to the replica that must replace the one with the stalled log.
+#[test]
+fn retries_of_later_blocks_do_not_postpone_the_retry_of_the_lowest() {
+    let drop_outputs = FaultKind::affect_links(
+        NodeSet::Shards,
+        FrameFilter::Kind("output"),
+        FrameAction::Drop,
+    );
+    let faults = vec![
+        Fault::new(millis(0), millis(40), name_replica(0, 0), drop_outputs),
+        Fault::new(
+            millis(39),
+            millis(1),
+            NodeSet::Shards,
+            FaultKind::Crash(DiskOutcome::Intact),
+        ),
+        Fault::new(
+            millis(0),
+            Fault::WHOLE_PHASE,
+            name_replica(0, 1),
+            FaultKind::StallJobs(Some(JobClass::Log)),
+        ),
+        Fault::new(
+            millis(30),
+            Fault::WHOLE_PHASE,
+            name_replica(0, 1),
+            FaultKind::StallJobs(Some(JobClass::Critical)),
+        ),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(100), faults);
+    scenario.client.interval = millis(15);
+    scenario.client.window = 16;
+    scenario.phases[1].required_block_count = 10;
+    assert_scenario_passes(
+        scenario,
+        &["check.progress_under_faults", "node.attempt_retries"],
+    );
+}
