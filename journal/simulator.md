@@ -18,13 +18,16 @@ A profile of 100 seeds is flat: BLAKE3 7%, `memmove` 6%, the lineage search 4%, 
 
 ## Bugs found in the system
 
-All three stop progress. No seed produced a wrong answer or lost a commit.
+All four stop progress. No seed produced a wrong answer or lost a commit.
 
 | bug | frequency | cause | fix |
 |---|---|---|---|
 | A blocked data path stalled the cluster and caused a resend storm. | 62 of 1,000 seeds, with 37 million resends | Probes were acknowledged, so the link reported the peer as reachable and resent the lost message every round trip. | After 10 overtaken resends the peer is unreachable until that message arrives. A shard that cannot deliver to the coordinator gets no work. |
 | Work never left a majority of shards whose jobs hang. | 13 of 40,000 seeds | Most shards being busy counted as overload without end. | A second timeout quarantines them if a shard is idle. That fixed 6 of the first 9 seeds. In the other 3, a 0.5 s quarantine expired before the next timeout and slices alternated between hung shards, so quarantines are now renewed until a block executes. |
 | An election never finished although a majority was healthy. | 1 of 30,000 seeds (104375) | One replica alone held the last uncommitted blocks. It answered directives but served no catch-up request. | After 1 s the coordinator elects again without that log, if the rest are a voting majority. |
+| The lowest block was not retried for a minute. | 1 of 100,000 seeds (85854) | It waited for one replica's stalled log while another had missed its output. Each retry of a child doubled the shared backoff, so the parent's timeout grew faster than it elapsed. | An attempt's timeout uses the backoff from when it started. |
+
+Each has a named regression test. After the last fix, `kiroa simulate --seeds 0..100000 --threads 12` passed in 397 s on a shared 32-core EPYC (48 ms of CPU a seed). It committed 2.5 million blocks in 76 simulated hours and checked 10.9 million read replies; 67,424 lost disks recovered. With debug assertions and overflow checks a seed costs 74 ms. The simulator's test suite takes 119 s on 2 cores.
 
 ## Wrong guesses in the simulator
 
