@@ -14,9 +14,14 @@ which `kiroa up` restarted the process, left no block above 250 ms.
 ## A conflict in the middle of a pipeline
 
 Blocks do not name their parent. If a file conflicts at a committed height, a pipelined client could
-send the first new height before the refusal arrives, and that block would commit. The submitter
-therefore reads the committed height when it starts, and sends nothing above it until every replayed
-block is acknowledged. This does not cover a conflict with another client's uncommitted block.
+send the first new height before the refusal arrives, and that block would commit. The first fix was
+in the Rust client, which held new heights back until its replays were answered. That left every other
+client exposed, and missed conflicts with another client's uncommitted block.
+
+The server now does it. Naming the previous block's hash in each request was considered and is not
+enough: block N can match while N-1 conflicts. Instead the stream asks the machine whether the block
+is now final and uncommitted, which it answers at once, and otherwise waits for the block's result
+before it reads the next one. New blocks stay pipelined; replays go one at a time.
 
 ## From the scheduled time to `received`
 

@@ -65,9 +65,6 @@ struct Submitter {
     pending: VecDeque<PendingBlock>,
     /// When the first pending block times out.
     deadline: Instant,
-    /// The committed height before the first submission. No later block is sent until every block
-    /// up to it is acknowledged, so nothing commits on top of a block that conflicts.
-    initial_height: Option<u64>,
 }
 
 impl Client {
@@ -96,7 +93,6 @@ impl Client {
             output: output.clone(),
             pending: VecDeque::new(),
             deadline: Instant::now(),
-            initial_height: None,
         };
         tokio::spawn(async move {
             tokio::select! {
@@ -119,10 +115,6 @@ impl Submitter {
                     return Ok(());
                 };
                 self.add_block(submission);
-            }
-            if self.initial_height.is_none() {
-                let status = self.client.wait_until_ready().await?;
-                self.initial_height = Some(status.committed.version.height);
             }
             let leader = timeout_at(self.deadline, self.client.find_leader()).await;
             let leader = leader.map_err(|_| self.client.create_timeout_error())??;
@@ -156,11 +148,7 @@ impl Submitter {
     }
 
     fn is_accepting(&self) -> bool {
-        let is_initial =
-            |block: &PendingBlock| Some(block.submission.get_height()) == self.initial_height;
-        self.is_input_open
-            && self.pending.len() < self.options.max_pending_blocks
-            && !self.pending.back().is_some_and(is_initial)
+        self.is_input_open && self.pending.len() < self.options.max_pending_blocks
     }
 
     fn restart_timeout(&mut self) {

@@ -9,7 +9,7 @@ use kiroa_types::{
     limits::{MAX_BLOCK_TRANSACTIONS, MAX_SLICES},
 };
 
-use crate::{Coordinator, commit::Requirement};
+use crate::{Coordinator, commit::Requirement, sessions::Session};
 
 /// Bound on the requests that await a response.
 const MAX_WAITERS: usize = 4096;
@@ -74,6 +74,12 @@ impl Coordinator {
         let condition = match request {
             Request::GetStatus => {
                 return outbox.send_response(id, Ok(Response::Status(self.describe_cluster())));
+            }
+            Request::IsPending { height, block_hash } => {
+                let is_pending = self
+                    .find_final_session(height)
+                    .is_some_and(|session| session.id.block_hash == block_hash);
+                return outbox.send_response(id, Ok(Response::IsPending(is_pending)));
             }
             _ if !self.is_active() => {
                 return outbox
@@ -207,6 +213,11 @@ impl Coordinator {
         }
     }
 
+    fn find_final_session(&self, height: u64) -> Option<&Session> {
+        let mut sessions = self.sessions.all.iter();
+        sessions.find(|session| session.is_final && session.id.height == height)
+    }
+
     fn get_final_tip(&self) -> StateVersion {
         self.sessions
             .find_final_tip()
@@ -226,12 +237,7 @@ impl Coordinator {
         if height <= self.history.committed_height() {
             return Some(Ok(condition));
         }
-        let existing = self
-            .sessions
-            .all
-            .iter()
-            .find(|session| session.is_final && session.id.height == height)?
-            .id;
+        let existing = self.find_final_session(height)?.id;
         Some(if existing.block_hash == block.hash() {
             self.sessions
                 .insert_block(existing.base_version, block.clone(), true)
@@ -356,18 +362,12 @@ impl Coordinator {
             Condition::Committed {
                 height,
                 expectation,
-            } if height > self.history.committed_height() => {
-                let session = self
-                    .sessions
-                    .all
-                    .iter()
-                    .find(|session| session.is_final && session.id.height == height)?;
-                session
-                    .missing_batch
-                    .clone()
-                    .filter(|_| !matches!(expectation, Expectation::Any))
-                    .map(Err)
-            }
+            } if height > self.history.committed_height() => self
+                .find_final_session(height)?
+                .missing_batch
+                .clone()
+                .filter(|_| !matches!(expectation, Expectation::Any))
+                .map(Err),
             Condition::Committed {
                 height,
                 expectation,

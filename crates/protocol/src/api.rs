@@ -114,6 +114,14 @@ pub enum Request {
         /// The lowest height to drop.
         height: u64,
     },
+    /// Whether this block is final and not yet committed. Answered at once by
+    /// [`Response::IsPending`].
+    IsPending {
+        /// The block's height.
+        height: u64,
+        /// The block's hash.
+        block_hash: Hash,
+    },
     /// Answered by [`Response::Status`], also on a standby.
     GetStatus,
     /// Answered by [`Response::Result`].
@@ -139,6 +147,8 @@ pub enum Response {
     Result(BlockResult),
     /// The number of proposals dropped.
     Abandoned(usize),
+    /// Whether the block awaits its commit.
+    IsPending(bool),
     /// The coordinator's view of the cluster.
     Status(ClusterStatus),
     /// Records at a committed version.

@@ -1,8 +1,10 @@
 //! The client library against a running cluster.
 
 use futures::{StreamExt, TryStreamExt};
+use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{ApiError, Client, ClientError, Commit, Submission, SubmitOptions};
 use kiroa_ledger::RecordId;
+use kiroa_protocol::api::BlockContent;
 use kiroa_types::{Block, BlockContext, Hash, NodeId};
 use serde_json::json;
 
@@ -113,4 +115,37 @@ async fn finalizing_one_of_two_rival_proposals_commits_only_that_one() {
         .unwrap();
     assert_eq!(client.abandon_proposals(2).await.unwrap(), 1);
     fixture.assert_height(1);
+}
+
+#[tokio::test]
+async fn no_block_commits_after_a_refusal_on_its_stream() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    fixture.submit_prefix(3);
+    let channel = fixture.open_client().get_channel(NodeId::Coordinator(0));
+    let mut coordinator = CoordinatorClient::new(channel.unwrap());
+    for conflict_index in 0..3 {
+        let mut blocks = fixture.vector.blocks.clone();
+        let context = BlockContext {
+            fee_recipient: [7; 32],
+            ..*blocks[conflict_index].context()
+        };
+        let batches: Vec<_> = blocks[conflict_index].iter_batches().collect();
+        blocks[conflict_index] = Block::from_batches(context, &batches).unwrap();
+        let requests = blocks.into_iter().map(|block| SubmitRequest {
+            block: Some(BlockContent::Full(block).into()),
+            acknowledged_height: 0,
+        });
+        let response = coordinator.submit_blocks(futures::stream::iter(requests));
+        let results: Vec<_> = response.await.unwrap().into_inner().collect().await;
+        let error = results[conflict_index].as_ref().unwrap_err();
+        assert!(error.message().contains("conflicting block"), "{error}");
+    }
+    // Height 4 is still free only if no stream got its own block 4 accepted.
+    let context = BlockContext {
+        height: 4,
+        fee_recipient: [7; 32],
+    };
+    let block = Block::from_batches(context, &[] as &[&[u8]]).unwrap();
+    let commit = commit_block(&fixture.open_client(), block.into()).await;
+    assert_eq!(commit.result.header.version.height, 4);
 }

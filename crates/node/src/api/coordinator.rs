@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
+    future::{self, BoxFuture},
     stream::{self, BoxStream},
 };
 use kiroa_api::{
@@ -17,7 +18,7 @@ use kiroa_coordinator::Coordinator;
 use kiroa_protocol::api::{self, ApiError, BlockContent, HashedBlock};
 use kiroa_types::{Block, Hash, limits::MAX_LIVE_SESSIONS};
 use rayon::prelude::*;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming, server::NamedService, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
@@ -31,7 +32,7 @@ const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 
 type Answer = Result<api::Response, ApiError>;
 type ResultStream = BoxStream<'static, Result<proto::BlockResult, Status>>;
-type PendingResult = Result<oneshot::Receiver<Answer>, Status>;
+type PendingResult = Result<BoxFuture<'static, Result<proto::BlockResult, Status>>, Status>;
 
 impl Role for Coordinator {
     fn add_service(routes: Routes, service: Service<Self>, max_request_bytes: usize) -> Routes {
@@ -105,17 +106,24 @@ fn convert_request(
 }
 
 impl Service<Coordinator> {
+    /// Returns once the block is known to be part of the chain, or refused. A block does not name
+    /// its parent, so the stream's next block must not reach the machine before that.
     async fn submit_block(&self, message: proto::SubmitRequest) -> PendingResult {
         let (block, byte_count) = parse_block(message.block)?;
-        let acknowledged_height = message.acknowledged_height;
-        self.send_command(
-            api::Request::Submit {
-                block,
-                acknowledged_height,
-            },
-            byte_count,
-        )
-        .await
+        let query = api::Request::IsPending {
+            height: block.content().context().height,
+            block_hash: block.hash(),
+        };
+        let request = api::Request::Submit {
+            block,
+            acknowledged_height: message.acknowledged_height,
+        };
+        let answer = self.send_command(request, byte_count).await?;
+        let result = async { convert_answer(answer.await.map_err(report_stop)?) };
+        Ok(match self.driver.send_request(query, None).await {
+            Ok(Ok(api::Response::IsPending(true))) => result.boxed(),
+            _ => future::ok(result.await?).boxed(),
+        })
     }
 
     /// Reads a block only when `pending` has room, so HTTP/2 flow control slows the client.
@@ -175,10 +183,7 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
             let Some(pending) = receiver.recv().await else {
                 return Ok(None);
             };
-            Ok(Some((
-                convert_answer(pending?.await.map_err(report_stop)?)?,
-                receiver,
-            )))
+            Ok(Some((pending?.await?, receiver)))
         });
         Ok(results.boxed().into())
     }
