@@ -1,5 +1,6 @@
 //! The `kiroa` command.
 
+mod chaos;
 mod commands;
 mod faults;
 mod harness;

@@ -1,6 +1,7 @@
 //! One module for each subcommand, each with `Arguments` and `run`.
 
 mod bench;
+mod chaos;
 mod demo;
 mod generate;
 mod get;
@@ -29,6 +30,7 @@ pub(crate) enum Command {
     Generate(generate::Arguments),
     Reference(reference::Arguments),
     Bench(bench::Arguments),
+    Chaos(chaos::Arguments),
     Simulate(simulate::Arguments),
 }
 
@@ -56,6 +58,7 @@ impl Command {
             Self::Generate(arguments) => generate::run(arguments),
             Self::Reference(arguments) => reference::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Chaos(arguments) => chaos::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
         }
     }

@@ -17,8 +17,9 @@ pub(crate) use block_set::{BlockSet, BlockSetArguments};
 pub(crate) use interrupt::{run_blocking, run_interruptible};
 pub(crate) use load::{BlockRecord, LoadArguments, drive_load};
 pub(crate) use monitor::NodeHistory;
-pub(crate) use report::Distribution;
-pub(crate) use run::{RunArguments, Session};
+pub(crate) use report::{Distribution, Report};
+pub(crate) use run::{FaultMark, Measurement, RunArguments, Session};
+pub(crate) use summary::Section;
 pub(crate) use test_cluster::{ClusterArguments, TestCluster};
 
 use std::time::Duration;

@@ -145,6 +145,8 @@ pub(crate) struct Report {
     pub(crate) transactions_per_second: f64,
     pub(crate) latency_ms: Distribution,
     pub(crate) blocks_over_300_ms: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) chaos: Option<crate::chaos::Findings>,
 }
 
 fn get_role(node: NodeId) -> &'static str {
@@ -298,6 +300,7 @@ impl Report {
             description: fault.description.clone(),
         });
         Self {
+            chaos: None,
             blocks: blocks.collect(),
             faults: faults.collect(),
             traffic: summarize_traffic(&counters),

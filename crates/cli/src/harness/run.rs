@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::stream;
+use futures::{StreamExt, stream};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_ledger::Genesis;
 use kiroa_protocol::Stage;
@@ -225,6 +225,15 @@ impl Session {
     /// Performs the timed run, and passes each committed block to `observe_record`.
     pub(crate) async fn measure_load(
         &self,
+        observe_record: impl FnMut(&BlockRecord),
+    ) -> Result<Measurement> {
+        (self.measure_load_until(std::future::pending::<()>(), observe_record)).await
+    }
+
+    /// Like [`Self::measure_load`], but takes no further block once `stop` completes.
+    pub(crate) async fn measure_load_until(
+        &self,
+        stop: impl Future,
         mut observe_record: impl FnMut(&BlockRecord),
     ) -> Result<Measurement> {
         let blocks = &self.block_set.blocks[self.initial_height..];
@@ -233,7 +242,7 @@ impl Session {
         let monitor = Monitor::start(&self.client).await;
         let (started_at, unix_time) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
         let mut records = Vec::with_capacity(blocks.len());
-        let stream = stream::iter(blocks.iter().cloned().map(Ok));
+        let stream = stream::iter(blocks.to_vec()).map(Ok).take_until(stop);
         let result = drive_load(&self.client, stream, self.arguments.load, |record| {
             progress.inc(1);
             observe_record(&record);

@@ -6,6 +6,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use indicatif::{DecimalBytes, HumanCount};
 
 use super::report::Report;
+use crate::chaos::Findings;
 
 const AGES: [&str; 7] = ["0", "1", "2", "3", "4", "5", "6"];
 
@@ -101,6 +102,7 @@ impl Report {
         ];
         lines
             .into_iter()
+            .chain(self.chaos.iter().flat_map(Findings::list_headlines))
             .filter(|(_, text)| !text.is_empty())
             .collect()
     }
@@ -215,14 +217,16 @@ impl Report {
     }
 
     /// Returns the detailed tables.
-    pub(crate) fn list_sections(&self) -> [Section; 5] {
-        [
+    pub(crate) fn list_sections(&self) -> Vec<Section> {
+        let mut sections = vec![
             self.describe_shards(),
             self.describe_fence(),
             self.describe_traffic(),
             self.describe_roles(),
             self.describe_stages(),
-        ]
+        ];
+        sections.extend(self.chaos.iter().map(Findings::describe_faults));
+        sections
     }
 
     /// Formats [`Self::list_headlines`] for a terminal.
@@ -234,19 +238,23 @@ impl Report {
     }
 }
 
+impl fmt::Display for Section {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut table = Table::new();
+        table
+            .load_style(presets::NOTHING)
+            .set_header(self.header)
+            .add_rows(&self.rows);
+        for column in table.column_iter_mut().skip(1) {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+        writeln!(formatter, "{}\n{}\n", self.title, table.trim_fmt())
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for section in self.list_sections() {
-            let mut table = Table::new();
-            table
-                .load_style(presets::NOTHING)
-                .set_header(section.header)
-                .add_rows(section.rows);
-            for column in table.column_iter_mut().skip(1) {
-                column.set_cell_alignment(CellAlignment::Right);
-            }
-            writeln!(formatter, "{}\n{}\n", section.title, table.trim_fmt())?;
-        }
+        (self.list_sections().iter()).try_for_each(|section| section.fmt(formatter))?;
         formatter.write_str(&self.format_headlines())
     }
 }
