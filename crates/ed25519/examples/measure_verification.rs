@@ -1,6 +1,6 @@
 //! Prints the cost of verification on one core, by chunk size, failure rate and group size.
 //!
-//! `cargo run --release -p kiroa-ed25519 --example measure_verification [portable]`
+//! `cargo run --release -p kiroa-ed25519 --example measure_verification [BACKEND]`
 
 use std::time::Instant;
 
@@ -22,12 +22,11 @@ fn measure_microseconds(mut run: impl FnMut()) -> f64 {
 }
 
 fn main() {
-    let is_portable = std::env::args().any(|argument| argument == "portable");
-    let backend = if is_portable {
-        Backend::PORTABLE
-    } else {
-        Backend::detect()
-    };
+    let backend = std::env::args()
+        .nth(1)
+        .map_or_else(Backend::detect, |name| {
+            name.parse().expect("invalid BACKEND")
+        });
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let seeds: Vec<[u8; 32]> = (0..SIGNATURE_COUNT).map(|_| rng.random()).collect();
     let (message, other_message) = ([7; 121], [8; 121]);

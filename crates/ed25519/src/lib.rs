@@ -5,16 +5,21 @@
 //! groups are divided until single signatures remain. The weights are a hash of the batch, so
 //! verdicts are deterministic; a group with an invalid signature passes with probability 2^-126.
 //!
-//! CPUs with AVX-512 IFMA use this crate's eight-lane arithmetic, selected at run time. Others use
-//! `curve25519-dalek`. Nothing here runs in constant time, so [`TestKey`] is for public seeds only.
+//! CPUs with AVX2 or AVX-512 use this crate's SIMD arithmetic, selected at run time; see
+//! [`Backend`]. Others use `curve25519-dalek`.
+//!
+//! Nothing here runs in constant time, so [`TestKey`] is for public seeds only.
 
-#[cfg(target_arch = "x86_64")]
-mod ifma;
+mod backend;
+mod kernel;
 mod portable;
 mod search;
 mod signing;
+#[cfg(target_arch = "x86_64")]
+mod simd;
 mod verifier;
 mod weights;
 
+pub use backend::{Backend, UnsupportedBackend};
 pub use signing::{TestKey, derive_test_keys, sign_messages};
-pub use verifier::{Backend, SignedMessage, Verifier, verify_signatures};
+pub use verifier::{SignedMessage, Verifier, verify_signatures};

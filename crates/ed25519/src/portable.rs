@@ -10,20 +10,38 @@ use sha2::{Digest, Sha512};
 
 use crate::{
     SignedMessage,
+    kernel::Kernel,
     search::Batch,
     weights::{derive_weights, has_canonical_response, sum_responses},
 };
 
-pub(crate) fn hash_message(parts: &[&[u8]; 4]) -> [u8; 64] {
+pub(crate) struct PortableKernel;
+
+impl Kernel for PortableKernel {
+    fn decode_batch<'a>(
+        &self,
+        items: &'a [SignedMessage<'a>],
+        verdicts: &mut [bool],
+    ) -> Box<dyn Batch + 'a> {
+        Box::new(PortableBatch::decode(items, verdicts))
+    }
+
+    fn hash_messages(&self, inputs: &[[&[u8]; 4]]) -> Vec<[u8; 64]> {
+        inputs.iter().map(hash_message).collect()
+    }
+
+    fn encode_base_multiples(&self, scalars: &[Scalar]) -> Vec<[u8; 32]> {
+        let encode = |scalar| EdwardsPoint::mul_base(scalar).compress().0;
+        scalars.iter().map(encode).collect()
+    }
+}
+
+fn hash_message(parts: &[&[u8]; 4]) -> [u8; 64] {
     parts
         .iter()
         .fold(Sha512::new(), Digest::chain_update)
         .finalize()
         .into()
-}
-
-pub(crate) fn encode_base_multiple(scalar: &Scalar) -> [u8; 32] {
-    EdwardsPoint::mul_base(scalar).compress().0
 }
 
 struct Equation {
@@ -45,7 +63,7 @@ impl Equation {
     }
 }
 
-pub(crate) struct PortableBatch<'a> {
+struct PortableBatch<'a> {
     items: &'a [SignedMessage<'a>],
     equations: Vec<Option<Equation>>,
     weights: Vec<u128>,
@@ -53,7 +71,7 @@ pub(crate) struct PortableBatch<'a> {
 
 impl<'a> PortableBatch<'a> {
     /// Decodes `items` and sets each verdict to whether its item decoded.
-    pub(crate) fn decode(items: &'a [SignedMessage<'a>], verdicts: &mut [bool]) -> Self {
+    fn decode(items: &'a [SignedMessage<'a>], verdicts: &mut [bool]) -> Self {
         let digests: Vec<_> = items
             .iter()
             .map(|item| hash_message(&item.get_challenge_input()))

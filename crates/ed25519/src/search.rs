@@ -34,7 +34,7 @@ fn divide_range(range: Range<usize>, part_size: usize) -> impl Iterator<Item = R
 
 /// Clears the verdict of every invalid signature, starting from groups of `group_size`.
 pub(crate) fn find_invalid_signatures(
-    batch: &mut impl Batch,
+    batch: &mut dyn Batch,
     group_size: usize,
     verdicts: &mut [bool],
 ) {

@@ -23,12 +23,12 @@ impl Backend {
     /// Expands `seeds` as RFC 8032 specifies.
     pub fn derive_test_keys(self, seeds: &[[u8; 32]]) -> Vec<TestKey> {
         let inputs: Vec<[&[u8]; 4]> = seeds.iter().map(|seed| [seed, &[][..], &[], &[]]).collect();
-        let digests = self.hash_messages(&inputs);
+        let digests = self.get_kernel().hash_messages(&inputs);
         let halves = || digests.iter().map(|digest| digest.as_chunks::<32>().0);
         let scalars: Vec<_> = halves()
             .map(|halves| Scalar::from_bytes_mod_order(clamp_integer(halves[0])))
             .collect();
-        let public_keys = self.encode_base_multiples(&scalars);
+        let public_keys = self.get_kernel().encode_base_multiples(&scalars);
         halves()
             .zip(scalars)
             .zip(public_keys)
@@ -43,7 +43,8 @@ impl Backend {
     /// Signs each message, given as two parts that are concatenated, as RFC 8032 specifies.
     pub fn sign_messages(self, requests: &[(&TestKey, [&[u8]; 2])]) -> Vec<[u8; 64]> {
         let hash_to_scalars = |inputs: Vec<[&[u8]; 4]>| -> Vec<_> {
-            self.hash_messages(&inputs)
+            self.get_kernel()
+                .hash_messages(&inputs)
                 .iter()
                 .map(Scalar::from_bytes_mod_order_wide)
                 .collect()
@@ -54,7 +55,7 @@ impl Backend {
                 .map(|(key, [head, tail])| [&key.nonce_prefix[..], head, tail, &[]])
                 .collect(),
         );
-        let commitments = self.encode_base_multiples(&nonces);
+        let commitments = self.get_kernel().encode_base_multiples(&nonces);
         let challenges = hash_to_scalars(
             requests
                 .iter()
@@ -74,12 +75,12 @@ impl Backend {
     }
 }
 
-/// Calls [`Backend::derive_test_keys`] on the fastest backend.
+/// Calls [`Backend::derive_test_keys`] on the selected backend.
 pub fn derive_test_keys(seeds: &[[u8; 32]]) -> Vec<TestKey> {
-    Backend::detect().derive_test_keys(seeds)
+    Backend::get_selected().derive_test_keys(seeds)
 }
 
-/// Calls [`Backend::sign_messages`] on the fastest backend.
+/// Calls [`Backend::sign_messages`] on the selected backend.
 pub fn sign_messages(requests: &[(&TestKey, [&[u8]; 2])]) -> Vec<[u8; 64]> {
-    Backend::detect().sign_messages(requests)
+    Backend::get_selected().sign_messages(requests)
 }

@@ -1,11 +1,9 @@
-//! Backend selection and the choice of the group size.
+//! Verification of any number of signatures, and the choice of the group size.
 
 use std::cell::RefCell;
 
-use crate::portable;
+use crate::{Backend, kernel::MAX_BATCH_SIZE, search::find_invalid_signatures};
 
-/// The most signatures that are decoded together; their points fit the L2 cache.
-pub(crate) const MAX_BATCH_SIZE: usize = 2048;
 /// Above this failure rate, group tests cost more than they save.
 const MAX_GROUP_TEST_RATE: f64 = 0.02;
 /// The failure rate is estimated over about this many recent signatures.
@@ -44,88 +42,18 @@ impl<'a> SignedMessage<'a> {
     }
 }
 
-/// An implementation of the curve arithmetic that this CPU supports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Backend {
-    /// True only if the CPU has AVX-512 IFMA and DQ.
-    has_ifma: bool,
-}
-
-impl Backend {
-    /// The backend that runs on every CPU.
-    pub const PORTABLE: Self = Self { has_ifma: false };
-
-    /// Returns the fastest backend of this CPU.
-    pub fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq") {
-            return Self { has_ifma: true };
-        }
-        Self::PORTABLE
-    }
-
-    /// Returns `avx512-ifma` or `portable`.
-    pub fn as_str(self) -> &'static str {
-        if self.has_ifma {
-            "avx512-ifma"
-        } else {
-            "portable"
-        }
-    }
-
-    /// Sets the verdicts of at most [`MAX_BATCH_SIZE`] items, and returns how many of them decoded
-    /// but failed their equation.
-    fn verify_batch(
-        self,
-        items: &[SignedMessage<'_>],
-        group_size: usize,
-        verdicts: &mut [bool],
-    ) -> usize {
-        #[cfg(target_arch = "x86_64")]
-        if self.has_ifma {
-            // SAFETY: `has_ifma` implies the target features.
-            let batch = unsafe { crate::ifma::IfmaBatch::decode(items, verdicts) };
-            return search_batch(batch, group_size, verdicts);
-        }
-        search_batch(
-            portable::PortableBatch::decode(items, verdicts),
-            group_size,
-            verdicts,
-        )
-    }
-
-    /// Returns the SHA-512 digest of each concatenation.
-    pub(crate) fn hash_messages(self, inputs: &[[&[u8]; 4]]) -> Vec<[u8; 64]> {
-        #[cfg(target_arch = "x86_64")]
-        if self.has_ifma {
-            // SAFETY: `has_ifma` implies the target features.
-            return unsafe { crate::ifma::hash_messages(inputs) };
-        }
-        inputs.iter().map(portable::hash_message).collect()
-    }
-
-    /// Returns the encoded multiples of the base point.
-    pub(crate) fn encode_base_multiples(
-        self,
-        scalars: &[curve25519_dalek::Scalar],
-    ) -> Vec<[u8; 32]> {
-        #[cfg(target_arch = "x86_64")]
-        if self.has_ifma {
-            // SAFETY: `has_ifma` implies the target features.
-            return unsafe { crate::ifma::encode_base_multiples(scalars) };
-        }
-        scalars.iter().map(portable::encode_base_multiple).collect()
-    }
-}
-
-fn search_batch(
-    mut batch: impl crate::search::Batch,
+/// Sets the verdicts of at most [`MAX_BATCH_SIZE`] items, and returns how many of them decoded but
+/// failed their equation.
+fn verify_batch(
+    backend: Backend,
+    items: &[SignedMessage<'_>],
     group_size: usize,
     verdicts: &mut [bool],
 ) -> usize {
     let count_valid = |verdicts: &[bool]| verdicts.iter().filter(|is_valid| **is_valid).count();
+    let mut batch = backend.get_kernel().decode_batch(items, verdicts);
     let decoded_count = count_valid(verdicts);
-    crate::search::find_invalid_signatures(&mut batch, group_size, verdicts);
+    find_invalid_signatures(&mut *batch, group_size, verdicts);
     decoded_count - count_valid(verdicts)
 }
 
@@ -181,7 +109,7 @@ impl Verifier {
             let group_size = self
                 .fixed_group_size
                 .unwrap_or(choose_group_size(self.failure_rate));
-            let failure_count = self.backend.verify_batch(items, group_size, verdicts);
+            let failure_count = verify_batch(self.backend, items, group_size, verdicts);
             self.failure_rate = (self.failure_rate * RATE_WINDOW_SIZE + failure_count as f64)
                 / (RATE_WINDOW_SIZE + items.len() as f64);
         }
@@ -189,10 +117,13 @@ impl Verifier {
     }
 }
 
-/// Calls [`Verifier::verify_signatures`] on this thread's verifier, with the fastest backend.
+/// Calls [`Verifier::verify_signatures`] on this thread's verifier, with the selected backend.
 pub fn verify_signatures(items: &[SignedMessage<'_>]) -> Vec<bool> {
     thread_local! {
-        static VERIFIER: RefCell<Verifier> = RefCell::new(Verifier::new(Backend::detect()));
+        static VERIFIER: RefCell<Verifier> = RefCell::new(Verifier::new(Backend::PORTABLE));
     }
-    VERIFIER.with_borrow_mut(|verifier| verifier.verify_signatures(items))
+    VERIFIER.with_borrow_mut(|verifier| {
+        verifier.backend = Backend::get_selected();
+        verifier.verify_signatures(items)
+    })
 }

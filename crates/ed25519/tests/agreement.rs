@@ -124,7 +124,7 @@ fn check_cases(cases: &[Case]) -> usize {
             message: case.message.split_at(case.message.len() / 3).into(),
         })
         .collect();
-    for backend in [Backend::detect(), Backend::PORTABLE] {
+    for backend in Backend::list_supported() {
         let mut adaptive = Verifier::new(backend);
         assert_eq!(adaptive.verify_signatures(&items), expected, "{backend:?}");
         for (item, expected) in items.iter().zip(&expected).take(300) {
@@ -276,7 +276,7 @@ fn test_keys_sign_exactly_as_zebra_does() {
     let mut rng = ChaCha8Rng::seed_from_u64(6);
     let seeds: Vec<[u8; 32]> = (0..301).map(|_| rng.random()).collect();
     let message: Vec<u8> = (0..301).map(|_| rng.random()).collect();
-    for backend in [Backend::detect(), Backend::PORTABLE] {
+    for backend in Backend::list_supported() {
         let keys = backend.derive_test_keys(&seeds);
         let requests: Vec<_> = (0..)
             .zip(&keys)

@@ -120,6 +120,13 @@ impl<M: Machine> Driver<M> {
         self.resources.transport.collect_metrics(&mut metrics);
         self.resources.pools.collect_metrics(&mut metrics);
         metrics
+            .add_gauge(
+                "signature_backend",
+                "1 for the selected Ed25519 backend. Only shards verify signatures.",
+                1,
+            )
+            .add_label("backend", kiroa_ed25519::Backend::get_selected().as_str());
+        metrics
     }
 
     fn process_input(self: &Arc<Self>, handle_input: impl FnOnce(&mut Core<M>, Timestamp)) {

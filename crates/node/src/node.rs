@@ -12,6 +12,7 @@ use std::{
 
 use kiroa_config::{Cluster, Credentials, Identity};
 use kiroa_coordinator::Coordinator;
+use kiroa_ed25519::Backend;
 use kiroa_protocol::Endpoint;
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
@@ -196,6 +197,13 @@ impl Node {
                 ),
             ),
             NodeId::Shard(index) => {
+                let backend = settings
+                    .signatures
+                    .backend
+                    .unwrap_or_else(Backend::get_selected);
+                Backend::set_selected(backend);
+                tracing::info!(backend = backend.as_str(), "selected the signature backend");
+
                 started.start_machine(launch, Shard::new(topology, index, runtime, settings.shard))
             }
             NodeId::State { partition, replica } => {

@@ -4,6 +4,7 @@ use std::{fmt::Display, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use kiroa_config::{ConfigError, Tuning};
 use kiroa_coordinator::CoordinatorOptions;
+use kiroa_ed25519::Backend;
 use kiroa_protocol::LinkOptions;
 use kiroa_shard::ShardOptions;
 use kiroa_state_service::ReplicaOptions;
@@ -26,6 +27,21 @@ pub(crate) struct Settings {
     pub(crate) replica: ReplicaOptions,
     pub(crate) storage: kiroa_storage::Options,
     pub(crate) threads: ThreadOptions,
+    pub(crate) signatures: SignatureOptions,
+}
+
+/// The `[tuning.signatures]` table.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SignatureOptions {
+    /// `None` selects the fastest. Another backend gains nothing; set it only to measure how an
+    /// older CPU would run (`journal/signature-backends.md`).
+    pub(crate) backend: Option<Backend>,
+}
+
+fn parse_backend(text: &str) -> Result<Option<Backend>, String> {
+    text.parse::<Backend>()
+        .map(Some)
+        .map_err(|error| error.to_string())
 }
 
 fn parse_number<T: FromStr + PartialOrd + Display>(
@@ -94,6 +110,7 @@ define_settings! {
     storage.checkpoint_log_percent: parse_number(0..=10_000),
     storage.step_bytes: parse_number(1..=MAX_STEP_BYTES),
     storage.checkpoint_sync_bytes: parse_number(4096..=1 << 30),
+    signatures.backend: parse_backend(),
     threads.io_count: parse_number(0..=MAX_THREADS),
     threads.critical_count: parse_number(0..=MAX_THREADS),
     threads.bulk_count: parse_number(0..=MAX_THREADS),
@@ -149,6 +166,7 @@ mod tests {
             ("pipeline_depth", "section.name=value"),
             ("link.typo=1", "link.typo: the name is unknown"),
             ("coordinator.pipeline_depth=0", "from 1 to 32"),
+            ("signatures.backend=sse2", "portable] on this CPU"),
             ("link.probe_delay=5", "expected a duration"),
             ("shard.min_hedge_delay=1h", "above shard.max_hedge_delay"),
         ] {

@@ -61,6 +61,15 @@ impl NodeHistory {
             .map_or(0, |latest| latest.sum_values(name))
     }
 
+    /// Returns the last value of `label` on the metric `name`.
+    pub(crate) fn find_label(&self, name: &str, label: &str) -> Option<&String> {
+        let mut samples = self.latest.as_ref()?.samples.iter();
+        samples
+            .find(|sample| sample.name == name)?
+            .labels
+            .get(label)
+    }
+
     /// Iterates over the fence's message counts, each after its verdict and age labels.
     pub(crate) fn iter_fence_counts(&self) -> impl Iterator<Item = (&str, &str, u64)> {
         let series = self

@@ -98,6 +98,7 @@ pub(crate) struct RoleFigures {
 #[derive(Debug, Serialize)]
 pub(crate) struct ShardFigures {
     pub(crate) node: String,
+    pub(crate) signature_backend: Option<String>,
     pub(crate) prefetched_keys: u64,
     pub(crate) verified_transactions: u64,
     pub(crate) executed_transactions: u64,
@@ -243,6 +244,7 @@ fn summarize_roles(measurement: &Measurement) -> BTreeMap<&'static str, RoleFigu
 fn summarize_shard((node, history): (&NodeId, &NodeHistory)) -> Option<ShardFigures> {
     matches!(node, NodeId::Shard(_)).then(|| ShardFigures {
         node: node.to_string(),
+        signature_backend: history.find_label("signature_backend", "backend").cloned(),
         prefetched_keys: history.sum_counter("prefetched_keys"),
         verified_transactions: history.sum_counter("verified_transactions"),
         executed_transactions: history.sum_counter("executed_transactions"),

@@ -1,6 +1,6 @@
 //! The readable form of a [`Report`], shared by the terminal and the HTML page.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use comfy_table::{CellAlignment, Table, presets};
 use indicatif::{DecimalBytes, HumanCount};
@@ -47,6 +47,9 @@ impl Report {
             "coordinators {}, shards {}, partitions {}, replicas {}",
             setup.coordinators, setup.shards, setup.partitions, setup.replicas
         );
+        let backends: BTreeSet<_> = (self.shards.iter())
+            .filter_map(|shard| shard.signature_backend.as_deref())
+            .collect();
         let tuning = setup
             .tuning
             .iter()
@@ -67,6 +70,7 @@ impl Report {
         let lines = [
             ("workload", workload),
             ("cluster", cluster),
+            ("signatures", Vec::from_iter(backends).join(", ")),
             ("settings", settings.join(" ")),
             (
                 "preloaded",

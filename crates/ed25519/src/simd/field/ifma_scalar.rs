@@ -2,7 +2,10 @@
 
 use std::arch::x86_64::*;
 
-use super::lanes::{Vector, ZERO, convert_radix, splat};
+use super::ifma::{ZERO, splat};
+use crate::simd::vector::{Avx512Vector as Vector, WORD_OFFSETS, convert_radix};
+
+const LIMB_OFFSETS: [usize; 11] = [0, 52, 104, 156, 208, 260, 312, 364, 416, 468, 520];
 
 const ORDER: [u64; 5] = [
     0x2_631a_5cf5_d3ed,
@@ -74,7 +77,8 @@ impl MontgomeryScalar {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub(super) fn from_wide_words(words: &[Vector; 8]) -> Self {
-        let limbs: [Vector; 10] = convert_radix(words, 64, 52);
+        let mut limbs = [ZERO; 10];
+        convert_radix(words, &WORD_OFFSETS, &mut limbs, &LIMB_OFFSETS);
         let mut sum = multiply_limbs(&limbs[..5], &R_SQUARED.map(splat));
         let high = multiply_limbs(&limbs[5..], &R_CUBED.map(splat));
         for index in 0..5 {
@@ -88,75 +92,14 @@ impl MontgomeryScalar {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub(super) fn multiply_to_words(&self, factor: [Vector; 2]) -> [Vector; 4] {
-        let factor = convert_radix(&[factor[0], factor[1], ZERO, ZERO], 64, 52);
-        convert_radix(&multiply_limbs(&self.0, &factor), 52, 64)
-    }
-}
-
-/// An upper bound on the bit length of a reduced scalar.
-pub(super) const SCALAR_BITS: u32 = 253;
-
-/// Reads scalars as signed digits from -2^(window_bits - 1) to 2^(window_bits - 1) - 1.
-///
-/// Adding 2^(window_bits - 1) at every window makes the digits independent of each other.
-#[derive(Clone, Copy)]
-pub(super) struct DigitCodec {
-    window_bits: u32,
-    bias: [u64; 5],
-}
-
-/// A scalar plus the bias of a [`DigitCodec`], in little-endian bytes.
-pub(super) type BiasedScalar = [u8; 40];
-
-impl DigitCodec {
-    /// `window_bits` is 2 to 9.
-    pub(super) const fn new(window_bits: u32) -> Self {
-        let (mut bias, mut bit) = ([0; 5], window_bits as usize - 1);
-        while bit < 320 {
-            bias[bit / 64] |= 1 << (bit % 64);
-            bit += window_bits as usize;
-        }
-        Self { window_bits, bias }
-    }
-
-    /// Returns the number of digits of a scalar below 2^`scalar_bits`.
-    pub(super) const fn count_windows(&self, scalar_bits: u32) -> usize {
-        (scalar_bits + 2).div_ceil(self.window_bits) as usize
-    }
-
-    /// Returns the largest magnitude of a digit.
-    pub(super) const fn get_max_magnitude(&self) -> usize {
-        1 << (self.window_bits - 1)
-    }
-
-    #[inline]
-    pub(super) fn add_bias(&self, words: &[u64; 4]) -> BiasedScalar {
-        let (mut bytes, mut carry) = ([0; 40], false);
-        for (index, chunk) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
-            let sum;
-            (sum, carry) = self.bias[index].carrying_add(*words.get(index).unwrap_or(&0), carry);
-            *chunk = sum.to_le_bytes();
-        }
-        bytes
-    }
-
-    #[inline]
-    pub(super) fn get_digit(&self, scalar: &BiasedScalar, window: usize) -> i32 {
-        let bit = window * self.window_bits as usize;
-        let byte = bit / 8 % 32;
-        let bits = i32::from(u16::from_le_bytes([scalar[byte], scalar[byte + 1]])) >> (bit % 8);
-        (bits & ((1 << self.window_bits) - 1)) - self.get_max_magnitude() as i32
-    }
-
-    /// Returns the digit magnitudes of eight scalars, and the mask of the negative digits.
-    #[inline]
-    pub(super) fn get_digits(&self, scalars: &[BiasedScalar; 8], window: usize) -> ([u64; 8], u8) {
-        let (mut magnitudes, mut negative_mask) = ([0; 8], 0);
-        for lane in 0..8 {
-            let digit = self.get_digit(&scalars[lane], window);
-            magnitudes[lane] = digit.unsigned_abs().into();
-            negative_mask |= u8::from(digit < 0) << lane;
-        }
-        (magnitudes, negative_mask)
+        let (mut limbs, mut words) = ([ZERO; 5], [ZERO; 4]);
+        convert_radix(&factor, &WORD_OFFSETS, &mut limbs, &LIMB_OFFSETS);
+        convert_radix(
+            &multiply_limbs(&self.0, &limbs),
+            &LIMB_OFFSETS,
+            &mut words,
+            &WORD_OFFSETS,
+        );
+        words
     }
 }

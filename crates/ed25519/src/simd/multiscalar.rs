@@ -8,11 +8,12 @@
 use std::ops::Range;
 
 use super::{
-    lanes::from_array,
-    point::{Addend, AddendRow, Point},
-    scalar::{BiasedScalar, DigitCodec, SCALAR_BITS},
+    digits::{BiasedScalar, DigitCodec, SCALAR_BITS},
+    field::Field,
+    point::{Addend, Point},
+    vector::MAX_LANE_COUNT,
 };
-use crate::{verifier::MAX_BATCH_SIZE, weights::WEIGHT_BITS};
+use crate::{kernel::MAX_BATCH_SIZE, weights::WEIGHT_BITS};
 
 const MAX_WINDOW_BITS: u32 = 9;
 const MAX_LIST_COUNT: usize = (1 << (MAX_WINDOW_BITS - 1)) + 1;
@@ -26,9 +27,8 @@ const _: () = assert!(4 * MAX_BATCH_SIZE < END_OF_LIST as usize);
 
 /// The terms of a batch. Signature `index` has term `2 * index`, its public key with a full scalar,
 /// and term `2 * index + 1`, its commitment with a weight.
-#[derive(Default)]
-pub(super) struct Terms {
-    pub(super) points: Vec<AddendRow>,
+pub(super) struct Terms<F: Field> {
+    pub(super) points: Vec<F::AddendRow>,
     pub(super) scalars: Vec<[u64; 4]>,
 }
 
@@ -77,75 +77,77 @@ fn choose_window_bits(signature_count: usize) -> u32 {
         .unwrap_or(MAX_WINDOW_BITS)
 }
 
-/// Runs up to eight tasks. `saved_sums` has one entry for each nonzero magnitude.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn run_tasks(points: &[AddendRow], tasks: &[TermLists], saved_sums: &mut [Point]) -> Point {
-    // A finished or unused lane keeps adding term 0, and its sum is no longer saved.
-    let (mut links, mut magnitudes) = ([0; 8], [saved_sums.len(); 8]);
-    let (mut active_mask, mut ended_mask) = (0u8, 0u8);
-    for (lane, task) in tasks.iter().enumerate() {
-        links[lane] = task.heads[saved_sums.len()];
-        active_mask |= 1 << lane;
-        ended_mask |= u8::from(links[lane] == END_OF_LIST) << lane;
-    }
-    let mut sum = Point::IDENTITY;
-    loop {
-        while ended_mask != 0 {
-            let lane = ended_mask.trailing_zeros() as usize % 8;
-            magnitudes[lane] -= 1;
-            saved_sums[magnitudes[lane]].copy_lanes(1 << lane, &sum);
-            let is_finished = magnitudes[lane] == 0;
-            links[lane] = if is_finished {
-                0
-            } else {
-                tasks[lane].heads[magnitudes[lane]]
-            };
-            active_mask &= !(u8::from(is_finished) << lane);
-            ended_mask &= !(u8::from(links[lane] != END_OF_LIST) << lane);
-        }
-        if active_mask == 0 {
-            break;
-        }
-        let addend = Addend::from_rows(links.map(|link| &points[usize::from(link / 2)]));
-        let mut negative_mask = 0;
-        for (lane, task) in tasks.iter().enumerate().take(8) {
-            negative_mask |= (links[lane] as u8 & 1) << lane;
-            let is_active = active_mask >> lane & 1 == 1;
-            links[lane] = if is_active {
-                task.successors[usize::from(links[lane] / 2)]
-            } else {
-                0
-            };
-            ended_mask |= u8::from(links[lane] == END_OF_LIST) << lane;
-        }
-        sum.add_affine(&addend, negative_mask);
-    }
-    let mut total = saved_sums[0];
-    for saved_sum in &saved_sums[1..] {
-        total.add(saved_sum);
-    }
-    total
+/// Runs at most one task in each lane. `saved_sums` has one entry for each nonzero magnitude.
+fn run_tasks<F: Field>(
+    points: &[F::AddendRow],
+    tasks: &[TermLists],
+    saved_sums: &mut [Point<F>],
+) -> Point<F> {
+    F::call_with_features(
+        #[inline(always)]
+        || {
+            // A finished or unused lane keeps adding term 0, and its sum is no longer saved.
+            let (mut links, mut magnitudes) =
+                ([0; MAX_LANE_COUNT], [saved_sums.len(); MAX_LANE_COUNT]);
+            let (mut active_mask, mut ended_mask) = (0u8, 0u8);
+            for (lane, task) in tasks.iter().enumerate() {
+                links[lane] = task.heads[saved_sums.len()];
+                active_mask |= 1 << lane;
+                ended_mask |= u8::from(links[lane] == END_OF_LIST) << lane;
+            }
+            let mut sum = Point::identity();
+            loop {
+                while ended_mask != 0 {
+                    let lane = ended_mask.trailing_zeros() as usize % F::LANE_COUNT;
+                    magnitudes[lane] -= 1;
+                    saved_sums[magnitudes[lane]].copy_lane(lane, &sum);
+                    let is_finished = magnitudes[lane] == 0;
+                    links[lane] = if is_finished {
+                        0
+                    } else {
+                        tasks[lane].heads[magnitudes[lane]]
+                    };
+                    active_mask &= !(u8::from(is_finished) << lane);
+                    ended_mask &= !(u8::from(links[lane] != END_OF_LIST) << lane);
+                }
+                if active_mask == 0 {
+                    break;
+                }
+                let addend = Addend::from_rows(|lane| &points[usize::from(links[lane] / 2)]);
+                let mut negative_mask = 0;
+                for (lane, task) in tasks.iter().enumerate().take(F::LANE_COUNT) {
+                    negative_mask |= (links[lane] as u8 & 1) << lane;
+                    let is_active = active_mask >> lane & 1 == 1;
+                    links[lane] = if is_active {
+                        task.successors[usize::from(links[lane] / 2)]
+                    } else {
+                        0
+                    };
+                    ended_mask |= u8::from(links[lane] == END_OF_LIST) << lane;
+                }
+                sum.add_affine(&addend, negative_mask);
+            }
+            let mut total = saved_sums[0];
+            for saved_sum in &saved_sums[1..] {
+                total.add(saved_sum);
+            }
+            total
+        },
+    )
 }
 
-/// Returns the results of the eight tasks from `first_task` on; task `index` is in lane `index % 8`
-/// of `results[index / 8]`.
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn load_results(results: &[Point], first_task: usize) -> Point {
-    let offset = first_task % 8;
-    let mut point = results[first_task / 8];
-    if let Some(next) = results.get(first_task / 8 + 1) {
-        point.copy_lanes((1 << offset) - 1, next);
-    }
-    point.permute_lanes(from_array(std::array::from_fn(|lane| {
-        (lane + offset) as u64
-    })))
+/// Returns the results of the tasks from `first_task` on; `results` has one task in each lane.
+#[inline(always)]
+fn load_results<F: Field>(results: &[Point<F>], first_task: usize) -> Point<F> {
+    let low = &results[first_task / F::LANE_COUNT];
+    let high = results.get(first_task / F::LANE_COUNT + 1).unwrap_or(low);
+    Point::extract_lanes(low, high, first_task % F::LANE_COUNT)
 }
 
-/// Returns the sum of the terms of each of `groups`, eight groups in each point. `groups` are
+/// Returns the sum of the terms of each of `groups`, one group in each lane. `groups` are
 /// ranges of signatures, of about equal size, and there is at least one.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn sum_groups(terms: &Terms, groups: &[Range<usize>]) -> Vec<Point> {
+#[inline(always)]
+pub(super) fn sum_groups<F: Field>(terms: &Terms<F>, groups: &[Range<usize>]) -> Vec<Point<F>> {
     let window_bits =
         choose_window_bits(groups.iter().map(Range::len).sum::<usize>() / groups.len());
     let codec = DigitCodec::new(window_bits);
@@ -163,12 +165,12 @@ pub(super) fn sum_groups(terms: &Terms, groups: &[Range<usize>]) -> Vec<Point> {
             heads: [END_OF_LIST; MAX_LIST_COUNT],
             successors: vec![END_OF_LIST; scalars.len()]
         };
-        8
+        F::LANE_COUNT
     ];
-    let mut saved_sums = vec![Point::IDENTITY; codec.get_max_magnitude()];
-    let mut results = Vec::with_capacity(task_count.div_ceil(8));
-    for first_task in (0..task_count).step_by(8) {
-        let lists = &mut lists[..(task_count - first_task).min(8)];
+    let mut saved_sums = vec![Point::<F>::identity(); codec.get_max_magnitude()];
+    let mut results = Vec::with_capacity(task_count.div_ceil(F::LANE_COUNT));
+    for first_task in (0..task_count).step_by(F::LANE_COUNT) {
+        let lists = &mut lists[..(task_count - first_task).min(F::LANE_COUNT)];
         for (task, lists) in (first_task..).zip(lists.iter_mut()) {
             let (window, group) = (task / groups.len(), &groups[task % groups.len()]);
             // The weights have no digit in the upper windows.
@@ -187,8 +189,8 @@ pub(super) fn sum_groups(terms: &Terms, groups: &[Range<usize>]) -> Vec<Point> {
         }
         results.push(run_tasks(&terms.points, lists, &mut saved_sums));
     }
-    let mut sums = Vec::with_capacity(groups.len().div_ceil(8));
-    for first_group in (0..groups.len()).step_by(8) {
+    let mut sums = Vec::with_capacity(groups.len().div_ceil(F::LANE_COUNT));
+    for first_group in (0..groups.len()).step_by(F::LANE_COUNT) {
         let get_first_task = |window: usize| window * groups.len() + first_group;
         let mut sum = load_results(&results, get_first_task(window_count - 1));
         for window in (0..window_count - 1).rev() {

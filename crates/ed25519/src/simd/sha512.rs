@@ -1,8 +1,6 @@
-//! SHA-512 (FIPS 180-4) of eight messages at a time.
+//! SHA-512 (FIPS 180-4) of one message in each lane.
 
-use std::arch::x86_64::*;
-
-use super::lanes::{Vector, ZERO, from_array, splat, to_array, transpose};
+use super::vector::{MAX_LANE_COUNT, Vector, extract_words};
 
 const BLOCK_BYTES: usize = 128;
 
@@ -36,71 +34,58 @@ const ROUND_CONSTANTS: [u64; 80] = [
     0x4cc5_d4be_cb3e_42b6, 0x597f_299c_fc65_7e2a, 0x5fcb_6fab_3ad6_faec, 0x6c44_198c_4a47_5817,
 ];
 
-/// Truth tables for `vpternlogq`.
-const XOR: i32 = 0x96;
-const CHOOSE: i32 = 0xca;
-const MAJORITY: i32 = 0xe8;
-
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn xor_rotations<const FIRST: i32, const SECOND: i32>(word: Vector, third: Vector) -> Vector {
-    _mm512_ternarylogic_epi64::<XOR>(
-        _mm512_ror_epi64::<FIRST>(word),
-        _mm512_ror_epi64::<SECOND>(word),
-        third,
-    )
+#[inline(always)]
+fn xor_rotations<V: Vector>(word: V, first: usize, second: usize, third: V) -> V {
+    word.rotate_right(first)
+        .xor(word.rotate_right(second))
+        .xor(third)
 }
 
 /// Runs round `index` of 16. The working variables rotate through `state` instead of moving.
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn run_round(state: &mut [Vector; 8], index: usize, input: Vector) {
+#[inline(always)]
+fn run_round<V: Vector>(state: &mut [V; 8], index: usize, input: V) {
     let [a, b, c, d, e, f, g, h] = std::array::from_fn(|variable| (variable + 16 - index) % 8);
-    let choice = _mm512_ternarylogic_epi64::<CHOOSE>(state[e], state[f], state[g]);
-    let sigma_e = xor_rotations::<14, 18>(state[e], _mm512_ror_epi64::<41>(state[e]));
-    let sum = _mm512_add_epi64(
-        _mm512_add_epi64(_mm512_add_epi64(state[h], input), choice),
-        sigma_e,
-    );
-    let majority = _mm512_ternarylogic_epi64::<MAJORITY>(state[a], state[b], state[c]);
-    let sigma_a = xor_rotations::<28, 34>(state[a], _mm512_ror_epi64::<39>(state[a]));
-    state[d] = _mm512_add_epi64(state[d], sum);
-    state[h] = _mm512_add_epi64(sum, _mm512_add_epi64(majority, sigma_a));
+    let choice = state[f].xor(state[g]).and(state[e]).xor(state[g]);
+    let sigma_e = xor_rotations(state[e], 14, 18, state[e].rotate_right(41));
+    let sum = state[h].add(input).add(choice).add(sigma_e);
+    let majority = state[a]
+        .xor(state[b])
+        .and(state[b].xor(state[c]))
+        .xor(state[b]);
+    let sigma_a = xor_rotations(state[a], 28, 34, state[a].rotate_right(39));
+    state[d] = state[d].add(sum);
+    state[h] = sum.add(majority.add(sigma_a));
 }
 
 /// Replaces schedule word `index` by the one 16 rounds later.
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn advance_schedule(schedule: &mut [Vector; 16], index: usize) {
+#[inline(always)]
+fn advance_schedule<V: Vector>(schedule: &mut [V; 16], index: usize) {
     let (early, late) = (schedule[(index + 1) % 16], schedule[(index + 14) % 16]);
-    let sigmas = _mm512_add_epi64(
-        xor_rotations::<1, 8>(early, _mm512_srli_epi64::<7>(early)),
-        xor_rotations::<19, 61>(late, _mm512_srli_epi64::<6>(late)),
-    );
-    schedule[index] = _mm512_add_epi64(
-        _mm512_add_epi64(schedule[index], schedule[(index + 9) % 16]),
-        sigmas,
-    );
+    let sigmas = xor_rotations(early, 1, 8, early.shift_right(7)).add(xor_rotations(
+        late,
+        19,
+        61,
+        late.shift_right(6),
+    ));
+    schedule[index] = schedule[index].add(schedule[(index + 9) % 16]).add(sigmas);
 }
 
 /// Compresses one block in the lanes of `active_mask`.
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn compress_block(state: &mut [Vector; 8], mut schedule: [Vector; 16], active_mask: u8) {
+#[inline(always)]
+fn compress_block<V: Vector>(state: &mut [V; 8], mut schedule: [V; 16], active_mask: u8) {
     let mut variables = *state;
     for constants in ROUND_CONSTANTS.as_chunks::<16>().0 {
         // Literal indexes keep the variables and the schedule in registers.
         macro_rules! run_rounds {
             ($($index:literal)*) => {$(
-                run_round(&mut variables, $index, _mm512_add_epi64(schedule[$index], splat(constants[$index])));
+                run_round(&mut variables, $index, schedule[$index].add(V::splat(constants[$index])));
                 advance_schedule(&mut schedule, $index);
             )*};
         }
         run_rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
     }
     for index in 0..8 {
-        state[index] =
-            _mm512_mask_add_epi64(state[index], active_mask, state[index], variables[index]);
+        state[index] = state[index].blend(active_mask, state[index].add(variables[index]));
     }
 }
 
@@ -116,51 +101,55 @@ fn pad_message(parts: &[&[u8]; 4], buffer: &mut Vec<u8>) {
     buffer.extend_from_slice(&bit_count.to_be_bytes());
 }
 
-/// Returns the final state of each padded message, one vector for each lane.
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn hash_padded_messages(buffers: &[Vec<u8>]) -> [Vector; 8] {
-    let mut state = INITIAL_STATE.map(splat);
+/// Returns the final state of each padded message.
+#[inline(always)]
+fn hash_padded_messages<V: Vector>(buffers: &[Vec<u8>]) -> [V; 8] {
+    let mut state = [V::splat(0); 8];
+    for index in 0..8 {
+        state[index] = V::splat(INITIAL_STATE[index]);
+    }
     for block_index in 0.. {
-        let (mut rows, mut active_mask) = ([[ZERO; 8]; 2], 0);
+        let (mut schedule, mut active_mask) = ([V::splat(0); 16], 0);
         for (lane, buffer) in buffers.iter().enumerate() {
             if let Some(block) = buffer.as_chunks::<BLOCK_BYTES>().0.get(block_index) {
                 active_mask |= 1 << lane;
                 let words = block.as_chunks().0;
-                for half in 0..2 {
-                    rows[half][lane] = from_array(std::array::from_fn(|index| {
-                        u64::from_be_bytes(words[8 * half + index])
-                    }));
+                for first in (0..16).step_by(V::LANE_COUNT) {
+                    schedule[first + lane] =
+                        V::from_lanes(|index| u64::from_be_bytes(words[first + index]));
                 }
             }
         }
         if active_mask == 0 {
             break;
         }
-        let halves = [transpose(rows[0]), transpose(rows[1])];
-        compress_block(
-            &mut state,
-            std::array::from_fn(|index| halves[index / 8][index % 8]),
-            active_mask,
-        );
+        for rows in schedule.chunks_mut(V::LANE_COUNT) {
+            V::transpose(rows);
+        }
+        compress_block(&mut state, schedule, active_mask);
     }
-    transpose(state)
+    state
 }
 
 /// Returns the digest of each concatenation.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(crate) fn hash_messages(inputs: &[[&[u8]; 4]]) -> Vec<[u8; 64]> {
+#[inline(always)]
+pub(super) fn hash_messages<V: Vector>(inputs: &[[&[u8]; 4]]) -> Vec<[u8; 64]> {
     let mut digests = vec![[0; 64]; inputs.len()];
-    let mut buffers: [Vec<u8>; 8] = Default::default();
-    for (inputs, digests) in inputs.chunks(8).zip(digests.chunks_mut(8)) {
+    let mut buffers: [Vec<u8>; MAX_LANE_COUNT] = Default::default();
+    for (inputs, digests) in inputs
+        .chunks(V::LANE_COUNT)
+        .zip(digests.chunks_mut(V::LANE_COUNT))
+    {
         for (parts, buffer) in inputs.iter().zip(&mut buffers) {
             pad_message(parts, buffer);
         }
-        for (digest, state) in digests
-            .iter_mut()
-            .zip(hash_padded_messages(&buffers[..inputs.len()]))
-        {
-            digest.copy_from_slice(to_array(state).map(u64::to_be_bytes).as_flattened());
+        let state = hash_padded_messages::<V>(&buffers[..inputs.len()]);
+        for (lane, digest) in digests.iter_mut().enumerate() {
+            digest.copy_from_slice(
+                extract_words(&state, lane)
+                    .map(u64::to_be_bytes)
+                    .as_flattened(),
+            );
         }
     }
     digests

@@ -1,0 +1,69 @@
+//! The operations that each backend implements.
+
+use curve25519_dalek::Scalar;
+
+use crate::{SignedMessage, search::Batch};
+
+/// The most signatures that are decoded together; their points fit the L2 cache.
+pub(crate) const MAX_BATCH_SIZE: usize = 2048;
+
+pub(crate) trait Kernel: Sync {
+    /// Decodes at most [`MAX_BATCH_SIZE`] `items` and sets each verdict to whether its item decoded.
+    fn decode_batch<'a>(
+        &self,
+        items: &'a [SignedMessage<'a>],
+        verdicts: &mut [bool],
+    ) -> Box<dyn Batch + 'a>;
+
+    /// Returns the SHA-512 digest of each concatenation.
+    fn hash_messages(&self, inputs: &[[&[u8]; 4]]) -> Vec<[u8; 64]>;
+
+    /// Returns the encoding of each of `scalars` times the base point.
+    fn encode_base_multiples(&self, scalars: &[Scalar]) -> Vec<[u8; 32]>;
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Backend, SignedMessage, derive_test_keys, kernel::MAX_BATCH_SIZE, sign_messages};
+
+    /// The search hides a group that fails wrongly, so the verdict tests cannot detect one.
+    #[test]
+    fn exactly_the_group_with_the_invalid_signature_fails() {
+        let seeds: Vec<_> = (0..MAX_BATCH_SIZE)
+            .map(|index| blake3::hash(&index.to_le_bytes()).into())
+            .collect();
+        let keys = derive_test_keys(&seeds);
+        let message: [&[u8]; 2] = [b"valid", b""];
+        let signatures = sign_messages(&keys.iter().map(|key| (key, message)).collect::<Vec<_>>());
+        let mut items: Vec<_> = keys
+            .iter()
+            .zip(&signatures)
+            .map(|(key, signature)| SignedMessage {
+                public_key: key.public_key(),
+                signature,
+                message,
+            })
+            .collect();
+        items[MAX_BATCH_SIZE - 1].message[1] = b"invalid";
+        // An item that does not decode must not affect its group.
+        items[3].public_key = &[0; 32];
+        for backend in Backend::list_supported() {
+            let mut batch = backend
+                .get_kernel()
+                .decode_batch(&items, &mut [false; MAX_BATCH_SIZE]);
+            for group_size in [8, 24, 56, 152, 320, 680, 2040] {
+                let mut groups: Vec<_> = (0..MAX_BATCH_SIZE)
+                    .step_by(group_size)
+                    .map(|start| start..MAX_BATCH_SIZE.min(start + group_size))
+                    .collect();
+                let results = batch.test_groups(&groups);
+                assert_eq!(
+                    results.iter().position(|is_valid| !is_valid),
+                    Some(groups.len() - 1)
+                );
+                groups.pop();
+                assert!(!batch.test_groups(&groups).contains(&false));
+            }
+        }
+    }
+}
