@@ -12,7 +12,7 @@ use kiroa_config::Cluster;
 use kiroa_coordinator::Coordinator;
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_node::get_storage_identity;
-use kiroa_protocol::api::{BlockContent, HashedBlock, Request, Response};
+use kiroa_protocol::api::{BlockContent, BlockResult, HashedBlock, Request, Response};
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk};
 use kiroa_storage::FileDisk;
@@ -47,7 +47,7 @@ struct Arguments {
 
 fn start_cluster(cluster: &Cluster) -> anyhow::Result<CallSender<Coordinator>> {
     let (config, topology) = (&cluster.config, cluster.config.topology);
-    let genesis = Arc::new(Genesis::load(&cluster.get_genesis_path())?);
+    let genesis = Arc::new(Genesis::load(cluster.get_genesis_path())?);
     let mut network = Network::new(topology.list_nodes())?;
     for node in topology.list_nodes() {
         match node {
@@ -58,7 +58,7 @@ fn start_cluster(cluster: &Cluster) -> anyhow::Result<CallSender<Coordinator>> {
             }
             NodeId::State { partition, replica } => {
                 let disk = ReplicaDisk {
-                    disk: Arc::new(FileDisk::open(&cluster.get_data_directory(node))?),
+                    disk: Arc::new(FileDisk::open(cluster.get_data_directory(node))?),
                     identity: get_storage_identity(config, partition, replica),
                     genesis: Some(genesis.clone()),
                 };
@@ -89,6 +89,24 @@ async fn wait_until_ready(coordinator: &CallSender<Coordinator>) -> anyhow::Resu
     Ok(())
 }
 
+async fn print_result(
+    response: impl Future<Output = anyhow::Result<Response>>,
+    scheduled: Instant,
+) -> anyhow::Result<()> {
+    let Response::Result(BlockResult { header, .. }) = response.await? else {
+        bail!("the response to a submission is not a block result");
+    };
+    let line = json!({
+        "height": header.version.height,
+        "block_hash": header.block_hash,
+        "state_root": header.state_root,
+        "receipts_root": header.receipts_root,
+        "latency_ms": scheduled.elapsed().as_secs_f64() * 1e3,
+    });
+    println!("{line}");
+    Ok(())
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     // As in `kiroa`, the trie's tables may use huge pages although the allocator does not.
@@ -100,32 +118,23 @@ async fn main() -> anyhow::Result<()> {
     let coordinator = start_cluster(&Cluster::open(&arguments.dir)?)?;
     wait_until_ready(&coordinator).await?;
     let start = Instant::now();
-    let submit_block = async |(index, block): (u32, Block)| {
-        let scheduled =
-            (arguments.interval).map_or(Instant::now(), |interval| start + interval * index);
-        sleep_until(scheduled).await;
+    let wait_for_schedule = async |(index, block): (u32, Block)| {
+        let Some(interval) = arguments.interval else {
+            return (Instant::now(), block);
+        };
+        sleep_until(start + interval * index).await;
+        (start + interval * index, block)
+    };
+    let submit_block = |(scheduled, block)| {
         let request = Request::Submit {
             block: HashedBlock::new(BlockContent::Full(block)),
             acknowledged_height: 0,
         };
-        let response = send_request(&coordinator, request);
-        async move {
-            let Response::Result(result) = response.await? else {
-                bail!("the response to a submission is not a block result");
-            };
-            let header = result.header;
-            let line = json!({
-                "height": header.version.height,
-                "block_hash": header.block_hash,
-                "state_root": header.state_root,
-                "receipts_root": header.receipts_root,
-                "latency_ms": scheduled.elapsed().as_secs_f64() * 1e3,
-            });
-            println!("{line}");
-            Ok(())
-        }
+        print_result(send_request(&coordinator, request), scheduled)
     };
-    let submissions = stream::iter((0..).zip(blocks)).then(submit_block);
+    let submissions = stream::iter((0..).zip(blocks))
+        .then(wait_for_schedule)
+        .map(submit_block);
     (submissions.buffered(MAX_PENDING_BLOCKS))
         .try_collect::<()>()
         .await?;
