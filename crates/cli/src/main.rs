@@ -1,5 +1,6 @@
 //! The `kiroa` command.
 
+mod agreement;
 mod chaos;
 mod commands;
 mod faults;

@@ -14,5 +14,5 @@ mod tree;
 
 pub use execution::{DeclaredBlock, HeightError};
 pub use in_memory::{BlockResult, Reference};
-pub use root::hash_subtree;
+pub use root::{hash_children, hash_subtree};
 pub use streaming::{AccessedKeys, StreamingError, StreamingReference, compute_genesis_root};

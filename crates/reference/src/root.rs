@@ -49,7 +49,7 @@ pub(crate) fn is_leaf(hash: &Hash) -> bool {
 }
 
 /// Returns the hash of a prefix from those of its two halves.
-pub(crate) fn hash_children(left: Hash, right: Hash) -> Hash {
+pub fn hash_children(left: Hash, right: Hash) -> Hash {
     match (left, right) {
         (Hash::ZERO, only) | (only, Hash::ZERO) if only == Hash::ZERO || is_leaf(&only) => only,
         _ => hash_pair(&left, &right, 0),

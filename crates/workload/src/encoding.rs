@@ -159,14 +159,15 @@ impl Encoder {
         Chunk { bytes, ranges }
     }
 
-    /// Signs `block` and divides its transactions evenly among `batch_count` batches.
-    pub(crate) fn encode_block(
+    /// Signs and encodes batch `batch_index` of `batch_count`, which divide `block` evenly.
+    pub(crate) fn encode_batch(
         &self,
         block: &BlockDraft,
+        batch_index: usize,
         batch_count: usize,
-    ) -> Result<Block, BlockError> {
-        let chunks: Vec<_> = block
-            .transactions
+    ) -> Vec<u8> {
+        let get_start = |index: usize| index * block.transactions.len() / batch_count;
+        let chunks: Vec<_> = block.transactions[get_start(batch_index)..get_start(batch_index + 1)]
             .par_chunks(CHUNK_SIZE)
             .map(|drafts| self.encode_chunk(block, drafts))
             .collect();
@@ -174,9 +175,18 @@ impl Encoder {
             .iter()
             .flat_map(|chunk| chunk.ranges.iter().map(|range| &chunk.bytes[range.clone()]))
             .collect();
-        let get_start = |batch: usize| batch * transactions.len() / batch_count;
+        encode_batch(&transactions)
+    }
+
+    /// Signs `block` and divides its transactions among `batch_count` batches.
+    pub(crate) fn encode_block(
+        &self,
+        block: &BlockDraft,
+        batch_count: usize,
+    ) -> Result<Block, BlockError> {
         let batches: Vec<_> = (0..batch_count)
-            .map(|batch| encode_batch(&transactions[get_start(batch)..get_start(batch + 1)]))
+            .into_par_iter()
+            .map(|batch_index| self.encode_batch(block, batch_index, batch_count))
             .collect();
         Block::from_batches(self.build_context(block), &batches)
     }

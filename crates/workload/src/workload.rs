@@ -6,6 +6,7 @@ use kiroa_ledger::{Address, Genesis};
 use kiroa_types::Block;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 use crate::{
     WorkloadConfig, WorkloadError, WorkloadKind, adversarial::Adversary, draft::BlockDraft,
@@ -97,6 +98,19 @@ impl Workload {
     pub fn generate_block(&mut self) -> Result<Block, WorkloadError> {
         let draft = self.draft_block();
         Ok(self.encoder.encode_block(&draft, self.config.batch_count)?)
+    }
+
+    /// Advances by one block, but signs and returns only its batches at `batch_indexes`.
+    ///
+    /// # Panics
+    /// If an index is not below `batch_count`.
+    pub fn generate_batches(&mut self, batch_indexes: &[usize]) -> Vec<Vec<u8>> {
+        let (draft, batch_count) = (self.draft_block(), self.config.batch_count);
+        let encode_batch = |&index: &usize| {
+            assert!(index < batch_count, "batch {index} of {batch_count}");
+            self.encoder.encode_batch(&draft, index, batch_count)
+        };
+        batch_indexes.par_iter().map(encode_batch).collect()
     }
 
     /// Returns the same as `block_count` calls of [`Self::generate_block`], but signs earlier blocks

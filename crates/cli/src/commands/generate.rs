@@ -1,26 +1,17 @@
 //! `kiroa generate`.
 
 use std::{
-    fs::Permissions,
     io::{self, IsTerminal, Write},
-    os::unix::fs::PermissionsExt,
-    path::{self, Path, PathBuf},
-    sync::mpsc,
-    thread,
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanBytes, HumanCount};
-use kiroa_types::{BLOCK_FILE_MAGIC, Block};
-use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
+use kiroa_workload::{WorkloadConfig, WorkloadKind};
 use serde_json::json;
-use tempfile::NamedTempFile;
 
-use crate::harness::create_progress_bar;
-
-/// The number of transactions that are signed in one parallel step.
-const STEP_TRANSACTION_COUNT: usize = 320_000;
+use crate::harness::{OutputFile, run_blocking, run_interruptible, write_blocks};
 
 /// Write a genesis file and a file of signed blocks for a test network.
 ///
@@ -72,79 +63,6 @@ fn create_workload_parser() -> impl TypedValueParser<Value = WorkloadKind> {
     PossibleValuesParser::new(WorkloadKind::ALL.map(describe_kind)).try_map(|name| name.parse())
 }
 
-/// A file that appears at its path only when it is complete.
-struct OutputFile {
-    path: PathBuf,
-    file: NamedTempFile,
-}
-
-impl OutputFile {
-    fn create(path: &Path, may_replace: bool) -> Result<Self> {
-        let create_file = || {
-            if path.exists() {
-                ensure!(path.is_file(), "it is not a regular file");
-                ensure!(may_replace, "it exists; pass --force to replace it");
-            }
-            let path = path::absolute(path)?;
-            let directory = path.parent().context("it has no parent directory")?;
-            std::fs::create_dir_all(directory)?;
-            let file = tempfile::Builder::new()
-                .prefix("kiroa-partial-")
-                .permissions(Permissions::from_mode(0o666))
-                .tempfile_in(directory)?;
-            Ok(Self { path, file })
-        };
-        create_file().with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    fn finish(self, may_replace: bool) -> Result<()> {
-        let result = if may_replace {
-            self.file.persist(&self.path)
-        } else {
-            self.file.persist_noclobber(&self.path)
-        };
-        result
-            .map(drop)
-            .with_context(|| format!("cannot write {}", self.path.display()))
-    }
-}
-
-/// Writes a block file while later blocks are signed, and returns its size in bytes.
-fn write_blocks(
-    config: WorkloadConfig,
-    block_count: u64,
-    output: &mut (impl Write + Send),
-) -> Result<u64> {
-    let progress = create_progress_bar("generating blocks", block_count);
-    let mut workload = Workload::new(config)?;
-    let step = (STEP_TRANSACTION_COUNT / config.transaction_count.max(1)).clamp(1, 64) as u64;
-    let (sender, receiver) = mpsc::sync_channel::<Vec<Block>>(1);
-    thread::scope(move |scope| {
-        let writer = scope.spawn(move || {
-            output.write_all(BLOCK_FILE_MAGIC)?;
-            let mut byte_count = BLOCK_FILE_MAGIC.len() as u64;
-            for block in receiver.into_iter().flatten() {
-                output.write_all(block.as_bytes())?;
-                byte_count += block.as_bytes().len() as u64;
-                progress.inc(1);
-            }
-            output.flush().map(|()| byte_count)
-        });
-        while workload.height() < block_count {
-            let blocks =
-                workload.generate_blocks(step.min(block_count - workload.height()) as usize)?;
-            if sender.send(blocks).is_err() {
-                break;
-            }
-        }
-        drop(sender);
-        writer
-            .join()
-            .map_err(|_| anyhow!("the writer thread panicked"))?
-            .context("cannot write the blocks")
-    })
-}
-
 fn print_summary(
     arguments: &Arguments,
     config: &WorkloadConfig,
@@ -183,7 +101,7 @@ fn print_summary(
     Ok(())
 }
 
-pub(crate) fn run(arguments: Arguments) -> Result<()> {
+fn write_outputs(arguments: Arguments) -> Result<()> {
     let mut config = WorkloadConfig::new(
         arguments.workload,
         arguments.seed,
@@ -223,10 +141,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         None => 0,
     };
     for output in [genesis_file, block_file].into_iter().flatten() {
-        output.finish(arguments.force)?;
+        output.finish()?;
     }
     match is_piped {
         true => print_summary(&arguments, &config, byte_count, &mut io::stderr()),
         false => print_summary(&arguments, &config, byte_count, &mut io::stdout()),
     }
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    run_interruptible(run_blocking(|| write_outputs(arguments)))
 }

@@ -1,8 +1,10 @@
 //! One module for each subcommand, each with `Arguments` and `run`.
 
+mod agreement;
 mod bench;
 mod chaos;
 mod demo;
+mod feed;
 mod generate;
 mod get;
 mod init;
@@ -28,6 +30,8 @@ pub(crate) enum Command {
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
     Generate(generate::Arguments),
+    Feed(feed::Arguments),
+    Agreement(agreement::Arguments),
     Reference(reference::Arguments),
     Bench(bench::Arguments),
     Chaos(chaos::Arguments),
@@ -56,6 +60,8 @@ impl Command {
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
             Self::Generate(arguments) => generate::run(arguments),
+            Self::Feed(arguments) => feed::run(arguments),
+            Self::Agreement(arguments) => agreement::run(arguments),
             Self::Reference(arguments) => reference::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),

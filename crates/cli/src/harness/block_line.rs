@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use kiroa_types::{Hash, Header};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The fields that every executor of a block must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,14 +29,12 @@ impl From<&Header> for BlockLine {
     }
 }
 
-impl BlockLine {
-    /// Reads the output of `kiroa reference --json` or `kiroa submit --json`.
-    pub(crate) fn read_file(path: &Path) -> Result<Vec<Self>> {
-        let parse = || {
-            let text = fs::read(path)?;
-            let lines = serde_json::Deserializer::from_slice(&text).into_iter();
-            anyhow::Ok(lines.collect::<Result<_, _>>()?)
-        };
-        parse().with_context(|| format!("cannot read the results in {}", path.display()))
-    }
+/// Reads a file of JSON lines, such as the output of `kiroa reference --json`.
+pub(crate) fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let parse = || {
+        let text = fs::read(path)?;
+        let lines = serde_json::Deserializer::from_slice(&text).into_iter();
+        anyhow::Ok(lines.collect::<Result<_, _>>()?)
+    };
+    parse().with_context(|| format!("cannot read the results in {}", path.display()))
 }

@@ -2,36 +2,38 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io::{BufReader, BufWriter, Write},
+    fs,
+    io::{BufWriter, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressIterator;
+use kiroa_config::Cluster;
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::{Reference, compute_genesis_root};
-use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockReader, Hash, Header};
-use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
+use kiroa_types::{Block, Hash, Header};
+use kiroa_workload::{WorkloadConfig, WorkloadKind};
 use serde_json::json;
 
-use super::{BlockLine, create_progress_bar};
+use super::{
+    BlockLine, OutputFile,
+    block_file::{generate_blocks, map_blocks, write_blocks},
+    create_progress_bar, read_json_lines,
+};
 
-/// Blocks that are signed in one parallel step.
-const GENERATION_STEP: usize = 16;
-
-/// The blocks of a run and their verification.
-#[derive(Clone, Debug, clap::Args)]
+/// The flags that determine the generated blocks.
+#[derive(Clone, Copy, Debug, clap::Args)]
 #[command(next_help_heading = "Workload")]
-pub(crate) struct BlockSetArguments {
+pub(crate) struct WorkloadArguments {
     /// Shape of the traffic; `kiroa generate --help` lists them.
     #[arg(long, default_value = "uniform")]
     pub(crate) workload: WorkloadKind,
     /// Number of funded accounts, each one key. With --dir, the cluster's genesis sets it.
     #[arg(long, default_value_t = 1_000_000, value_name = "COUNT")]
     pub(crate) accounts: u64,
-    /// Number of blocks to submit. All are generated, and held in memory, before the run.
+    /// Number of blocks. All are generated before the run.
     #[arg(long, default_value_t = 100, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) blocks: u32,
     /// Number of transactions in each block.
@@ -43,11 +45,21 @@ pub(crate) struct BlockSetArguments {
     /// Seed of the accounts and transactions. With --dir, the cluster's genesis sets it.
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,
-    /// Keep the generated blocks and expected roots in this directory, and reuse them.
+}
+
+/// The blocks of a run and their verification.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub(crate) struct BlockSetArguments {
+    #[command(flatten)]
+    pub(crate) generation: WorkloadArguments,
+    /// Keep the generated blocks and expected roots in this directory, and reuse them. The blocks
+    /// then need not fit in memory.
     #[arg(long, value_name = "DIRECTORY")]
     pub(crate) cache: Option<PathBuf>,
     /// Verify against this output of `kiroa reference --json` instead of running the reference.
-    /// It may list only some heights, but must list the last.
+    /// It may list only some heights, but must list the last. Lines without `block_hash` fit any
+    /// --batches.
     #[arg(long, value_name = "FILE")]
     pub(crate) expected: Option<PathBuf>,
     /// Skip the verification. The report then says that no root is verified.
@@ -66,18 +78,62 @@ pub(crate) struct BlockSet {
     given_lines: Option<Vec<BlockLine>>,
 }
 
+impl WorkloadArguments {
+    /// Returns the workload, with `default_batch_count` unless --batches is given.
+    pub(crate) fn build_config(&self, default_batch_count: usize) -> WorkloadConfig {
+        WorkloadConfig {
+            batch_count: self.batches.unwrap_or(default_batch_count),
+            ..WorkloadConfig::new(self.workload, self.seed, self.accounts, self.transactions)
+        }
+    }
+
+    /// As [`Self::build_config`], but with the accounts of the genesis of `cluster`.
+    pub(crate) fn build_cluster_config(
+        &self,
+        cluster: &Cluster,
+        default_batch_count: usize,
+    ) -> Result<WorkloadConfig> {
+        let mut config = self.build_config(default_batch_count);
+        if let Some(accounts) = Genesis::load(cluster.get_genesis_path())?.file().synthetic {
+            config.seed = accounts.seed;
+            config.account_count = accounts.account_count;
+            config.signer_count = accounts.signer_count;
+        }
+        ensure!(
+            config.build_genesis()?.compute_digest() == cluster.config.genesis_digest,
+            "the genesis of {} does not come from `kiroa generate`",
+            cluster.directory.display()
+        );
+        Ok(config)
+    }
+}
+
+impl From<WorkloadArguments> for BlockSetArguments {
+    fn from(generation: WorkloadArguments) -> Self {
+        Self {
+            generation,
+            cache: None,
+            expected: None,
+            no_verify: false,
+        }
+    }
+}
+
 /// Replaces `path` atomically, so that an interrupted run leaves no partial cache file.
-fn write_cache_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+fn write_cache_file(
+    path: &Path,
+    write: impl FnOnce(&mut (dyn Write + Send)) -> Result<()>,
+) -> Result<()> {
+    let mut output = OutputFile::create(path, true)?;
     let store = || {
-        let directory = path.parent().context("the path has no directory")?;
-        fs::create_dir_all(directory)?;
-        let mut writer = BufWriter::new(tempfile::NamedTempFile::new_in(directory)?);
+        let mut writer = BufWriter::new(output.file.as_file_mut());
         write(&mut writer)?;
+        writer.flush()?;
         // Syncing now keeps the write-back out of the timed run.
-        writer.into_inner()?.persist(path)?.sync_all()?;
-        anyhow::Ok(())
+        anyhow::Ok(writer.get_ref().sync_all()?)
     };
-    store().with_context(|| format!("cannot write {}", path.display()))
+    store().with_context(|| format!("cannot write {}", path.display()))?;
+    output.finish()
 }
 
 impl BlockSet {
@@ -94,7 +150,7 @@ impl BlockSet {
             given_lines: arguments
                 .expected
                 .as_deref()
-                .map(BlockLine::read_file)
+                .map(read_json_lines)
                 .transpose()?,
             arguments,
         };
@@ -104,36 +160,29 @@ impl BlockSet {
                 "the file of --expected has no line for the last height, {block_count}"
             );
         }
-        let cache_path = set.get_cache_path("blocks");
-        if let Some(path) = cache_path.as_ref().filter(|path| path.exists()) {
-            let progress = create_progress_bar("reading cached blocks", block_count as u64);
-            set.blocks = BlockReader::new(BufReader::new(File::open(path)?))
-                .and_then(|reader| reader.take(block_count).progress_with(progress).collect())
-                .with_context(|| format!("cannot read {}", path.display()))?;
+        let Some(path) = set.get_cache_path("blocks") else {
+            generate_blocks(config, block_count as u64, |blocks| {
+                set.blocks.extend(blocks);
+                true
+            })?;
+            return Ok(set);
+        };
+        if path.exists() {
+            set.blocks = map_blocks(&path, block_count)?;
         }
         if set.blocks.len() < block_count {
-            set.generate_blocks(block_count)?;
-            if let Some(path) = &cache_path {
-                write_cache_file(path, |file| {
-                    file.write_all(BLOCK_FILE_MAGIC)?;
-                    Ok((set.blocks.iter())
-                        .try_for_each(|block| file.write_all(block.as_bytes()))?)
-                })?;
-            }
+            set.blocks.clear();
+            write_cache_file(&path, |mut file| {
+                write_blocks(config, block_count as u64, &mut file).map(drop)
+            })?;
+            set.blocks = map_blocks(&path, block_count)?;
         }
+        ensure!(
+            set.blocks.len() == block_count,
+            "another process replaced {} with fewer than {block_count} blocks",
+            path.display()
+        );
         Ok(set)
-    }
-
-    fn generate_blocks(&mut self, block_count: usize) -> Result<()> {
-        let progress = create_progress_bar("generating blocks", block_count as u64);
-        let mut workload = Workload::new(self.config)?;
-        self.blocks.clear();
-        while self.blocks.len() < block_count {
-            let step = GENERATION_STEP.min(block_count - self.blocks.len());
-            self.blocks.extend(workload.generate_blocks(step)?);
-            progress.inc(step as u64);
-        }
-        Ok(())
     }
 
     fn get_cache_path(&self, extension: &str) -> Option<PathBuf> {
@@ -162,7 +211,7 @@ impl BlockSet {
     pub(crate) fn compute_expected_lines(&self) -> Result<Vec<BlockLine>> {
         let path = self.get_cache_path("expected.jsonl");
         if let Some(path) = path.as_ref().filter(|path| path.exists()) {
-            let lines = BlockLine::read_file(path)?;
+            let lines = read_json_lines(path)?;
             if lines.len() >= self.blocks.len() {
                 return Ok(lines);
             }
@@ -190,12 +239,25 @@ impl BlockSet {
     }
 }
 
+/// The block hash depends on the division into batches and the roots do not, so `expected` may
+/// leave it out.
+fn is_match(actual: &BlockLine, expected: &BlockLine) -> bool {
+    let block_hash = match expected.block_hash {
+        Hash::ZERO => Hash::ZERO,
+        _ => actual.block_hash,
+    };
+    BlockLine {
+        block_hash,
+        ..*actual
+    } == *expected
+}
+
 fn compare_lines(actual: &[BlockLine], expected: &[BlockLine]) -> Result<usize> {
     let expected: BTreeMap<_, _> = expected.iter().map(|line| (line.height, line)).collect();
     let mut verified_count = 0;
     for line in actual {
         match expected.get(&line.height) {
-            Some(&expected) if expected != line => bail!(
+            Some(&expected) if !is_match(line, expected) => bail!(
                 "wrong result at height {}: the cluster committed {}, but the reference has {}",
                 line.height,
                 json!(line),

@@ -24,6 +24,7 @@ pub(crate) fn run_interruptible(future: impl Future<Output = Result<()>>) -> Res
         }
     });
     runtime.shutdown_background();
+    super::output_file::remove_partial_files();
     result
 }
 

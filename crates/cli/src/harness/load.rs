@@ -3,13 +3,17 @@
 use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use kiroa_client::{Client, Commit, Submission, SubmitOptions};
-use kiroa_types::Block;
+use kiroa_protocol::api::BatchReference;
+use kiroa_types::{Block, Hash};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
+
+use super::run_blocking;
 
 /// Number of blocks whose batches are being preloaded at a time.
 const PRELOAD_BLOCK_COUNT: usize = 3;
@@ -28,6 +32,9 @@ pub(crate) struct LoadArguments {
     /// only their digests to the coordinator.
     #[arg(long)]
     pub(crate) preload: bool,
+    /// With --preload, leave sending the batches to `kiroa feed` processes.
+    #[arg(long, requires = "preload")]
+    pub(crate) external_feeders: bool,
     /// Maximum number of submitted blocks without a result.
     #[arg(long, default_value_t = SubmitOptions::default().max_pending_blocks, value_name = "COUNT")]
     pub(crate) max_pending: usize,
@@ -70,6 +77,28 @@ async fn sleep_precisely(deadline: Instant) {
     }
 }
 
+/// Returns the shard to which `kiroa feed` sends batch `batch_index` of every block.
+pub(crate) fn find_feeder_shard(batch_index: usize, shard_count: u16) -> u16 {
+    (batch_index % usize::from(shard_count)) as u16
+}
+
+/// Refers to the batches of `block` where `kiroa feed` has put them.
+fn refer_to_fed_batches(block: Block, shard_count: u16) -> Result<Submission> {
+    let create_reference = |(index, batch): (usize, Bytes)| {
+        let count = batch.first_chunk().context("a batch has no count")?;
+        Ok(BatchReference {
+            digest: Hash::digest(&batch),
+            transaction_count: u32::from_le_bytes(*count),
+            shard: find_feeder_shard(index, shard_count),
+        })
+    };
+    let references = block.iter_batches().enumerate().map(create_reference);
+    Ok(Submission {
+        references: Some(references.collect::<Result<_>>()?),
+        block,
+    })
+}
+
 async fn preload_block(client: Client, block: Block, start: Option<Instant>) -> Submission {
     if let Some(start) = start {
         sleep_until(start).await;
@@ -105,6 +134,10 @@ async fn schedule_blocks(
         async move {
             let submission = match arguments.preload {
                 false => block?.into(),
+                true if arguments.external_feeders => {
+                    let (block, shard_count) = (block?, client.topology().shard_count);
+                    run_blocking(move || refer_to_fed_batches(block, shard_count)).await?
+                }
                 true => {
                     let start = scheduled_at.map(|time| time - lead);
                     tokio::spawn(preload_block(client, block?, start)).await?

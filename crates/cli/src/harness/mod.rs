@@ -1,22 +1,26 @@
 //! The parts that `submit`, `demo`, `bench` and `chaos` share: blocks with their expected results,
 //! a cluster to run them on, the load driver, the collection of diagnostics, and the report.
 
+mod block_file;
 mod block_line;
 mod block_set;
 mod html;
 mod interrupt;
 mod load;
 mod monitor;
+mod output_file;
 mod report;
 mod run;
 mod summary;
 mod test_cluster;
 
-pub(crate) use block_line::BlockLine;
-pub(crate) use block_set::{BlockSet, BlockSetArguments};
+pub(crate) use block_file::write_blocks;
+pub(crate) use block_line::{BlockLine, read_json_lines};
+pub(crate) use block_set::{BlockSet, BlockSetArguments, WorkloadArguments};
 pub(crate) use interrupt::{run_blocking, run_interruptible};
-pub(crate) use load::{BlockRecord, LoadArguments, drive_load};
+pub(crate) use load::{BlockRecord, LoadArguments, drive_load, find_feeder_shard};
 pub(crate) use monitor::NodeHistory;
+pub(crate) use output_file::OutputFile;
 pub(crate) use report::{Distribution, Report};
 pub(crate) use run::{FaultMark, Measurement, RunArguments, Session};
 pub(crate) use summary::Section;

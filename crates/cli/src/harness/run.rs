@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use kiroa_client::{Client, ClientOptions};
-use kiroa_ledger::Genesis;
 use kiroa_protocol::Stage;
 use kiroa_types::{Block, NodeId};
 use kiroa_workload::WorkloadConfig;
@@ -104,28 +103,12 @@ impl RunArguments {
         }
     }
 
-    fn build_workload_config(&self, shard_count: u16) -> Result<WorkloadConfig> {
-        let blocks = &self.blocks;
-        ensure!(
-            self.warmup_blocks < blocks.blocks,
-            "--warmup-blocks {} leaves none of the {} blocks",
-            self.warmup_blocks,
-            blocks.blocks
-        );
-        let default_batch_count = if self.load.preload {
+    fn choose_batch_count(&self, shard_count: u16) -> usize {
+        if self.load.preload {
             shard_count.into()
         } else {
             1
-        };
-        Ok(WorkloadConfig {
-            batch_count: blocks.batches.unwrap_or(default_batch_count),
-            ..WorkloadConfig::new(
-                blocks.workload,
-                blocks.seed,
-                blocks.accounts,
-                blocks.transactions,
-            )
-        })
+        }
     }
 
     async fn prepare_blocks(
@@ -134,7 +117,13 @@ impl RunArguments {
         initial_height: usize,
     ) -> Result<Arc<BlockSet>> {
         let arguments = self.blocks.clone();
-        let block_count = initial_height + arguments.blocks as usize;
+        ensure!(
+            self.warmup_blocks < arguments.generation.blocks,
+            "--warmup-blocks {} leaves none of the {} blocks",
+            self.warmup_blocks,
+            arguments.generation.blocks
+        );
+        let block_count = initial_height + arguments.generation.blocks as usize;
         eprintln!(
             "preparing {block_count} blocks of {} transactions",
             config.transaction_count
@@ -147,7 +136,8 @@ impl Session {
     /// Generates the blocks and starts a temporary cluster.
     pub(crate) async fn start_cluster(arguments: RunArguments) -> Result<(Self, TestCluster)> {
         let (topology, _) = arguments.cluster.parse_settings()?;
-        let config = arguments.build_workload_config(topology.shard_count)?;
+        let batch_count = arguments.choose_batch_count(topology.shard_count);
+        let config = arguments.blocks.generation.build_config(batch_count);
         let block_set = arguments.prepare_blocks(config, 0).await?;
         eprintln!(
             "starting {} nodes over {} accounts",
@@ -185,18 +175,9 @@ impl Session {
     /// committed blocks must come from the same workload.
     pub(crate) async fn attach_cluster(arguments: RunArguments, directory: &Path) -> Result<Self> {
         let client = Client::open(directory, arguments.get_client_options())?;
-        let mut config = arguments.build_workload_config(client.topology().shard_count)?;
-        let genesis = Genesis::load(client.cluster().get_genesis_path())?;
-        if let Some(accounts) = genesis.file().synthetic {
-            config.seed = accounts.seed;
-            config.account_count = accounts.account_count;
-            config.signer_count = accounts.signer_count;
-        }
-        ensure!(
-            config.build_genesis()?.compute_digest() == client.cluster().config.genesis_digest,
-            "the genesis of {} does not come from `kiroa generate`",
-            directory.display()
-        );
+        let batch_count = arguments.choose_batch_count(client.topology().shard_count);
+        let generation = &arguments.blocks.generation;
+        let config = generation.build_cluster_config(client.cluster(), batch_count)?;
         let committed = client.wait_until_ready().await?.committed.version;
         let initial_height = usize::try_from(committed.height)?;
         let block_set = arguments.prepare_blocks(config, initial_height).await?;

@@ -151,3 +151,21 @@ fn interrupting_up_leaves_no_process() {
     let fixture = Fixture::create("tiny", "--shards 2 --partitions 2");
     assert_interrupt_ends_nodes(&mut fixture.create_command("up"), 5);
 }
+
+#[test]
+fn interrupting_the_generation_of_blocks_leaves_no_partial_file() {
+    for arguments in [
+        "generate --blocks output/blocks.bin --block-count 4000000000",
+        "bench --cache output --blocks 4000000000",
+    ] {
+        let directory = TempDir::new().unwrap();
+        let count_files =
+            || fs::read_dir(directory.path().join("output")).map_or(0, Iterator::count);
+        let mut command = create_command(&format!("{arguments} --accounts 10 --transactions 1"));
+        let mut process = Process(command.current_dir(directory.path()).spawn().unwrap());
+        wait_until("the partial file exists", || count_files() == 1);
+        kill_process(Pid::from_child(&process.0), Signal::INT).unwrap();
+        assert_eq!(process.0.wait().unwrap().code(), Some(1));
+        assert_eq!(count_files(), 0, "{arguments}");
+    }
+}

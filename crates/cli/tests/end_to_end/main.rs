@@ -1,5 +1,6 @@
 //! Tests of the `kiroa` binary and the client library against real processes, sockets and disks.
 
+mod agreement;
 mod bad_input;
 mod bench;
 mod client;
