@@ -11,6 +11,7 @@ import random
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 # (partitions, replicas), each repeated according to its share of the validators.
@@ -64,16 +65,10 @@ def draw_faults(rng, nodes, duration_s, mean_gap_s):
 
 
 def assign_hosts(layout, client_host, worker_hosts):
-    """Returns the host of each node by role, and removes the used hosts from `worker_hosts`."""
-    shards = {f"shard-{index}": worker_hosts.pop(0) for index in range(layout["shards"])}
-    state = {
-        f"state-{partition}-{replica}": worker_hosts.pop(0)
-        for partition in range(layout["partitions"])
-        for replica in range(layout["replicas"])
-    }
-    coordinator_hosts = [client_host, shards["shard-0"]][: layout["coordinators"]]
-    coordinators = {f"coordinator-{index}": host for index, host in enumerate(coordinator_hosts)}
-    return {"coordinator": coordinators, "shard": shards, "state": state}
+    """Returns the hosts of each role, and removes the used ones from `worker_hosts`."""
+    shard_hosts = [worker_hosts.pop(0) for _ in range(layout["shards"])]
+    state_hosts = [worker_hosts.pop(0) for _ in range(layout["partitions"] * layout["replicas"])]
+    return {"coordinator": [client_host, shard_hosts[0]], "shard": shard_hosts, "state": state_hosts}
 
 
 def create_plan(arguments):
@@ -87,9 +82,10 @@ def create_plan(arguments):
         command = [arguments.kiroa, "init", "--dir", arguments.plan / name]
         command += ["--genesis", arguments.genesis, "--genesis-root", arguments.genesis_root]
         command += [f"--{flag}={count}" for flag, count in layout.items()]
-        command += [f"--{role}-hosts={','.join(hosts.values())}" for role, hosts in roles.items()]
+        command += [f"--{role}-hosts={','.join(hosts)}" for role, hosts in roles.items()]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        nodes = {node: host for hosts in roles.values() for node, host in hosts.items()}
+        config = tomllib.loads((arguments.plan / name / "cluster.toml").read_text())
+        nodes = {node: address["host"] for node, address in config["nodes"].items()}
         rng = random.Random(f"{arguments.seed}/{name}")
         duration_s = arguments.blocks * INTERVAL_S
         validators.append(

@@ -66,9 +66,9 @@ pub(crate) struct Comparison {
     disagreement: Option<Disagreement>,
     incomplete_records: Vec<IncompleteRecord>,
     /// Over the blocks that a quorum committed.
-    quorum_latency_ms: Distribution,
+    quorum_latency_ms: Option<Distribution>,
     /// Over the blocks that every validator committed.
-    last_latency_ms: Distribution,
+    last_latency_ms: Option<Distribution>,
     slot_ms: f64,
     /// The blocks that no quorum committed within `slot_ms`.
     late_block_count: usize,
@@ -162,6 +162,10 @@ impl Comparison {
         let blocks: Vec<_> = (heights.iter())
             .map(|&height| measure_block(validators, quorum_size, height))
             .collect();
+        let summarize_latency = |get_latency: fn(&BlockLatency) -> Option<f64>| {
+            let mut latencies = blocks.iter().filter_map(get_latency).peekable();
+            (latencies.peek().is_some()).then(|| Distribution::new(latencies))
+        };
         let roots = (validators.iter())
             .flat_map(|record| record.lines.values())
             .flat_map(|line| &line.partition_roots);
@@ -180,8 +184,8 @@ impl Comparison {
             missing_partition_root_count: roots.filter(|root| root.is_none()).count(),
             disagreement: (heights.iter()).find_map(|&height| find_disagreement(&records, height)),
             incomplete_records: validators.iter().filter_map(find_gap).collect(),
-            quorum_latency_ms: Distribution::new(blocks.iter().filter_map(|block| block.quorum_ms)),
-            last_latency_ms: Distribution::new(blocks.iter().filter_map(|block| block.last_ms)),
+            quorum_latency_ms: summarize_latency(|block| block.quorum_ms),
+            last_latency_ms: summarize_latency(|block| block.last_ms),
             slot_ms,
             late_block_count: (blocks.iter())
                 .filter(|block| block.quorum_ms.is_none_or(|latency| latency > slot_ms))
@@ -244,6 +248,7 @@ impl fmt::Display for Comparison {
             (self.quorum_size, self.quorum_latency_ms),
             (self.validator_count, self.last_latency_ms),
         ] {
+            let Some(latency) = latency else { continue };
             writeln!(
                 formatter,
                 "validator {rank} of {}: p50 {:.1} ms, p99 {:.1} ms, maximum {:.1} ms",
