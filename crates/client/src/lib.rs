@@ -32,4 +32,5 @@ pub use client::{Client, ClientOptions};
 pub use error::ClientError;
 pub use kiroa_protocol::api::{ApiError, BlockResult, ClusterStatus, Record};
 pub use preload::Submission;
+pub use speculation::FinalizedBlock;
 pub use submitter::{Commit, SubmitOptions};

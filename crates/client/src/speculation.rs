@@ -1,14 +1,27 @@
 //! Execution of proposals before they are final.
 
 use kiroa_api::proto;
-use kiroa_protocol::api::BlockResult;
+use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_types::{Hash, StateVersion};
+use tonic::Response;
 
 use crate::{Client, ClientError, Submission, queries::parse_result};
+
+/// The outcome of [`Client::finalize_block`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalizedBlock {
+    /// The committed result.
+    pub result: BlockResult,
+    /// Whether the block had to be submitted, because the cluster did not hold its version.
+    pub is_submitted: bool,
+}
 
 impl Client {
     /// Executes a proposal without persisting it. `parent_lineage` names a live proposal or block,
     /// or the committed version; `None` selects the last final block.
+    ///
+    /// `ApiError::Busy` is returned without a retry, because the caller must finalize or abandon
+    /// proposals to free capacity.
     pub async fn speculate_block(
         &self,
         submission: impl Into<Submission>,
@@ -21,9 +34,15 @@ impl Client {
                 parent_lineage: parent_lineage.map(|lineage| lineage.0.to_vec().into()),
             };
             let call = self.call_leader(|mut coordinator| async move {
-                coordinator.speculate(request.clone()).await
+                match coordinator.speculate(request.clone()).await {
+                    Ok(response) => Ok(response.map(Ok)),
+                    Err(status) => match kiroa_api::decode_status(&status) {
+                        Some(busy @ ApiError::Busy { .. }) => Ok(Response::new(Err(busy.into()))),
+                        _ => Err(status),
+                    },
+                }
             });
-            match call.await {
+            match call.await.flatten() {
                 Err(cause) if submission.discard_references(&cause) => {}
                 response => return parse_result(response?, submission.get_height()),
             }
@@ -31,7 +50,7 @@ impl Client {
     }
 
     /// Commits the proposal that produces `version`, with its speculative ancestors. If a failover
-    /// erased it, this fails with `ApiError::UnknownVersion`; submit the block instead.
+    /// erased it, this fails with `ApiError::UnknownVersion`; see [`Self::finalize_block`].
     pub async fn finalize_version(
         &self,
         version: StateVersion,
@@ -46,6 +65,31 @@ impl Client {
         let result = parse_result(call.await?, version.height)?;
         self.acknowledge_height(version.height);
         Ok(result)
+    }
+
+    /// Commits a final block whose parent is committed and whose version is `version`. The block
+    /// is sent and executed only if it is not a live proposal.
+    pub async fn finalize_block(
+        &self,
+        version: StateVersion,
+        submission: impl Into<Submission>,
+    ) -> Result<FinalizedBlock, ClientError> {
+        let (result, is_submitted) = match self.finalize_version(version).await {
+            Err(ClientError::Api(
+                ApiError::UnknownVersion { .. } | ApiError::BatchUnavailable { .. },
+            )) => (self.commit_block(submission).await?, true),
+            result => (result?, false),
+        };
+        if result.header.version != version {
+            return Err(ClientError::InvalidResponse(format!(
+                "the block committed as version {}, but version {version} was expected",
+                result.header.version
+            )));
+        }
+        Ok(FinalizedBlock {
+            result,
+            is_submitted,
+        })
     }
 
     /// Drops every proposal at or above `height` and returns their number.

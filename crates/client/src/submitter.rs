@@ -68,6 +68,22 @@ struct Submitter {
 }
 
 impl Client {
+    /// Commits one final block. [`Self::start_submitter`] pipelines several.
+    pub async fn commit_block(
+        &self,
+        submission: impl Into<Submission>,
+    ) -> Result<BlockResult, ClientError> {
+        let (blocks, mut commits) = self.start_submitter(SubmitOptions::default());
+        // If the submitter has ended, `commits` yields the cause.
+        blocks.send(submission.into()).await.ok();
+        match commits.recv().await {
+            Some(commit) => Ok(commit?.result),
+            None => Err(ClientError::InvalidResponse(
+                "the submitter ended without a result".into(),
+            )),
+        }
+    }
+
     /// Starts a task that commits the blocks sent to the returned channel, which must be in height
     /// order, and yields one [`Commit`] for each in the same order.
     ///

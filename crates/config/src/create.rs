@@ -40,6 +40,20 @@ pub struct ClusterSpec {
 }
 
 impl ClusterSpec {
+    /// Describes a cluster on loopback, with default tuning and no genesis file, whose genesis has
+    /// the state root `genesis_root`.
+    pub fn new(topology: Topology, base_port: u16, genesis_root: Hash) -> Self {
+        Self {
+            topology,
+            hosts: Hosts::default(),
+            base_port,
+            base: Header::from_genesis_root(genesis_root),
+            genesis_digest: genesis_root,
+            genesis_file: None,
+            tuning: Tuning::default(),
+        }
+    }
+
     /// Returns the error that [`write_cluster`] would return before it writes anything.
     pub fn check_preconditions(&self, directory: &Path) -> Result<(), ConfigError> {
         self.hosts.assign_addresses(self.topology, self.base_port)?;

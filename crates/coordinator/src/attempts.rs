@@ -48,8 +48,9 @@ impl Coordinator {
                         || !(attempt.is_executed || attempt.placements.iter().all(is_usable))
                 }
                 None => {
-                    session.id.height - self.history.committed_height()
-                        <= self.options.pipeline_depth.max(1) as u64
+                    // No commit ends the wait of a proposal, so only `MAX_PROPOSALS` limits those.
+                    let depth = session.id.height - self.history.committed_height();
+                    (!session.is_final || depth <= self.options.pipeline_depth.max(1) as u64)
                         && self
                             .sessions
                             .find_session(session.id.base_version)

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// Tuning parameters of a [`Coordinator`](crate::Coordinator). None of them affects results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CoordinatorOptions {
-    /// Number of heights above the commit watermark that execute at once.
+    /// Number of final blocks that execute at once. Proposals are not counted.
     pub pipeline_depth: usize,
     /// A block is spread over fewer shards if its slices would be smaller than this.
     pub min_slice_transactions: usize,

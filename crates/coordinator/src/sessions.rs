@@ -4,10 +4,11 @@ use kiroa_protocol::{
     LiveAttempt, SlicePlacement, Tag, Timestamp,
     api::{ApiError, BlockContent, HashedBlock},
 };
-use kiroa_types::{SessionId, StateVersion, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{
+    SessionId, StateVersion,
+    limits::{MAX_LIVE_SESSIONS, MAX_PROPOSALS},
+};
 
-/// Proposals may fill only half of the sessions, so final blocks always have room.
-const MAX_PROPOSALS: usize = MAX_LIVE_SESSIONS / 2;
 /// Bound on the bytes of uncommitted final blocks, and separately of proposals.
 const MAX_PENDING_BYTES: usize = 512 << 20;
 

@@ -197,6 +197,16 @@ pub struct ClusterStatus {
     pub replicas: Vec<ReplicaSummary>,
 }
 
+impl ClusterStatus {
+    /// Returns whether blocks can be taken, all `shard_count` shards are usable and every replica
+    /// votes.
+    pub fn is_healthy(&self, shard_count: u16) -> bool {
+        self.problem.is_none()
+            && self.usable_shards.len() == usize::from(shard_count)
+            && (self.replicas.iter()).all(|replica| replica.standing == Some(Standing::Voting))
+    }
+}
+
 /// What a coordinator knows about a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSummary {

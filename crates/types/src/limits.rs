@@ -16,5 +16,7 @@ pub const MAX_SHARDS: usize = 256;
 pub const MAX_SLICES: usize = 256;
 /// Maximum number of uncommitted blocks, final and speculative together.
 pub const MAX_LIVE_SESSIONS: usize = 32;
+/// Maximum number of live proposals: half of the sessions, so final blocks always have room.
+pub const MAX_PROPOSALS: usize = MAX_LIVE_SESSIONS / 2;
 /// Maximum number of keys in one query.
 pub const MAX_QUERY_KEYS: usize = 1024;

@@ -1,5 +1,7 @@
 //! The interface between transaction logic and the executor.
 
+use std::collections::BTreeMap;
+
 use crate::{BlockContext, Key, Partitioning, Value};
 
 /// Status of a transaction that used a key or mode it did not declare, or wrote an oversized
@@ -41,6 +43,24 @@ pub trait GenesisSource: Send + Sync + 'static {
     /// Passes every record of `partition` to `sink` exactly once, in batches, in any order and
     /// from any number of threads. No value is absent.
     fn emit_records(&self, partitioning: Partitioning, partition: u16, sink: &RecordSink<'_>);
+}
+
+/// A genesis that fits in memory. Absent values are omitted.
+impl GenesisSource for BTreeMap<Key, Value> {
+    fn estimate_record_count(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn emit_records(&self, partitioning: Partitioning, partition: u16, sink: &RecordSink<'_>) {
+        let records: Vec<_> = self
+            .iter()
+            .filter(|(key, value)| {
+                partitioning.find_partition(key) == partition && !value.is_absent()
+            })
+            .map(|(key, value)| (*key, *value))
+            .collect();
+        sink(&records);
+    }
 }
 
 /// What a transaction may do with a key.

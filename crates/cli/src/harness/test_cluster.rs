@@ -7,7 +7,6 @@ use kiroa_client::{Client, ClientOptions};
 use kiroa_config::{ClusterSpec, Hosts, PortReservation, Tuning, build_topology};
 use kiroa_ledger::Genesis;
 use kiroa_node::{Supervisor, SupervisorOptions};
-use kiroa_protocol::Standing;
 use kiroa_types::{Header, Topology};
 use tempfile::TempDir;
 
@@ -135,15 +134,12 @@ impl TestCluster {
     /// Fails at once if a node exits.
     pub(crate) async fn wait_until_healthy(&mut self, timeout: Duration) -> Result<()> {
         let deadline = tokio::time::Instant::now() + timeout;
-        let shard_count = usize::from(self.client.topology().shard_count);
+        let shard_count = self.client.topology().shard_count;
         loop {
             self.supervisor.check_running()?;
             let answer = self.client.get_status().await;
             if let Ok((_, status)) = &answer
-                && status.problem.is_none()
-                && status.usable_shards.len() == shard_count
-                && (status.replicas.iter())
-                    .all(|replica| replica.standing == Some(Standing::Voting))
+                && status.is_healthy(shard_count)
             {
                 return Ok(());
             }

@@ -85,39 +85,6 @@ async fn result_stream_continues_with_receipts_across_a_coordinator_restart() {
 }
 
 #[tokio::test]
-async fn finalizing_one_of_two_rival_proposals_commits_only_that_one() {
-    let fixture = Fixture::start("tiny", CLUSTER);
-    let (client, blocks) = (fixture.open_client(), &fixture.vector.blocks);
-    let context = BlockContext {
-        height: 1,
-        fee_recipient: [7; 32],
-    };
-    let rival =
-        Block::from_batches(context, &blocks[0].iter_batches().collect::<Vec<_>>()).unwrap();
-    let rival = client.speculate_block(rival, None).await.unwrap();
-    let proposal = client
-        .speculate_block(blocks[0].clone(), None)
-        .await
-        .unwrap();
-    assert_ne!(rival.header.version, proposal.header.version);
-    fixture.assert_height(0);
-    assert_eq!(
-        client
-            .finalize_version(proposal.header.version)
-            .await
-            .unwrap(),
-        proposal
-    );
-    assert!(client.finalize_version(rival.header.version).await.is_err());
-    client
-        .speculate_block(blocks[1].clone(), None)
-        .await
-        .unwrap();
-    assert_eq!(client.abandon_proposals(2).await.unwrap(), 1);
-    fixture.assert_height(1);
-}
-
-#[tokio::test]
 async fn no_block_commits_after_a_refusal_on_its_stream() {
     let fixture = Fixture::start("tiny", CLUSTER);
     fixture.submit_prefix(3);

@@ -7,4 +7,5 @@ mod client;
 mod failures;
 mod fixture;
 mod snapshot;
+mod speculation;
 mod vectors;
