@@ -1,0 +1,86 @@
+//! The key-value store on real processes.
+
+use std::{process::Command, sync::Arc};
+
+use kiroa_config::build_topology;
+use kiroa_example_runtime::{
+    KeyValueStore, LocalCluster, STATUS_MALFORMED, STATUS_UNVERIFIED, build_block, build_genesis,
+    derive_key, generate_transactions,
+};
+use kiroa_reference::Reference;
+use kiroa_types::{NodeId, STATUS_UNDECLARED_ACCESS};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_kvstore");
+/// Shard and partition counts.
+const LAYOUTS: [(u16, u16); 3] = [(1, 1), (3, 4), (8, 2)];
+/// Enough to give each of 8 shards a slice.
+const TRANSACTION_COUNT: usize = 4000;
+
+async fn start_cluster((shard_count, partition_count): (u16, u16)) -> LocalCluster {
+    let topology = build_topology(1, shard_count, partition_count, 1).unwrap();
+    LocalCluster::start(PROGRAM.into(), topology).await.unwrap()
+}
+
+/// P1.
+#[tokio::test]
+async fn every_layout_matches_sequential_execution() {
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        let mut reference = Reference::new(Arc::new(KeyValueStore), &build_genesis());
+        for height in 1..=8 {
+            let block =
+                build_block(height, &generate_transactions(height, TRANSACTION_COUNT)).unwrap();
+            let expected = reference.execute_block(&block).unwrap();
+            for status in [
+                0,
+                STATUS_MALFORMED,
+                STATUS_UNVERIFIED,
+                STATUS_UNDECLARED_ACCESS,
+            ] {
+                assert!(expected.statuses.contains(&status), "status {status}");
+            }
+            let result = cluster.client.commit_block(block).await.unwrap();
+            assert_eq!(result.header, expected.header, "layout {layout:?}");
+            assert_eq!(result.receipts.unwrap(), expected.statuses);
+        }
+        for shard in (0..layout.0).map(NodeId::Shard) {
+            let diagnostics = cluster.client.get_diagnostics(shard, None).await.unwrap();
+            assert!(
+                diagnostics.sum_values("verified_transactions") > 0,
+                "{shard}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn undeclared_access_reverts_only_its_transaction_on_every_layout() {
+    let oversized_write = format!("set target {}", "x".repeat(65));
+    let cases = [
+        ("set pointer greeting", 0),
+        ("set target unchanged", 0),
+        // The neighbouring transaction declares `greeting`, which must not help this one.
+        ("copy pointer wrong-hint target", STATUS_UNDECLARED_ACCESS),
+        ("copy pointer greeting duplicate", 0),
+        (&oversized_write, STATUS_UNDECLARED_ACCESS),
+    ];
+    let (transactions, statuses): (Vec<_>, Vec<_>) =
+        cases.into_iter().cycle().take(TRANSACTION_COUNT).unzip();
+    let success_count = (TRANSACTION_COUNT as u64 * 3 / 5).to_le_bytes();
+    let keys = ["target", "duplicate", "transaction-count"].map(derive_key);
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        let block = build_block(1, &transactions).unwrap();
+        let result = cluster.client.commit_block(block).await.unwrap();
+        assert_eq!(result.receipts.unwrap(), statuses, "layout {layout:?}");
+        let (_, records) = cluster.client.get_records(&keys, None).await.unwrap();
+        let values: Vec<_> = records.iter().map(|record| &record.value[..]).collect();
+        assert_eq!(values, [&b"unchanged"[..], b"hello", &success_count]);
+    }
+}
+
+#[test]
+fn demo_succeeds() {
+    let output = Command::new(PROGRAM).arg("demo").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
