@@ -1,8 +1,10 @@
 //! The flags that describe a new cluster.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use kiroa_config::{ClusterSpec, DEFAULT_BASE_PORT, Hosts, Tuning, build_topology};
 use kiroa_types::{Hash, Header};
+
+use crate::text::read_text;
 
 /// Node counts, hosts, ports and tuning.
 #[derive(Debug, clap::Args)]
@@ -45,9 +47,7 @@ fn read_hosts(argument: Option<&str>) -> anyhow::Result<Vec<String>> {
         return Ok(Vec::new());
     };
     let text = match argument.strip_prefix('@') {
-        Some(path) => {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?
-        }
+        Some(path) => read_text(path.as_ref())?,
         None => argument.to_owned(),
     };
     let lines = text.lines().filter_map(|line| line.split('#').next());

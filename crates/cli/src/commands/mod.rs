@@ -8,12 +8,17 @@ mod feed;
 mod generate;
 mod get;
 mod init;
+mod key;
 mod node;
+mod pack;
+mod pay;
+mod receipts;
 mod reference;
 mod simulate;
 mod snapshot;
 mod status;
 mod submit;
+mod targets;
 mod top;
 mod up;
 
@@ -27,8 +32,13 @@ pub(crate) enum Command {
     Status(status::Arguments),
     Submit(submit::Arguments),
     Get(get::Arguments),
+    Receipts(receipts::Arguments),
+    Key(key::Arguments),
+    Pay(pay::Arguments),
+    Pack(pack::Arguments),
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
+    Targets(targets::Arguments),
     Generate(generate::Arguments),
     Feed(feed::Arguments),
     Agreement(agreement::Arguments),
@@ -47,6 +57,14 @@ impl Command {
         }
     }
 
+    /// Returns the node that this process runs.
+    pub(crate) fn get_node(&self) -> Option<kiroa_types::NodeId> {
+        match self {
+            Self::Node(arguments) => Some(arguments.name),
+            _ => None,
+        }
+    }
+
     /// Runs the command. One that needs tokio marks its `run` with `#[tokio::main]`.
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self {
@@ -57,8 +75,13 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Submit(arguments) => submit::run(arguments),
             Self::Get(arguments) => get::run(arguments),
+            Self::Receipts(arguments) => receipts::run(arguments),
+            Self::Key(arguments) => key::run(arguments),
+            Self::Pay(arguments) => pay::run(arguments),
+            Self::Pack(arguments) => pack::run(arguments),
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
+            Self::Targets(arguments) => targets::run(arguments),
             Self::Generate(arguments) => generate::run(arguments),
             Self::Feed(arguments) => feed::run(arguments),
             Self::Agreement(arguments) => agreement::run(arguments),

@@ -21,7 +21,7 @@ pub(crate) struct Arguments {
     directory: PathBuf,
     /// coordinator-I, shard-I or state-P-R, counted from 0
     #[arg(long)]
-    name: NodeId,
+    pub(super) name: NodeId,
     /// Let a state node vote without being checked against its peers. If its disk is an old copy,
     /// committed blocks can be lost; see docs/operations.md
     #[arg(long)]

@@ -92,10 +92,19 @@ fn format_line(record: &BlockRecord, is_json: bool) -> Result<String> {
     let latency_ms = convert_to_ms(record.get_latency());
     Ok(match is_json {
         true => serde_json::to_string(&OutputLine { block, latency_ms })?,
-        false => format!(
-            "height {}  state root {}  {} transactions  {latency_ms:.1} ms",
-            block.height, block.state_root, record.transaction_count
-        ),
+        false => {
+            let failures = record.commit.result.receipts.as_ref().map(|receipts| {
+                let failure_count = receipts.iter().filter(|&&status| status != 0).count();
+                format!(" ({failure_count} failed)")
+            });
+            format!(
+                "height {}  state root {}  {} transactions{}  {latency_ms:.1} ms",
+                block.height,
+                block.state_root,
+                record.transaction_count,
+                failures.unwrap_or_default()
+            )
+        }
     })
 }
 

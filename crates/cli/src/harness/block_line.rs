@@ -1,10 +1,12 @@
 //! The JSON line that describes one block.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use kiroa_types::{Hash, Header};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::text::read_text;
 
 /// The fields that every executor of a block must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +33,9 @@ impl From<&Header> for BlockLine {
 
 /// Reads a file of JSON lines, such as the output of `kiroa reference --json`.
 pub(crate) fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
-    let parse = || {
-        let text = fs::read(path)?;
-        let lines = serde_json::Deserializer::from_slice(&text).into_iter();
-        anyhow::Ok(lines.collect::<Result<_, _>>()?)
-    };
-    parse().with_context(|| format!("cannot read the results in {}", path.display()))
+    let text = read_text(path)?;
+    let lines = serde_json::Deserializer::from_str(&text).into_iter();
+    lines
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("cannot read the results in {}", path.display()))
 }

@@ -9,3 +9,4 @@ mod fixture;
 mod snapshot;
 mod speculation;
 mod vectors;
+mod wallet;

@@ -1,0 +1,45 @@
+//! `kiroa receipts`.
+
+use std::{
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use kiroa_client::{Client, ClientOptions};
+use kiroa_ledger::Status;
+
+/// Print the index and status of each transaction of a committed block.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The cluster directory or a client bundle.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The block's height.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    height: u64,
+    /// Fail if no coordinator answers for this long.
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let options = ClientOptions {
+        timeout: arguments.timeout,
+        ..ClientOptions::default()
+    };
+    let height = arguments.height;
+    let client = Client::open(&arguments.dir, options)?;
+    let receipts = (client.get_result(height).await?.receipts)
+        .with_context(|| format!("the receipts of height {height} are no longer retained"))?;
+    let mut output = BufWriter::new(io::stdout());
+    for (index, &byte) in receipts.iter().enumerate() {
+        match Status::from_byte(byte) {
+            Some(status) => writeln!(output, "{index}  {}", status.as_str())?,
+            None => writeln!(output, "{index}  {byte}")?,
+        }
+    }
+    Ok(output.flush()?)
+}
