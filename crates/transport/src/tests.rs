@@ -211,6 +211,43 @@ fn either_node_reconnects_after_a_restart_and_gets_the_newest_frame() {
     restart_peer(&listener, dialer, DIALER);
 }
 
+/// P5. A socket filter discards every packet, as a host does that has lost its power.
+#[test]
+fn connection_without_a_reset_is_detected_as_dead_and_dialed_again() {
+    const DISCARD_PACKET: u16 = (libc::BPF_RET | libc::BPF_K) as u16;
+    for is_idle in [true, false] {
+        let cluster = TestCluster::create();
+        let dialer = cluster.start_node(DIALER, Faults::default());
+        let credentials = (cluster.cluster.load_credentials(Identity::Node(LISTENER))).unwrap();
+        let alpns = [0, 1].map(|lane| connect::format_peer_alpn(&cluster.cluster.config, lane));
+        let acceptor = credentials
+            .build_server_config(&[&alpns[0], &alpns[1]])
+            .into();
+        let accept_connection = || async {
+            let listener = cluster.listeners[&LISTENER].try_clone()?;
+            let (socket, _) = tokio::net::TcpListener::from_std(listener)?
+                .accept()
+                .await?;
+            connect::authenticate_client(socket, &acceptor).await
+        };
+        let connections = [(); 2].map(|()| dialer.runtime.block_on(accept_connection()).unwrap());
+        dialer.wait_for_metric("transport_missing_connections", |count| count == 2);
+        for connection in &connections {
+            let socket = socket2::SockRef::from(connection.stream.get_ref().0.get_ref());
+            let filter = socket2::SockFilter::new(DISCARD_PACKET, 0, 0, 0);
+            socket.set_keepalive(false).unwrap();
+            socket.attach_filter(&[filter]).unwrap();
+        }
+        if !is_idle {
+            (0..2).for_each(|lane| dialer.send_frame(LISTENER, build_frame(lane, 0, 8)));
+        }
+        let listener = cluster.start_node(LISTENER, Faults::default());
+        listener.wait_for_metric("transport_missing_connections", |count| count == 2);
+        dialer.send_frame(LISTENER, build_frame(0, 1, 8));
+        assert_eq!(listener.receive_sequence(), 1);
+    }
+}
+
 #[test]
 fn injected_latency_keeps_order_and_late_frames_are_overtaken() {
     let cluster = TestCluster::create();

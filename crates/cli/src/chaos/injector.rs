@@ -1,6 +1,6 @@
 //! Execution of fault scripts on a running cluster.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
@@ -22,6 +22,8 @@ use super::{
 use crate::harness::{FaultMark, LoadArguments, TestCluster};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A fault begins after this part of a typical block's latency.
+const MID_BLOCK_FRACTIONS: Range<f64> = 0.05..0.95;
 /// A fault's description names at most this many targets.
 const MAX_NAMED_TARGETS: usize = 4;
 
@@ -162,16 +164,27 @@ impl<'a> Injector<'a> {
                 let duration_us = started_at.elapsed().as_micros() as u64;
                 self.recorder.record_event(Event::Rejoin { duration_us });
             }
-            Step::AwaitMidBlock => {
-                let last = *self.progress.borrow();
-                let offset = last.typical_latency.mul_f64(self.random.random());
-                let block_count = (self.find_unsubmitted_height() - last.height) as u32;
-                let next_block_at = (self.load.interval)
-                    .map_or_else(Instant::now, |time| last.scheduled_at + time * block_count);
-                sleep_until(next_block_at + offset).await
-            }
+            Step::AwaitMidBlock => self.wait_for_mid_block().await,
         }
         Ok(())
+    }
+
+    /// Returns at a random moment between a block's submission and its result. If the block is
+    /// faster than that, it tries an earlier moment of the next one.
+    async fn wait_for_mid_block(&mut self) {
+        let mut fraction = self.random.random_range(MID_BLOCK_FRACTIONS);
+        loop {
+            let last = *self.progress.borrow();
+            let height = self.find_unsubmitted_height();
+            let next_block_at = self.load.interval.map_or_else(Instant::now, |interval| {
+                last.scheduled_at + interval * height.saturating_sub(last.height) as u32
+            });
+            sleep_until(next_block_at + last.typical_latency.mul_f64(fraction)).await;
+            if self.progress.borrow().height < height {
+                return;
+            }
+            fraction /= 2.0;
+        }
     }
 
     /// Returns the data directory of `node` and the path of its saved copy.

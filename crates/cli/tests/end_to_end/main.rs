@@ -3,6 +3,7 @@
 mod agreement;
 mod bad_input;
 mod bench;
+mod chaos;
 mod client;
 mod failures;
 mod fixture;
