@@ -215,6 +215,7 @@ impl Coordinator {
                         std::mem::take(summaries).into_values().collect(),
                         self.options.max_hops,
                     );
+                    self.lease.planning_since.get_or_insert(self.now);
                     outbox.run_job(JobClass::Critical, move || Completion {
                         tag,
                         plan: kiroa_planner::plan_block(&summaries, max_hops),
@@ -272,6 +273,7 @@ impl Coordinator {
         Completion { tag, plan }: Completion,
         outbox: &mut Outbox<Self>,
     ) {
+        self.lease.planning_since = None;
         let Some(attempt) = self.sessions.find_attempt(&tag) else {
             return;
         };

@@ -12,6 +12,7 @@ use crate::{
     attempts::Summaries,
     history::History,
     leadership::Role,
+    lease::Lease,
     queries::Queries,
     replicas::{Replicas, to_sequence},
     requests::Waiter,
@@ -40,6 +41,7 @@ pub struct Coordinator {
     pub(crate) role: Role,
     /// The highest epoch seen; this coordinator's own unless it is a standby.
     pub(crate) epoch: u64,
+    pub(crate) lease: Lease,
     pub(crate) last_directive: DirectiveId,
     /// The number of adoptions that were given up as stalled since this coordinator was last active.
     pub(crate) stalled_adoption_count: u32,
@@ -80,6 +82,7 @@ impl Coordinator {
             now: Timestamp::ZERO,
             role: Role::Standby,
             epoch: 0,
+            lease: Lease::default(),
             last_directive: DirectiveId {
                 incarnation,
                 sequence: 0,
@@ -147,6 +150,7 @@ impl Coordinator {
                 .select_usable(self.now, self.epoch, &self.replicas);
             self.detect_stalls();
             self.start_attempts(outbox);
+            self.update_lease();
         }
         self.advance_queries(outbox);
         self.resolve_waiters(outbox);

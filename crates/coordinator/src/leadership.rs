@@ -105,6 +105,7 @@ impl Coordinator {
         }
         tracing::warn!(epoch = self.epoch, "stepping down");
         self.role = Role::Standby;
+        self.release_lease();
         self.sessions.all.clear();
         self.stall_timer.next_check = None;
         self.shards.clear_reports();
@@ -118,15 +119,19 @@ impl Coordinator {
     pub(crate) fn advance_election(&mut self, outbox: &mut Outbox<Self>) {
         match self.role {
             _ if self.divergence.is_some() => {}
-            Role::Standby if self.should_campaign() => self.start_election(),
+            Role::Standby => {
+                if self.should_campaign() {
+                    self.start_election()
+                }
+            }
             Role::Electing { .. } => self.count_promises(),
             Role::Adopting { .. } => self.count_adoptions(outbox),
-            Role::Standby | Role::Active { .. } => {}
+            Role::Active { .. } => {}
         }
     }
 
     /// A coordinator that cannot win, or whose rival is healthy, must not raise the epoch.
-    fn should_campaign(&self) -> bool {
+    fn should_campaign(&mut self) -> bool {
         let is_leader_silent = |partition: &[Replica]| {
             let statuses = partition
                 .iter()
@@ -138,10 +143,12 @@ impl Coordinator {
         };
         let is_own_epoch =
             self.epoch % u64::from(self.topology.coordinator_count) == u64::from(self.index);
-        self.replicas.iter_partitions().all(|partition| {
-            self.replicas
-                .has_quorum(partition, |replica| replica.get_recent_status(self.now))
-        }) && (is_own_epoch || self.replicas.iter_partitions().any(is_leader_silent))
+        let is_silent = self.replicas.iter_partitions().any(is_leader_silent);
+        (self.is_takeover_due(is_silent) || is_own_epoch)
+            && self.replicas.iter_partitions().all(|partition| {
+                self.replicas
+                    .has_quorum(partition, |replica| replica.get_recent_status(self.now))
+            })
     }
 
     fn start_election(&mut self) {
@@ -402,6 +409,7 @@ impl Coordinator {
                         .filter(|_| replica.is_admitted)
                         .map(|status| status.incarnation),
                     is_status_requested,
+                    is_lease_withheld: self.lease.is_withheld,
                     view: self.fence.view().clone(),
                 }),
             };

@@ -8,6 +8,7 @@ mod coordinator;
 mod election;
 mod history;
 mod leadership;
+mod lease;
 mod options;
 mod placement;
 mod queries;

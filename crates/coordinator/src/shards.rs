@@ -95,6 +95,12 @@ impl Shards {
         !self.all[usize::from(shard)].unreachable_peers.is_empty()
     }
 
+    /// Returns whether messages pass both ways between `shard` and this node, `coordinator`.
+    pub(crate) fn is_connected(&self, shard: u16, coordinator: NodeId) -> bool {
+        let shard = &self.all[usize::from(shard)];
+        !shard.is_unreachable && !shard.unreachable_peers.contains_key(&coordinator)
+    }
+
     /// Returns whether `shard` is still computing, or has not reported since view `revision`.
     pub(crate) fn is_busy(&self, shard: u16, attempt_sequence: u64, revision: u64) -> bool {
         let shard = &self.all[usize::from(shard)];

@@ -200,6 +200,8 @@ pub struct Leadership {
     pub admitted_incarnation: Option<u64>,
     /// Whether the replica must answer at once. Otherwise it answers when it has progress to report.
     pub is_status_requested: bool,
+    /// Whether the directive leaves [`LEADER_LEASE`] to expire, because the coordinator cannot commit.
+    pub is_lease_withheld: bool,
     /// The live attempts.
     pub view: View,
 }

@@ -13,7 +13,7 @@ pub(crate) struct Epochs {
     pub(crate) promise: u64,
     /// The promise that statuses report.
     pub(crate) durable_promise: u64,
-    /// The start-up time, or the time of the last `Elect` or `Lead` of `promise`.
+    /// The start-up time, or the time of the last directive that renewed the lease of `promise`.
     pub(crate) leader_heard_at: Timestamp,
     /// Present once the owner of `promise` leads.
     pub(crate) leader: Option<Leader>,
@@ -77,7 +77,9 @@ impl Replica {
             return Ok(());
         }
         self.raise_promise(context, epoch);
-        self.epochs.leader_heard_at = context.now;
+        if !matches!(&directive.phase, Phase::Lead(leadership) if leadership.is_lease_withheld) {
+            self.epochs.leader_heard_at = context.now;
+        }
         match directive.phase {
             Phase::Lead(leadership) => self.follow_leader(context, leadership),
             Phase::Probe | Phase::Elect { .. } => Ok(()),

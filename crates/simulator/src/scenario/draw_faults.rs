@@ -122,7 +122,7 @@ pub(super) fn draw_tolerated_phase(random: &mut Random, topology: Topology) -> P
         drawer.random.shuffle_items(&mut group);
         for &node in &group[spared_count..] {
             if drawer.random.draw_bool(0.6) {
-                let kind = drawer.draw_tolerated_kind(node);
+                let kind = drawer.draw_tolerated_kind();
                 let start = drawer.random.draw_delay(duration);
                 drawer
                     .faults
@@ -143,12 +143,11 @@ pub(super) fn draw_tolerated_phase(random: &mut Random, topology: Topology) -> P
 }
 
 impl FaultDrawer<'_> {
-    fn draw_tolerated_kind(&mut self, node: NodeId) -> FaultKind {
-        let is_coordinator = matches!(node, NodeId::Coordinator(_));
+    fn draw_tolerated_kind(&mut self) -> FaultKind {
         let data_peers = self
             .random
             .choose_item(&[NodeSet::Shards, NodeSet::Replicas]);
-        match self.random.draw_index(if is_coordinator { 3 } else { 6 }) {
+        match self.random.draw_index(6) {
             0 => FaultKind::Pause,
             1 => FaultKind::Crash(DiskOutcome::PowerLoss),
             2 => self.draw_link_kind(NodeSet::All, FrameFilter::All, FrameAction::Drop),

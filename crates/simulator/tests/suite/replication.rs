@@ -2,6 +2,7 @@
 
 use kiroa_protocol::{JobClass, Stage};
 use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger};
+use kiroa_types::NodeId;
 
 use crate::support::{
     SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
@@ -251,4 +252,53 @@ fn retries_of_later_blocks_do_not_postpone_the_retry_of_the_lowest() {
         scenario,
         &["check.progress_under_faults", "node.attempt_retries"],
     );
+}
+
+/// P5: the coordinator's heartbeats still reach the replicas.
+#[test]
+fn standby_replaces_a_coordinator_that_reaches_no_shard_or_whose_jobs_hang() {
+    let cut_links = |filter| FaultKind::affect_links(NodeSet::Shards, filter, FrameAction::Drop);
+    for kind in [
+        cut_links(FrameFilter::All),
+        cut_links(FrameFilter::DataPath),
+        FaultKind::StallJobs(None),
+    ] {
+        let fault = Fault::new(
+            millis(0),
+            Fault::WHOLE_PHASE,
+            NodeSet::ActiveCoordinator,
+            kind,
+        );
+        let mut scenario = build_scenario(build_topology(2, 3, 2, 3), millis(100), vec![fault]);
+        scenario.phases[1].required_block_count = 20;
+        assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+    }
+}
+
+/// P5: two coordinators that both fail must not hand the lead only to each other.
+#[test]
+fn the_one_coordinator_that_reaches_the_shards_takes_the_lead() {
+    for healthy_index in 0..3 {
+        let others = (0..3).filter(|&index| index != healthy_index);
+        let fault = Fault::new(
+            millis(0),
+            Fault::WHOLE_PHASE,
+            NodeSet::List(others.map(NodeId::Coordinator).collect()),
+            FaultKind::affect_links(NodeSet::Shards, FrameFilter::All, FrameAction::Drop),
+        );
+        let mut scenario = build_scenario(build_topology(3, 2, 1, 3), millis(100), vec![fault]);
+        scenario.phases[1].required_block_count = 20;
+        assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+    }
+}
+
+/// P5: no takeover helps while every shard is down, so handovers become rare.
+#[test]
+fn handovers_back_off_while_every_shard_is_down() {
+    let kind = FaultKind::Crash(DiskOutcome::Intact);
+    let fault = Fault::new(millis(0), Fault::WHOLE_PHASE, NodeSet::Shards, kind);
+    let scenario = build_scenario(build_topology(2, 2, 1, 3), millis(20_000), vec![fault]);
+    let coverage = assert_scenario_passes(scenario, &["node.elections"]);
+    // Without backoff, a lease of 400 ms permits 50 elections.
+    assert!(coverage.get_count("node.elections") <= 16 * SEED_COUNT);
 }

@@ -177,6 +177,7 @@ impl Coordinator {
                     .to_vec(),
                 admitted_incarnation: Some(incarnation),
                 is_status_requested: false,
+                is_lease_withheld: false,
                 view: self.view.clone(),
             });
             let message = Message::ReplicaDirective(ReplicaDirective { id, phase });

@@ -204,6 +204,7 @@ impl Cluster {
             headers: leader.headers[leader.headers.len().saturating_sub(8)..].to_vec(),
             admitted_incarnation: leader.is_admitting.then_some(self.nodes[index].incarnation),
             is_status_requested: false,
+            is_lease_withheld: false,
             view: leader.view.clone(),
         }
     }
