@@ -48,7 +48,8 @@ impl Hash {
     /// Returns the first 64 bits as an integer that sorts like the digest.
     #[inline]
     pub fn get_prefix(&self) -> u64 {
-        u64::from_be_bytes(std::array::from_fn(|index| self.0[index]))
+        let [prefix, ..]: [u64; 4] = zerocopy::transmute!(self.0);
+        u64::from_be(prefix)
     }
 }
 

@@ -5,7 +5,7 @@ mod compress;
 mod x86;
 
 use crate::Hash;
-use compress::{Message, hash_with_lanes};
+use compress::{Kernel, Messages, Pairs, Records, run_kernel};
 
 /// An input of at most 64 bytes, zero-padded to one BLAKE3 block.
 #[derive(Clone, Copy, Debug)]
@@ -34,17 +34,44 @@ impl HashInput {
     }
 }
 
-impl Message for HashInput {
-    #[inline(always)]
-    fn get_block(&self) -> (&[u8; 64], u32) {
-        (&self.block, self.length)
-    }
+/// Inputs of 64 bytes that are hashed where they are. The methods should be inlined.
+pub trait PairBatch {
+    /// Bits of each digest's first byte that are cleared.
+    const CLEARED_BITS: u8 = 0;
+    /// Returns the number of inputs.
+    fn count_pairs(&self) -> usize;
+    /// Returns input `index`. It must not depend on a digest of the same batch.
+    fn get_pair(&self, index: usize) -> &[Hash; 2];
+    /// Receives the digest of input `index`.
+    fn store_digest(&mut self, index: usize, digest: Hash);
 }
 
-impl Message for [Hash; 2] {
+/// Keys with values of at most 8 bytes. The methods should be inlined.
+pub trait RecordBatch {
+    /// Bits of each digest's first byte that are set.
+    const SET_BITS: u8 = 0;
+    /// Returns the number of records.
+    fn count_records(&self) -> usize;
+    /// Returns the key, the zero-padded value and the value's length of record `index`.
+    fn get_record(&self, index: usize) -> (&Hash, [u8; 8], u8);
+    /// Receives the digest of record `index`.
+    fn store_digest(&mut self, index: usize, digest: Hash);
+}
+
+impl PairBatch for (&[[Hash; 2]], &mut [Hash]) {
     #[inline(always)]
-    fn get_block(&self) -> (&[u8; 64], u32) {
-        (zerocopy::transmute_ref!(self), 64)
+    fn count_pairs(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline(always)]
+    fn get_pair(&self, index: usize) -> &[Hash; 2] {
+        &self.0[index]
+    }
+
+    #[inline(always)]
+    fn store_digest(&mut self, index: usize, digest: Hash) {
+        self.1[index] = digest;
     }
 }
 
@@ -53,7 +80,8 @@ impl Message for [Hash; 2] {
 /// # Panics
 /// If the slices differ in length.
 pub fn hash_many(inputs: &[HashInput], digests: &mut [Hash]) {
-    hash_messages(inputs, digests);
+    assert_eq!(inputs.len(), digests.len());
+    dispatch_kernel(&mut Messages(inputs, digests));
 }
 
 /// Sets `digests[index]` to the BLAKE3 digest of the 64 bytes of `pairs[index]`.
@@ -61,53 +89,109 @@ pub fn hash_many(inputs: &[HashInput], digests: &mut [Hash]) {
 /// # Panics
 /// If the slices differ in length.
 pub fn hash_pairs(pairs: &[[Hash; 2]], digests: &mut [Hash]) {
-    hash_messages(pairs, digests);
+    assert_eq!(pairs.len(), digests.len());
+    hash_pair_batch((pairs, digests));
 }
 
-fn hash_messages<M: Message>(messages: &[M], digests: &mut [Hash]) {
-    assert_eq!(messages.len(), digests.len());
+/// Computes the BLAKE3 digest of each pair of `batch`.
+pub fn hash_pair_batch(batch: impl PairBatch) {
+    dispatch_kernel(&mut Pairs(batch));
+}
+
+/// Computes `BLAKE3(key || BLAKE3(value))` for each record of `batch`. The inner digest stays in
+/// the vector registers.
+pub fn hash_record_batch(batch: impl RecordBatch) {
+    dispatch_kernel(&mut Records(batch));
+}
+
+fn dispatch_kernel(kernel: &mut impl Kernel) {
     #[cfg(target_arch = "x86_64")]
-    if x86::try_hash_avx512(messages, digests) || x86::try_hash_avx2(messages, digests) {
+    if x86::try_run_avx512(kernel) || x86::try_run_avx2(kernel) {
         return;
     }
-    hash_portable(messages, digests);
+    run_portable(kernel);
 }
 
-fn hash_portable<M: Message>(messages: &[M], digests: &mut [Hash]) {
-    hash_with_lanes::<[u32; 4], M, 4>(messages, digests);
+fn run_portable(kernel: &mut impl Kernel) -> bool {
+    run_kernel::<[u32; 4], 4>(kernel);
+    true
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Checks every input length in every lane, and every batch remainder.
-    fn check_against_blake3(hash: impl Fn(&[HashInput], &mut [Hash]) -> bool) {
+    /// Lists the implementations. Each returns whether the processor supports it.
+    fn list_runners<K: Kernel>() -> Vec<fn(&mut K) -> bool> {
+        vec![
+            run_portable,
+            #[cfg(target_arch = "x86_64")]
+            x86::try_run_avx2,
+            #[cfg(target_arch = "x86_64")]
+            x86::try_run_avx512,
+        ]
+    }
+
+    fn generate_bytes() -> [u8; 512] {
         let mut bytes = [0; 512];
         blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    /// Checks every input length in every lane, and every batch remainder.
+    #[test]
+    fn every_supported_kernel_matches_blake3() {
+        let bytes = generate_bytes();
         for input_count in 0..=130 {
             let get_input = |index: usize| &bytes[index..][..(index + input_count) % 65];
             let inputs: Vec<_> = (0..input_count)
                 .map(|index| HashInput::from_parts(&[get_input(index)]))
                 .collect();
+            let expected: Vec<_> = (0..input_count).map(get_input).map(Hash::digest).collect();
             let mut digests = vec![Hash::ZERO; input_count];
-            let is_supported = hash(&inputs, &mut digests);
-            for (index, digest) in digests.iter().enumerate().filter(|_| is_supported) {
-                assert_eq!(*digest, Hash::digest(get_input(index)));
+            let mut kernel = Messages(&inputs, &mut digests);
+            for run in list_runners() {
+                kernel.1.fill(Hash::ZERO);
+                assert!(!run(&mut kernel) || kernel.1 == expected);
             }
         }
     }
 
+    /// Each key with its value and its digest.
+    impl RecordBatch for Vec<(Hash, &[u8], Hash)> {
+        fn count_records(&self) -> usize {
+            self.len()
+        }
+
+        fn get_record(&self, index: usize) -> (&Hash, [u8; 8], u8) {
+            let (key, value, _) = &self[index];
+            let mut padded = [0; 8];
+            padded[..value.len()].copy_from_slice(value);
+            (key, padded, value.len() as u8)
+        }
+
+        fn store_digest(&mut self, index: usize, digest: Hash) {
+            self[index].2 = digest;
+        }
+    }
+
     #[test]
-    fn every_supported_kernel_matches_blake3() {
-        check_against_blake3(|inputs, digests| {
-            hash_portable(inputs, digests);
-            true
-        });
-        #[cfg(target_arch = "x86_64")]
-        {
-            check_against_blake3(x86::try_hash_avx2);
-            check_against_blake3(x86::try_hash_avx512);
+    fn every_supported_kernel_hashes_records_as_key_and_value_digest() {
+        let bytes = generate_bytes();
+        for (record_count, run) in (0..=40).flat_map(|count| {
+            let runners = list_runners().into_iter();
+            runners.map(move |run| (count, run))
+        }) {
+            let create_record = |index: usize| {
+                let value = &bytes[index..][..(index + record_count) % 9];
+                (Hash::digest(&[index as u8]), value, Hash::ZERO)
+            };
+            let mut kernel = Records((0..record_count).map(create_record).collect::<Vec<_>>());
+            let is_supported = run(&mut kernel);
+            for (key, value, digest) in kernel.0.into_iter().filter(|_| is_supported) {
+                let expected = Hash::digest_parts(&[&key.0, &Hash::digest(value).0]);
+                assert_eq!(digest, expected);
+            }
         }
     }
 

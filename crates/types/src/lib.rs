@@ -15,7 +15,9 @@ pub use block::{
 };
 pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
 pub use hash::{Hash, Key, ParseHashError};
-pub use hash_many::{HashInput, hash_many, hash_pairs};
+pub use hash_many::{
+    HashInput, PairBatch, RecordBatch, hash_many, hash_pair_batch, hash_pairs, hash_record_batch,
+};
 pub use ids::{
     AttemptId, Header, NodeId, ParseNodeIdError, Partitioning, SessionId, StateVersion,
     SubtreeRoot, Topology,

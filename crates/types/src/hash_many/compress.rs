@@ -2,6 +2,7 @@
 
 use std::array::from_fn;
 
+use super::{HashInput, PairBatch, RecordBatch};
 use crate::Hash;
 
 const IV: [u32; 8] = [
@@ -26,20 +27,25 @@ const SCHEDULE: [[usize; 16]; 7] = {
     schedule
 };
 
-/// An input of one block.
-pub(super) trait Message {
-    /// Returns the zero-padded block and the input's length.
-    fn get_block(&self) -> (&[u8; 64], u32);
+/// Inputs that are hashed one in each lane.
+pub(super) trait Kernel {
+    fn count_inputs(&self) -> usize;
+    /// Returns the digests of the inputs at `indexes`, transposed.
+    fn hash_inputs<V: Lanes<N>, const N: usize>(&self, indexes: &[usize; N]) -> [V; 8];
+    fn store_digest(&mut self, index: usize, digest: Hash);
 }
 
 /// A vector of `N` words.
 pub(super) trait Lanes<const N: usize>: Copy {
     fn from_words(words: [u32; N]) -> Self;
+    fn to_words(self) -> [u32; N];
     fn add(self, other: Self) -> Self;
     /// Computes `(self ^ other).rotate_right(BITS)`.
     fn xor_rotate<const BITS: i32>(self, other: Self) -> Self;
     /// Transposes `blocks`, so that vector `i` holds word `i` of each.
     fn load_blocks(blocks: &[&[u8; 64]; N]) -> [Self; 16];
+    /// The same for the 8 words of each of `digests`.
+    fn load_digests(digests: &[&Hash; N]) -> [Self; 8];
     /// The inverse transposition, for the 8 words of a digest.
     fn store_digests(words: [Self; 8], digests: &mut [Hash; N]);
 }
@@ -89,14 +95,9 @@ fn apply_round<V: Lanes<N>, const N: usize, const ROUND: usize>(
     mix::<V, N, 8, 7>(state, select_words(9), 1);
 }
 
-/// Hashes 1 to `N` messages; the last one fills the unused lanes.
+/// Hashes one block in each lane. `lengths` are in bytes.
 #[inline(always)]
-fn hash_batch<V: Lanes<N>, M: Message, const N: usize>(messages: &[M], digests: &mut [Hash; N]) {
-    let (mut blocks, mut lengths) = ([&[0; 64]; N], [0; N]);
-    for lane in 0..N {
-        (blocks[lane], lengths[lane]) = messages[lane.min(messages.len() - 1)].get_block();
-    }
-    let message = V::load_blocks(&blocks);
+fn compress_blocks<V: Lanes<N>, const N: usize>(message: [V; 16], lengths: [u32; N]) -> [V; 8] {
     let mut state = [[V::from_words([0; N]); 4]; 4];
     for index in 0..12 {
         state[index / 4][index % 4] = V::from_words([IV[index % 8]; N]);
@@ -114,24 +115,120 @@ fn hash_batch<V: Lanes<N>, M: Message, const N: usize>(messages: &[M], digests: 
     for (index, word) in words.iter_mut().enumerate() {
         *word = state[index / 4][index % 4].xor_rotate::<0>(state[index / 4 + 2][index % 4]);
     }
-    V::store_digests(words, digests);
+    words
 }
 
-/// Hashes `messages` into `digests`, which has the same length, `N` at a time.
+/// Clears and sets bits of each digest's first byte, while that is one operation for all.
 #[inline(always)]
-pub(super) fn hash_with_lanes<V: Lanes<N>, M: Message, const N: usize>(
-    messages: &[M],
-    digests: &mut [Hash],
-) {
-    let (batches, last_messages) = messages.as_chunks::<N>();
-    let (outputs, last_digests) = digests.as_chunks_mut::<N>();
-    for (batch, output) in batches.iter().zip(outputs) {
-        hash_batch::<V, M, N>(batch, output);
+fn change_first_bytes<V: Lanes<N>, const N: usize>(
+    mut digests: [V; 8],
+    cleared_bits: u8,
+    set_bits: u8,
+) -> [V; 8] {
+    let mut words = digests[0].to_words();
+    for word in &mut words {
+        *word = *word & !u32::from(cleared_bits) | u32::from(set_bits);
     }
-    if !last_messages.is_empty() {
-        let mut output = [Hash::ZERO; N];
-        hash_batch::<V, M, N>(last_messages, &mut output);
-        last_digests.copy_from_slice(&output[..last_messages.len()]);
+    digests[0] = V::from_words(words);
+    digests
+}
+
+/// Hashes the inputs of `kernel`, `N` at a time. The last one fills the unused lanes.
+#[inline(always)]
+pub(super) fn run_kernel<V: Lanes<N>, const N: usize>(kernel: &mut impl Kernel) {
+    let (input_count, mut digests) = (kernel.count_inputs(), [Hash::ZERO; N]);
+    let mut start = 0;
+    while start < input_count {
+        let mut indexes = [0; N];
+        for (lane, index) in indexes.iter_mut().enumerate() {
+            *index = (start + lane).min(input_count - 1);
+        }
+        V::store_digests(kernel.hash_inputs::<V, N>(&indexes), &mut digests);
+        for lane in 0..N {
+            kernel.store_digest(indexes[lane], digests[lane]);
+        }
+        start += N;
+    }
+}
+
+/// Inputs, and as many digests.
+pub(super) struct Messages<'a>(pub(super) &'a [HashInput], pub(super) &'a mut [Hash]);
+
+impl Kernel for Messages<'_> {
+    #[inline(always)]
+    fn count_inputs(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline(always)]
+    fn hash_inputs<V: Lanes<N>, const N: usize>(&self, indexes: &[usize; N]) -> [V; 8] {
+        let (mut blocks, mut lengths) = ([&[0; 64]; N], [0; N]);
+        for lane in 0..N {
+            let input = &self.0[indexes[lane]];
+            (blocks[lane], lengths[lane]) = (&input.block, input.length);
+        }
+        compress_blocks(V::load_blocks(&blocks), lengths)
+    }
+
+    #[inline(always)]
+    fn store_digest(&mut self, index: usize, digest: Hash) {
+        self.1[index] = digest;
+    }
+}
+
+pub(super) struct Pairs<B>(pub(super) B);
+
+impl<B: PairBatch> Kernel for Pairs<B> {
+    #[inline(always)]
+    fn count_inputs(&self) -> usize {
+        self.0.count_pairs()
+    }
+
+    #[inline(always)]
+    fn hash_inputs<V: Lanes<N>, const N: usize>(&self, indexes: &[usize; N]) -> [V; 8] {
+        let mut blocks = [&[0; 64]; N];
+        for lane in 0..N {
+            blocks[lane] = zerocopy::transmute_ref!(self.0.get_pair(indexes[lane]));
+        }
+        let digests = compress_blocks(V::load_blocks(&blocks), [64; N]);
+        change_first_bytes(digests, B::CLEARED_BITS, 0)
+    }
+
+    #[inline(always)]
+    fn store_digest(&mut self, index: usize, digest: Hash) {
+        self.0.store_digest(index, digest);
+    }
+}
+
+pub(super) struct Records<B>(pub(super) B);
+
+impl<B: RecordBatch> Kernel for Records<B> {
+    #[inline(always)]
+    fn count_inputs(&self) -> usize {
+        self.0.count_records()
+    }
+
+    #[inline(always)]
+    fn hash_inputs<V: Lanes<N>, const N: usize>(&self, indexes: &[usize; N]) -> [V; 8] {
+        let mut keys = [&Hash::ZERO; N];
+        let (mut low_words, mut high_words, mut lengths) = ([0; N], [0; N], [0; N]);
+        for lane in 0..N {
+            let (key, value, length) = self.0.get_record(indexes[lane]);
+            let value = u64::from_le_bytes(value);
+            (keys[lane], lengths[lane]) = (key, length.into());
+            (low_words[lane], high_words[lane]) = (value as u32, (value >> 32) as u32);
+        }
+        let mut message = [V::from_words([0; N]); 16];
+        (message[0], message[1]) = (V::from_words(low_words), V::from_words(high_words));
+        let value_digests = compress_blocks(message, lengths);
+        message[..8].copy_from_slice(&V::load_digests(&keys));
+        message[8..].copy_from_slice(&value_digests);
+        change_first_bytes(compress_blocks(message, [64; N]), 0, B::SET_BITS)
+    }
+
+    #[inline(always)]
+    fn store_digest(&mut self, index: usize, digest: Hash) {
+        self.0.store_digest(index, digest);
     }
 }
 
@@ -140,6 +237,11 @@ impl<const N: usize> Lanes<N> for [u32; N] {
     #[inline(always)]
     fn from_words(words: [u32; N]) -> Self {
         words
+    }
+
+    #[inline(always)]
+    fn to_words(self) -> [u32; N] {
+        self
     }
 
     #[inline(always)]
@@ -155,6 +257,11 @@ impl<const N: usize> Lanes<N> for [u32; N] {
     #[inline(always)]
     fn load_blocks(blocks: &[&[u8; 64]; N]) -> [Self; 16] {
         from_fn(|word| from_fn(|lane| u32::from_le_bytes(blocks[lane].as_chunks().0[word])))
+    }
+
+    #[inline(always)]
+    fn load_digests(digests: &[&Hash; N]) -> [Self; 8] {
+        from_fn(|word| from_fn(|lane| u32::from_le_bytes(digests[lane].0.as_chunks().0[word])))
     }
 
     #[inline(always)]

@@ -5,33 +5,33 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::compress::{Lanes, Message, hash_with_lanes};
+use super::compress::{Kernel, Lanes, run_kernel};
 use crate::Hash;
 
-/// Hashes `messages` and returns true, unless the processor lacks AVX-512.
-pub(super) fn try_hash_avx512<M: Message>(messages: &[M], digests: &mut [Hash]) -> bool {
+/// Runs `kernel` and returns true, unless the processor lacks AVX-512.
+pub(super) fn try_run_avx512(kernel: &mut impl Kernel) -> bool {
     #[target_feature(enable = "avx512f")]
-    fn hash<M: Message>(messages: &[M], digests: &mut [Hash]) {
-        hash_with_lanes::<Avx512, M, 16>(messages, digests);
+    fn run(kernel: &mut impl Kernel) {
+        run_kernel::<Avx512, 16>(kernel);
     }
     let is_supported = is_x86_feature_detected!("avx512f");
     if is_supported {
         // SAFETY: the processor supports AVX-512F.
-        unsafe { hash(messages, digests) };
+        unsafe { run(kernel) };
     }
     is_supported
 }
 
-/// Hashes `messages` and returns true, unless the processor lacks AVX2.
-pub(super) fn try_hash_avx2<M: Message>(messages: &[M], digests: &mut [Hash]) -> bool {
+/// Runs `kernel` and returns true, unless the processor lacks AVX2.
+pub(super) fn try_run_avx2(kernel: &mut impl Kernel) -> bool {
     #[target_feature(enable = "avx2")]
-    fn hash<M: Message>(messages: &[M], digests: &mut [Hash]) {
-        hash_with_lanes::<Avx2, M, 8>(messages, digests);
+    fn run(kernel: &mut impl Kernel) {
+        run_kernel::<Avx2, 8>(kernel);
     }
     let is_supported = is_x86_feature_detected!("avx2");
     if is_supported {
         // SAFETY: the processor supports AVX2.
-        unsafe { hash(messages, digests) };
+        unsafe { run(kernel) };
     }
     is_supported
 }
@@ -89,6 +89,11 @@ impl Lanes<16> for Avx512 {
     }
 
     #[inline(always)]
+    fn to_words(self) -> [u32; 16] {
+        transmute!(self.0)
+    }
+
+    #[inline(always)]
     fn add(self, other: Self) -> Self {
         // SAFETY: see the module comment.
         Self(unsafe { _mm512_add_epi32(self.0, other.0) })
@@ -117,6 +122,28 @@ impl Lanes<16> for Avx512 {
             let (high_even, high_odd) = Self::separate_parts(groups[2][word], groups[3][word]);
             (words[word].0, words[word + 8].0) = Self::separate_parts(low_even, high_even);
             (words[word + 4].0, words[word + 12].0) = Self::separate_parts(low_odd, high_odd);
+        }
+        words
+    }
+
+    #[inline(always)]
+    fn load_digests(digests: &[&Hash; 16]) -> [Self; 8] {
+        let mut words = [Self::from_words([0; 16]); 8];
+        let mut groups = [[words[0].0; 4]; 2];
+        for (half, group) in groups.iter_mut().enumerate() {
+            for (row, vector) in group.iter_mut().enumerate() {
+                let [low, high]: [__m256i; 2] = [
+                    transmute!(*digests[8 * half + row]),
+                    transmute!(*digests[8 * half + row + 4]),
+                ];
+                // SAFETY: see the module comment.
+                *vector = unsafe { _mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high) };
+            }
+            *group = Self::transpose_words(*group);
+        }
+        for word in 0..4 {
+            (words[word].0, words[word + 4].0) =
+                Self::separate_parts(groups[0][word], groups[1][word]);
         }
         words
     }
@@ -175,6 +202,11 @@ impl Lanes<8> for Avx2 {
     }
 
     #[inline(always)]
+    fn to_words(self) -> [u32; 8] {
+        transmute!(self.0)
+    }
+
+    #[inline(always)]
     fn add(self, other: Self) -> Self {
         // SAFETY: see the module comment.
         Self(unsafe { _mm256_add_epi32(self.0, other.0) })
@@ -201,6 +233,15 @@ impl Lanes<8> for Avx2 {
             *half = Self::transpose(*half);
         }
         words
+    }
+
+    #[inline(always)]
+    fn load_digests(digests: &[&Hash; 8]) -> [Self; 8] {
+        let mut rows = [Self::from_words([0; 8]); 8];
+        for (row, &&digest) in rows.iter_mut().zip(digests) {
+            row.0 = transmute!(digest);
+        }
+        Self::transpose(rows)
     }
 
     #[inline(always)]
