@@ -221,6 +221,7 @@ impl Chain {
                 })
                 .sum()
         });
+        stores.iter().for_each(Store::prefault_growth);
         versions.push_back(version);
         if versions.len() > RETAINED_VERSIONS {
             versions.pop_front();
@@ -285,6 +286,8 @@ fn print_memory(moment: &str, key_count: usize) {
 }
 
 fn main() {
+    // As in the `kiroa` binary: mimalloc's `no_thp` feature disables huge pages for the tables too.
+    rustix::thread::disable_transparent_huge_pages(false).ok();
     let options = Options::parse();
     let mut timings = Timings::default();
     let mut credit_sums = vec![1; options.keys];

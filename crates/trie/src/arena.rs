@@ -1,6 +1,6 @@
 //! Allocation of buckets in one array of records.
 
-use zerocopy::{FromBytes, IntoBytes};
+use std::ops::Range;
 
 use crate::{buffer::Buffer, record::Record};
 
@@ -8,8 +8,7 @@ use crate::{buffer::Buffer, record::Record};
 const MAX_EXACT_COUNT: usize = 32;
 
 /// Consecutive records in an [`Arena`].
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes)]
-#[repr(C)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Run {
     start: u32,
     count: u32,
@@ -25,7 +24,7 @@ impl Run {
     }
 
     #[inline]
-    fn to_range(self) -> std::ops::Range<usize> {
+    pub(crate) fn to_range(self) -> Range<usize> {
         self.start as usize..self.start as usize + self.count as usize
     }
 }
@@ -71,13 +70,18 @@ impl Arena {
     }
 
     #[inline]
+    pub(crate) fn get_all_records(&self) -> &Buffer<Record> {
+        &self.records
+    }
+
+    #[inline]
     pub(crate) fn get_records(&self, run: Run) -> &[Record] {
         &self.records[run.to_range()]
     }
 
     #[inline]
-    pub(crate) fn get_records_mut(&mut self, run: Run) -> &mut [Record] {
-        &mut self.records[run.to_range()]
+    pub(crate) fn get_records_mut(&mut self, range: Range<usize>) -> &mut [Record] {
+        &mut self.records[range]
     }
 
     fn allocate_run(&mut self, count: usize) -> Run {
@@ -93,7 +97,7 @@ impl Arena {
     /// Copies `records` into a new run.
     pub(crate) fn store_run(&mut self, records: &[Record]) -> Run {
         let run = self.allocate_run(records.len());
-        self.get_records_mut(run).copy_from_slice(records);
+        self.records[run.to_range()].copy_from_slice(records);
         run
     }
 

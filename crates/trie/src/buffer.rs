@@ -4,9 +4,13 @@ use std::{
     alloc::{Layout, handle_alloc_error},
     ops::{Deref, DerefMut},
     slice,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{MmapOptions, MmapRaw};
 use zerocopy::{FromBytes, IntoBytes};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -16,6 +20,8 @@ const MIN_MAPPED_BYTES: usize = 256 << 10;
 const MIN_LARGE_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 /// Address space that a mapping reserves. Only touched pages use memory.
 const MIN_RESERVED_BYTES: usize = 1 << 30;
+/// Memory beyond the last item that [`Growth`] faults in: the growth of a few large blocks.
+const PREFAULT_BYTES: usize = 128 << 10;
 
 /// Asks the processor to start loading the cache line of `address`, which may be invalid.
 #[inline(always)]
@@ -48,8 +54,11 @@ pub(crate) fn prefetch_lines<const LINE_COUNT: usize, T>(items: &[T]) {
 pub(crate) struct Buffer<T> {
     /// The items, until there is a mapping.
     heap: Vec<T>,
-    mapping: Option<MmapMut>,
+    /// Only this buffer accesses the bytes. A [`Growth`] only keeps them mapped.
+    mapping: Option<Arc<MmapRaw>>,
     length: usize,
+    /// The end of the last [`Growth`].
+    prefaulted_bytes: AtomicUsize,
 }
 
 impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
@@ -58,6 +67,7 @@ impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
             heap: Vec::new(),
             mapping: None,
             length: 0,
+            prefaulted_bytes: 0.into(),
         }
     }
 
@@ -70,7 +80,7 @@ impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
         let byte_count = length * size_of::<T>();
         if byte_count < MIN_MAPPED_BYTES {
             self.heap.resize(length, T::new_zeroed());
-        } else if self.needs_new_mapping(byte_count) {
+        } else if (self.mapping.as_ref()).is_none_or(|mapping| mapping.len() < byte_count) {
             self.move_to_mapping(byte_count);
         } else if byte_count / HUGE_PAGE_BYTES > size_of_val(&self[..]) / HUGE_PAGE_BYTES {
             self.mapping
@@ -80,23 +90,30 @@ impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
         self.length = length;
     }
 
-    /// On becoming large the items move once more, because the kernel takes minutes to merge the
-    /// small pages that they grew into.
-    #[inline]
-    fn needs_new_mapping(&self, byte_count: usize) -> bool {
-        let becomes_large =
-            size_of_val(&self[..]) < MIN_LARGE_BYTES && byte_count >= MIN_LARGE_BYTES;
-        becomes_large
-            || self
-                .mapping
-                .as_ref()
-                .is_none_or(|mapping| mapping.len() < byte_count)
+    /// Like `grow`, but on becoming large the items move once more, because the kernel takes minutes
+    /// to merge the small pages that they grew into. That is too slow while a block is applied.
+    pub(crate) fn grow_for_loading(&mut self, length: usize) {
+        let byte_count = length * size_of::<T>();
+        if size_of_val(&self[..]) < MIN_LARGE_BYTES && byte_count >= MIN_LARGE_BYTES {
+            self.move_to_mapping(byte_count);
+        }
+        self.grow(length);
+    }
+
+    /// Returns the memory that the buffer will use next, unless an earlier call covered most of it.
+    pub(crate) fn predict_growth(&self) -> Option<Growth> {
+        let offset = size_of_val(&self[..]);
+        let is_due = self.prefaulted_bytes.load(Relaxed) < offset + PREFAULT_BYTES / 2;
+        let mapping = self.mapping.as_ref().filter(|_| is_due)?.clone();
+        self.prefaulted_bytes
+            .store(offset + PREFAULT_BYTES, Relaxed);
+        Some(Growth { mapping, offset })
     }
 
     #[cold]
     fn move_to_mapping(&mut self, byte_count: usize) {
         let reserved_bytes = (2 * byte_count).next_multiple_of(MIN_RESERVED_BYTES);
-        let mut mapping = MmapOptions::new()
+        let mapping = MmapOptions::new()
             .len(reserved_bytes)
             .no_reserve_swap()
             .map_anon()
@@ -105,17 +122,42 @@ impl<T: Copy + FromBytes + IntoBytes> Buffer<T> {
                     Layout::array::<u8>(reserved_bytes).expect("the size fits isize"),
                 )
             });
-        advise_huge_pages(&mapping, byte_count);
-        let old_bytes = self[..].as_mut_bytes();
-        mapping[..old_bytes.len()].copy_from_slice(old_bytes);
-        (self.heap, self.mapping) = (Vec::new(), Some(mapping));
+        let mut moved = Self {
+            heap: Vec::new(),
+            mapping: Some(Arc::new(mapping.into())),
+            length: self.length,
+            prefaulted_bytes: 0.into(),
+        };
+        (moved.mapping.iter()).for_each(|mapping| advise_huge_pages(mapping, byte_count));
+        moved.copy_from_slice(self);
+        *self = moved;
+    }
+}
+
+/// The memory after the last item of a [`Buffer`].
+pub(crate) struct Growth {
+    mapping: Arc<MmapRaw>,
+    offset: usize,
+}
+
+impl Growth {
+    /// Has the kernel allocate the pages, without changing any byte. Zeroing a huge page takes from
+    /// 0.1 ms to, in a virtual machine, several.
+    pub(crate) fn prefault_pages(self) {
+        let byte_count = PREFAULT_BYTES.min(self.mapping.len() - self.offset);
+        // A kernel before 5.14 refuses, which only costs speed.
+        #[cfg(target_os = "linux")]
+        let _ =
+            (self.mapping).advise_range(memmap2::Advice::PopulateWrite, self.offset, byte_count);
+        #[cfg(not(target_os = "linux"))]
+        let _ = byte_count;
     }
 }
 
 /// Requests huge pages for the first `byte_count` bytes. The partly used last one is left out until
 /// the buffer is large enough for its waste not to matter.
 #[cold]
-fn advise_huge_pages(mapping: &MmapMut, byte_count: usize) {
+fn advise_huge_pages(mapping: &MmapRaw, byte_count: usize) {
     let is_large = byte_count >= MIN_LARGE_BYTES;
     let advised_bytes = if is_large {
         mapping.len()
@@ -149,7 +191,7 @@ impl<T: FromBytes> DerefMut for Buffer<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         let start = self
             .mapping
-            .as_mut()
+            .as_ref()
             .map_or(self.heap.as_mut_ptr(), |mapping| {
                 mapping.as_mut_ptr().cast()
             });

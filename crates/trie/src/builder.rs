@@ -10,11 +10,11 @@ use crate::{
     changes::StripeChanges,
     decode_records,
     encoding::{parse_entries, resolve_entries},
-    layout::run_tasks,
     record::{RecordRef, compare_keys},
     shape::PrefixRange,
     table::{Table, UnsortedRecords},
     view::View,
+    workers::run_tasks,
 };
 
 /// A stripe's records: unsorted until the first write set needs to find them.

@@ -2,33 +2,22 @@
 
 use std::cell::RefCell;
 
-use kiroa_types::{Hash, hash_pairs};
+use kiroa_types::{Hash, PairBatch, hash_pair_batch};
 
 use crate::{
-    buffer::{Buffer, prefetch_line, prefetch_lines},
-    node::{find_trivial_parent, tag_digest},
+    buffer::{Buffer, Growth, prefetch_line},
+    node::{LEAF_BIT, find_trivial_parent},
     subtree_hasher::SubtreeHasher,
-    table::Table,
+    table::{BURST_SIZE, Table},
 };
 
-/// Buckets or parents hashed together: enough to fill the lanes, few enough to stay in cache.
-const BATCH_SIZE: usize = 128;
-
-/// Levels above a bucket whose nodes are prefetched. Higher ones are dense or cached.
-const PREFETCH_LEVELS: usize = 10;
-
-/// Buckets prefetched between two runs of leaf hashes: about as many as such a run covers.
-const BUCKETS_PER_PREFETCH: usize = 3;
-
-/// Cache lines prefetched for a bucket that will be read whole: about 15 records.
-const BUCKET_LINES: usize = 10;
+/// Buckets hashed together: enough to fill the lanes, few enough to stay in cache.
+const BATCH_SIZE: usize = 4 * BURST_SIZE;
 
 #[derive(Default)]
 struct Scratch {
     hasher: SubtreeHasher,
     parents: Vec<usize>,
-    pairs: Vec<[Hash; 2]>,
-    digests: Vec<Hash>,
 }
 
 thread_local! {
@@ -58,6 +47,10 @@ impl HashTree {
         &self.nodes
     }
 
+    pub(crate) fn predict_growth(&self) -> Option<Growth> {
+        self.nodes.predict_growth()
+    }
+
     /// Rehashes the buckets that hold `dirty_prefixes`, and their ancestors.
     pub(crate) fn update_prefixes(&mut self, table: &Table, dirty_prefixes: &[u64]) {
         let mut buckets: Vec<_> = dirty_prefixes
@@ -75,80 +68,85 @@ impl HashTree {
         let bucket_count = table.shape().bucket_count;
         self.nodes.grow(2 * bucket_count);
         SCRATCH.with_borrow_mut(|scratch| {
-            let mut batches = buckets.chunks(BATCH_SIZE).peekable();
-            while let Some(batch) = batches.next() {
-                let next_batch = batches.peek().copied().unwrap_or_default();
-                self.hash_buckets(table, batch, next_batch, &mut scratch.hasher);
+            for batch in buckets.chunks(BATCH_SIZE) {
+                self.hash_buckets(table, batch, &mut scratch.hasher);
             }
             // Buckets are on two levels. The parents of the deeper ones precede the others.
             let upper_count = buckets.partition_point(|&node| node < 2 << bucket_count.ilog2());
             let mut level = buckets.split_off(upper_count);
-            self.hash_parents(&mut level, scratch);
+            self.hash_parents(&mut level, &mut scratch.parents);
             level.append(&mut buckets);
             while level.first().is_some_and(|&node| node > 1) {
-                self.hash_parents(&mut level, scratch);
+                self.hash_parents(&mut level, &mut scratch.parents);
             }
         });
     }
 
-    fn hash_buckets(
-        &mut self,
-        table: &Table,
-        buckets: &[usize],
-        next_buckets: &[usize],
-        hasher: &mut SubtreeHasher,
-    ) {
-        for &node in buckets {
-            let records = table
-                .get_bucket(node)
-                .iter()
-                .map(|record| table.borrow_record(record));
-            hasher.push_subtree(table.shape().get_range(node).depth, records);
-        }
-        let (nodes, mut chunks) = (self.nodes.as_ptr(), buckets.chunks(BUCKETS_PER_PREFETCH));
-        let mut next_chunks = next_buckets.chunks(BUCKETS_PER_PREFETCH);
-        let hashes = hasher.hash_subtrees_with(|| {
-            for &node in chunks.next().unwrap_or_default() {
-                (0..PREFETCH_LEVELS)
-                    .for_each(|level| prefetch_line(nodes.wrapping_add(node >> level)));
-            }
-            for &node in next_chunks.next().unwrap_or_default() {
-                prefetch_lines::<BUCKET_LINES, _>(table.get_bucket(node));
-            }
-        });
+    fn hash_buckets(&mut self, table: &Table, buckets: &[usize], hasher: &mut SubtreeHasher) {
+        let root_depth = table.shape().range.depth;
+        let subtrees = (buckets.iter())
+            .map(|&node| (root_depth + node.ilog2(), table.get_entry(node).to_range()));
+        let hashes = hasher.hash_subtrees(table.get_all_records(), table.pool(), subtrees);
+        let nodes = &mut self.nodes[..];
+        prefetch_nodes(nodes, buckets);
         for (&node, hash) in buckets.iter().zip(hashes) {
-            self.nodes[node] = *hash;
+            nodes[node] = *hash;
         }
     }
 
     /// Replaces the ascending nodes of `level` with their parents, and rehashes those.
-    fn hash_parents(&mut self, level: &mut Vec<usize>, scratch: &mut Scratch) {
-        level.iter_mut().for_each(|node| *node /= 2);
-        level.dedup();
-        let Scratch {
-            parents,
-            pairs,
-            digests,
-            ..
-        } = scratch;
+    fn hash_parents(&mut self, level: &mut Vec<usize>, parents: &mut Vec<usize>) {
+        let (mut parent_count, mut previous) = (0, 0);
+        for index in 0..level.len() {
+            let parent = level[index] / 2;
+            level[parent_count] = parent;
+            parent_count += usize::from(std::mem::replace(&mut previous, parent) != parent);
+        }
+        level.truncate(parent_count);
         let nodes = &mut self.nodes[..];
-        for batch in level.chunks(BATCH_SIZE) {
+        for batch in level.chunks(BURST_SIZE) {
+            prefetch_nodes(nodes, batch);
             parents.clear();
-            pairs.clear();
             for &parent in batch {
-                let children = &nodes.as_chunks().0[parent];
-                if let Some(hash) = find_trivial_parent(children) {
-                    nodes[parent] = hash;
-                } else {
-                    pairs.push(*children);
-                    parents.push(parent);
+                match find_trivial_parent(&nodes.as_chunks().0[parent]) {
+                    Some(hash) => nodes[parent] = hash,
+                    None => parents.push(parent),
                 }
             }
-            digests.resize(pairs.len(), Hash::ZERO);
-            hash_pairs(pairs, digests);
-            for (&parent, digest) in parents.iter().zip(&*digests) {
-                nodes[parent] = tag_digest(*digest, false);
-            }
+            hash_pair_batch(ParentBatch { nodes, parents });
         }
+    }
+}
+
+/// A tight loop, for the reason given at `Table::locate_parts`.
+#[inline]
+fn prefetch_nodes(nodes: &[Hash], indexes: &[usize]) {
+    for &index in indexes {
+        prefetch_line(nodes.as_ptr().wrapping_add(index));
+    }
+}
+
+/// Nodes of one level that are rehashed in place.
+struct ParentBatch<'a> {
+    nodes: &'a mut [Hash],
+    parents: &'a [usize],
+}
+
+impl PairBatch for ParentBatch<'_> {
+    const CLEARED_BITS: u8 = LEAF_BIT;
+
+    #[inline(always)]
+    fn count_pairs(&self) -> usize {
+        self.parents.len()
+    }
+
+    #[inline(always)]
+    fn get_pair(&self, index: usize) -> &[Hash; 2] {
+        &self.nodes.as_chunks().0[self.parents[index]]
+    }
+
+    #[inline(always)]
+    fn store_digest(&mut self, index: usize, digest: Hash) {
+        self.nodes[self.parents[index]] = digest;
     }
 }

@@ -1,7 +1,6 @@
 //! The key range of a store and its division into segments and stripes.
 
 use kiroa_types::{Key, Partitioning};
-use rayon::prelude::*;
 
 use crate::{StoreError, shape::PrefixRange};
 
@@ -10,9 +9,6 @@ pub const MAX_SEGMENTS: usize = 1 << 16;
 
 /// A partition has at most `2^MAX_STRIPE_BITS` stripes. See `journal/trie-layout.md`.
 const MAX_STRIPE_BITS: u32 = 5;
-
-/// Work on fewer records than this stays on the calling thread.
-const MIN_PARALLEL_RECORDS: usize = 128;
 
 const RECORDS_PER_SEGMENT: u64 = 1 << 16;
 
@@ -161,19 +157,4 @@ impl Layout {
         }
         Ok(groups)
     }
-}
-
-/// Calls `task` with the index and value of each of `inputs`, in parallel if they involve enough
-/// records. The error is that of the lowest index, whatever the scheduling.
-pub(crate) fn run_tasks<I: Send, O: Send>(
-    inputs: Vec<I>,
-    record_count: usize,
-    task: impl Fn(usize, I) -> Result<O, StoreError> + Sync,
-) -> Result<Vec<O>, StoreError> {
-    let run_task = |(index, input)| task(index, input);
-    if record_count < MIN_PARALLEL_RECORDS || inputs.len() < 2 {
-        return inputs.into_iter().enumerate().map(run_task).collect();
-    }
-    let results: Vec<_> = inputs.into_par_iter().enumerate().map(run_task).collect();
-    results.into_iter().collect()
 }

@@ -1,7 +1,8 @@
 //! The in-memory versioned Merkle store of one partition, and state proofs.
 //!
 //! Every method takes `&self`, may be called from any thread (rayon workers included) and runs
-//! large inputs on the ambient rayon pool. Results do not depend on the scheduling.
+//! large inputs in parallel: in the caller's rayon pool if it is in one, else on threads of this
+//! crate, as many as the global rayon pool has. Results do not depend on the scheduling.
 //!
 //! A partition is divided by key prefix into *stripes*. Each holds one copy of its records, in
 //! small sorted buckets under a complete hash tree, at the version named by its *cursor*. Versions
@@ -9,6 +10,7 @@
 //! other version overlays the write sets between the cursor and that version.
 
 mod arena;
+mod bucket;
 mod buffer;
 mod builder;
 mod changes;
@@ -29,6 +31,7 @@ mod subtree_hasher;
 mod table;
 mod version;
 mod view;
+mod workers;
 mod write_set;
 
 pub use builder::StoreBuilder;

@@ -2,20 +2,13 @@
 
 use kiroa_types::{Hash, Key, SubtreeRoot};
 
-const LEAF_BIT: u8 = 0x80;
+pub(crate) const LEAF_BIT: u8 = 0x80;
 
 /// Turns the digest of a leaf's or an internal node's preimage into the node.
 #[inline]
-pub(crate) fn tag_digest(digest: Hash, is_leaf: bool) -> Hash {
-    // Whole-word operations avoid a byte store that would stall the next wide load.
-    let mut words: [u64; 4] = zerocopy::transmute!(digest);
-    let bit = u64::from(LEAF_BIT).to_le();
-    words[0] = if is_leaf {
-        words[0] | bit
-    } else {
-        words[0] & !bit
-    };
-    zerocopy::transmute!(words)
+pub(crate) fn tag_digest(mut digest: Hash, is_leaf: bool) -> Hash {
+    digest.0[0] = digest.0[0] & !LEAF_BIT | if is_leaf { LEAF_BIT } else { 0 };
+    digest
 }
 
 #[inline]
@@ -34,6 +27,10 @@ pub(crate) fn hash_internal([left, right]: &[Hash; 2]) -> Hash {
 /// Returns the parent of `children` if they cover at most one record, so that it needs no hash.
 #[inline]
 pub(crate) fn find_trivial_parent([left, right]: &[Hash; 2]) -> Option<Hash> {
+    // One word of each child decides nearly every case.
+    if left.get_prefix() != 0 && right.get_prefix() != 0 {
+        return None;
+    }
     let other = match (*left == Hash::ZERO, *right == Hash::ZERO) {
         (false, false) => return None,
         (true, true) => return Some(Hash::ZERO),

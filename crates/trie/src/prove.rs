@@ -80,18 +80,20 @@ impl Prover<'_> {
     fn prove_in_bucket(&mut self, key: &Key, node: usize) -> Proof {
         let range = self.view.table.shape().get_range(node);
         self.full_view.collect_records(range, &mut self.records);
-        let (mut records, mut depth) = (&self.records[..], range.depth);
-        while records.len() > 1 {
-            let left_count = records.partition_point(|(key, _)| get_bit(key, depth as usize) == 0);
-            let children = [&records[..left_count], &records[left_count..]];
+        let (mut span, mut depth) = (0..self.records.len(), range.depth);
+        let mut siblings = Vec::new();
+        while span.len() > 1 {
+            let is_left = |(key, _): &RecordRef<'_>| get_bit(key, depth as usize) == 0;
+            let middle = span.start + self.records[span.clone()].partition_point(is_left);
+            let children = [span.start..middle, middle..span.end];
             let bit = get_bit(key, depth as usize);
-            (records, depth) = (children[bit], depth + 1);
-            self.hasher
-                .push_subtree(depth, children[1 - bit].iter().copied());
+            (span, depth) = (children[bit].clone(), depth + 1);
+            siblings.push((depth, children[1 - bit].clone()));
         }
+        let hashes = (self.hasher).hash_borrowed_subtrees(&self.records, siblings.into_iter());
         Proof {
-            siblings: self.hasher.hash_subtrees().to_vec(),
-            leaf: records.first().map(|&(&key, value)| ProofLeaf {
+            siblings: hashes.to_vec(),
+            leaf: self.records[span].first().map(|&(&key, value)| ProofLeaf {
                 key,
                 value_hash: Hash::digest(value),
             }),
@@ -126,9 +128,8 @@ impl Prover<'_> {
             hash_parent(&[self.compute_hash(2 * node), self.compute_hash(2 * node + 1)])
         } else {
             self.view.collect_records(range, &mut self.records);
-            self.hasher
-                .push_subtree(range.depth, self.records.iter().copied());
-            self.hasher.hash_subtrees()[0]
+            let subtree = std::iter::once((range.depth, 0..self.records.len()));
+            self.hasher.hash_borrowed_subtrees(&self.records, subtree)[0]
         }
     }
 }

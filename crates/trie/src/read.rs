@@ -5,9 +5,9 @@ use kiroa_types::{Key, StateVersion, ValueList};
 
 use crate::{
     Store, StoreError,
-    layout::run_tasks,
     record::{Slot, ValuePool, append_record, append_value},
     stripe::Reader,
+    workers::run_tasks,
 };
 
 /// Keys that one task reads.

@@ -22,9 +22,21 @@ impl Slot {
         self.length == 0
     }
 
+    /// Returns the zero-padded value and its length. Both are meaningless if [`Self::is_pooled`].
+    #[inline(always)]
+    pub(crate) fn get_inline_value(&self) -> ([u8; 8], u8) {
+        (self.payload, self.length)
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_pooled(&self) -> bool {
+        self.length > 8
+    }
+
     #[inline]
     fn get_pool_index(&self) -> Option<usize> {
-        (self.length > 8).then(|| u64::from_le_bytes(self.payload) as usize)
+        self.is_pooled()
+            .then(|| u64::from_le_bytes(self.payload) as usize)
     }
 }
 

@@ -7,11 +7,12 @@ use crate::{
     buffer::prefetch_line,
     changes::{REFERENCE_BITS, StripeChanges},
     encoding::{parse_entries, resolve_entries},
-    layout::{extract_bits, run_tasks},
+    layout::extract_bits,
     record::{Record, RecordRef, add_to_counter, compare_keys},
     shape::PrefixRange,
     stripe::Reader,
     view::View,
+    workers::run_tasks,
 };
 
 #[derive(Clone, Copy)]

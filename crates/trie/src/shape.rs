@@ -1,6 +1,6 @@
 //! Key prefix ranges, and the shape of the complete binary tree above a stripe's buckets.
 
-use crate::layout::extract_bits;
+use crate::{bucket::PART_BITS, layout::extract_bits};
 
 /// The keys that share their first `depth` bits, with `depth` below 64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +72,14 @@ impl Shape {
     pub(crate) fn find_bucket(self, prefix: u64) -> usize {
         let node = self.find_node(prefix, self.bucket_count.ilog2() + 1);
         node >> usize::from(node >= 2 * self.bucket_count)
+    }
+
+    /// Returns the node of the bucket that covers `prefix`, and the part of that bucket.
+    #[inline(always)]
+    pub(crate) fn find_bucket_part(self, prefix: u64) -> (usize, usize) {
+        let node = self.find_node(prefix, self.bucket_count.ilog2() + 1 + PART_BITS);
+        let node = node >> usize::from(node >> PART_BITS >= 2 * self.bucket_count);
+        (node >> PART_BITS, node % (1 << PART_BITS))
     }
 
     #[inline]

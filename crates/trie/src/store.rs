@@ -7,11 +7,11 @@ use parking_lot::RwLock;
 
 use crate::{
     Layout, StoreError, WriteSet,
-    layout::run_tasks,
     node::fold_subtrees,
     stripe::Stripe,
     table::Table,
     version::{Edge, Version},
+    workers::run_tasks,
 };
 
 /// A tree of versions above an oldest retained one. Share it in an `Arc`.
@@ -145,6 +145,12 @@ impl Store {
         Ok(*version
             .root
             .get_or_init(|| fold_subtrees(&list_stripe_roots(version))))
+    }
+
+    /// Allocates the pages that the next few blocks may grow into, so that hashing does not wait
+    /// for them. It is optional, and belongs on a background thread.
+    pub fn prefault_growth(&self) {
+        self.stripes.iter().for_each(Stripe::prefault_growth);
     }
 
     /// Removes `version` and its descendants. Cheap.

@@ -1,6 +1,6 @@
 //! One stripe: its table, hash tree, cursor and locks.
 //!
-//! No lock is held across a rayon call: a waiting worker runs other jobs, which might need it.
+//! No lock is held across a parallel section: a waiting rayon worker runs other jobs, which might need it.
 
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::{
     StoreError,
+    buffer::Growth,
     hash_tree::HashTree,
     node::is_leaf,
     table::Table,
@@ -100,6 +101,14 @@ impl Stripe {
             Some(_) => Ok(()),
             None => self.move_cursor(&mut tree, version),
         }
+    }
+
+    /// Does the page faults of the stripe's next growth now, without holding a lock.
+    pub(crate) fn prefault_growth(&self) {
+        let tree_growth = self.tree.lock().predict_growth();
+        let table_growths = self.contents.read().table.list_growths();
+        let growths = table_growths.into_iter().chain([tree_growth]);
+        growths.flatten().for_each(Growth::prefault_pages);
     }
 
     pub(crate) fn has_removed_cursor(&self) -> bool {

@@ -1,11 +1,14 @@
 //! The records of one stripe at one version, in sorted buckets.
 
+use std::ops::Range;
+
 use kiroa_types::Key;
 
 use crate::{
     StoreError,
     arena::{Arena, Run},
-    buffer::{Buffer, prefetch_line, prefetch_lines},
+    bucket::BucketEntry,
+    buffer::{Buffer, Growth, prefetch_lines},
     changes::{Change, Delta},
     record::{Record, RecordRef, ValuePool, compare_keys},
     shape::{PrefixRange, Shape},
@@ -14,17 +17,19 @@ use crate::{
 /// The mean bucket size. Larger buckets save memory and cost hashes: see `journal/trie-layout.md`.
 const RECORDS_PER_BUCKET: usize = 5;
 
-/// Number of lookups by which prefetches run ahead: a memory latency divided by a lookup's time.
-const PREFETCH_DISTANCE: usize = 16;
-/// Number of cache lines prefetched for a bucket: about eight records.
-const PREFETCH_LINES: usize = 6;
+/// Number of buckets that are prefetched together. Their cache lines fit the L1 cache.
+pub(crate) const BURST_SIZE: usize = 64;
+/// Number of cache lines prefetched for a bucket: about ten records.
+const BUCKET_LINES: usize = 7;
+/// Number of cache lines prefetched for a part of a bucket: about three records.
+const PART_LINES: usize = 3;
 /// Longer buckets are searched by bisection.
 const MAX_SCAN_RECORDS: usize = 16;
 
-/// Returns the index in `Table::runs` of the bucket at `node`. A left child keeps its parent's
+/// Returns the index in `Table::entries` of the bucket at `node`. A left child keeps its parent's
 /// index, so the indexes stay dense as buckets split.
 #[inline]
-fn find_run_index(node: usize) -> usize {
+fn find_entry_index(node: usize) -> usize {
     node >> node.trailing_zeros() >> 1
 }
 
@@ -51,7 +56,7 @@ impl UnsortedRecords {
 
     pub(crate) fn append_records(&mut self, records: &[RecordRef<'_>]) {
         let start = self.records.len();
-        self.records.grow(start + records.len());
+        self.records.grow_for_loading(start + records.len());
         for (record, &(&key, value)) in self.records[start..].iter_mut().zip(records) {
             *record = Record {
                 key,
@@ -76,24 +81,26 @@ impl UnsortedRecords {
             range,
             bucket_count: choose_bucket_count(record_count),
         };
-        let mut runs = Buffer::new();
-        runs.grow(shape.bucket_count);
+        let mut entries = Buffer::new();
+        entries.grow(shape.bucket_count);
         let mut arena = Arena::new(self.records);
         let mut start = 0;
         while start < record_count {
             let rest = arena.get_records(Run::new(start, record_count - start));
             let node = shape.find_bucket(rest[0].key.get_prefix());
-            let last = shape.get_range(node).last();
+            let range = shape.get_range(node);
             let count = rest
                 .iter()
-                .take_while(|record| record.key.get_prefix() <= last)
+                .take_while(|record| record.key.get_prefix() <= range.last())
                 .count();
-            runs[find_run_index(node)] = arena.adopt_run(start, count);
+            let run = arena.adopt_run(start, count);
+            entries[find_entry_index(node)] =
+                BucketEntry::new(run, arena.get_records(run), range.depth);
             start += count;
         }
         Ok(Table {
             shape,
-            runs,
+            entries,
             arena,
             pool: self.pool,
             record_count,
@@ -111,7 +118,7 @@ fn choose_bucket_count(record_count: usize) -> usize {
 pub(crate) struct Table {
     shape: Shape,
     /// The records of each bucket.
-    runs: Buffer<Run>,
+    entries: Buffer<BucketEntry>,
     arena: Arena,
     pool: ValuePool,
     record_count: usize,
@@ -129,8 +136,13 @@ impl Table {
     }
 
     #[inline]
-    pub(crate) fn get_bucket(&self, node: usize) -> &[Record] {
-        self.arena.get_records(self.runs[find_run_index(node)])
+    pub(crate) fn get_entry(&self, node: usize) -> BucketEntry {
+        self.entries[find_entry_index(node)]
+    }
+
+    #[inline]
+    fn get_bucket(&self, node: usize) -> &[Record] {
+        &self.get_all_records()[self.get_entry(node).to_range()]
     }
 
     #[inline]
@@ -138,38 +150,68 @@ impl Table {
         (&record.key, self.pool.get_value(&record.slot))
     }
 
-    /// Finds the bucket of each of `prefixes`. The loop is short and has no unpredictable branch,
-    /// so that its cache misses overlap.
-    #[inline]
-    pub(crate) fn locate_buckets(&self, prefixes: impl Iterator<Item = u64>) -> Vec<Run> {
-        let (shape, runs) = (self.shape, &self.runs[..]);
-        let addresses: Vec<_> = prefixes
-            .map(|prefix| &runs[find_run_index(shape.find_bucket(prefix))])
-            .inspect(|&run| prefetch_line(run))
-            .collect();
-        let located: Vec<_> = addresses.into_iter().copied().collect();
-        located
-            .iter()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|&run| self.prefetch_bucket(run));
-        located
-    }
-
-    /// Returns bucket `index` of the result of `locate_buckets`, and prefetches a later one.
+    /// Returns the bucket and the part of each of up to [`BURST_SIZE`] `prefixes`.
+    ///
+    /// An access that misses the TLB retires only after its page walk, so walks overlap only if
+    /// few instructions lie between them. Hence the short loops: see `journal/trie-lookups.md`.
     #[inline(always)]
-    pub(crate) fn get_located_bucket(&self, located: &[Run], index: usize) -> &[Record] {
-        if let Some(&run) = located.get(index + PREFETCH_DISTANCE) {
-            self.prefetch_bucket(run);
+    fn locate_parts(
+        &self,
+        prefixes: impl Iterator<Item = u64>,
+    ) -> ([BucketEntry; BURST_SIZE], [u8; BURST_SIZE]) {
+        let (mut indexes, mut parts, mut count) = ([0; BURST_SIZE], [0; BURST_SIZE], 0);
+        for prefix in prefixes.take(BURST_SIZE) {
+            let (node, part) = self.shape.find_bucket_part(prefix);
+            (indexes[count], parts[count]) = (find_entry_index(node), part as u8);
+            count += 1;
         }
-        self.arena.get_records(located[index])
+        let (entries, mut located) = (&self.entries[..], [BucketEntry::default(); BURST_SIZE]);
+        for (entry, &index) in located.iter_mut().zip(&indexes[..count]) {
+            *entry = entries[index];
+        }
+        (located, parts)
     }
 
-    #[inline(always)]
-    fn prefetch_bucket(&self, run: Run) {
-        prefetch_lines::<PREFETCH_LINES, _>(self.arena.get_records(run));
+    /// Returns and prefetches, for each of up to [`BURST_SIZE`] `prefixes`, a few records that
+    /// include all with the same first 40 bits.
+    #[inline]
+    pub(crate) fn locate_candidates(
+        &self,
+        prefixes: impl ExactSizeIterator<Item = u64>,
+    ) -> [&[Record]; BURST_SIZE] {
+        let (count, records) = (prefixes.len(), self.get_all_records());
+        let (entries, parts) = self.locate_parts(prefixes);
+        let mut located = [&records[..0]; BURST_SIZE];
+        for index in 0..count {
+            let candidates = &records[entries[index].select_part(parts[index].into())];
+            // An empty part must not cause a cache miss.
+            located[index] =
+                std::hint::select_unpredictable(candidates.is_empty(), located[index], candidates);
+        }
+        for candidates in &located[..count] {
+            prefetch_lines::<PART_LINES, _>(candidates);
+        }
+        located
     }
 
-    /// Returns the value of `key`, which belongs in `bucket`; empty if it is absent.
+    pub(crate) fn list_growths(&self) -> [Option<Growth>; 2] {
+        [
+            self.entries.predict_growth(),
+            self.arena.get_all_records().predict_growth(),
+        ]
+    }
+
+    /// Returns the array that every [`BucketEntry`] indexes.
+    #[inline]
+    pub(crate) fn get_all_records(&self) -> &[Record] {
+        self.arena.get_all_records()
+    }
+
+    pub(crate) fn pool(&self) -> &ValuePool {
+        &self.pool
+    }
+
+    /// Returns the value of `key`, which can only be in `bucket`; empty if it is absent.
     #[inline(always)]
     pub(crate) fn find_value<'a>(&'a self, bucket: &'a [Record], key: &Key) -> &'a [u8] {
         find_record(bucket, key).map_or(&[], |index| self.pool.get_value(&bucket[index].slot))
@@ -210,32 +252,37 @@ impl Table {
         }
         let (shape, changes) = (self.shape, delta.list_changes());
         let find_bucket = |change: &Change| shape.find_bucket(change.key.get_prefix());
-        let located = self.locate_buckets(changes.iter().map(|change| change.key.get_prefix()));
-        let mut index = 0;
-        for bucket_changes in
-            changes.chunk_by(|left, right| find_bucket(left) == find_bucket(right))
-        {
-            for &run in located
-                .iter()
-                .skip(index + PREFETCH_DISTANCE)
-                .take(bucket_changes.len())
-            {
-                self.prefetch_bucket(run);
+        let mut groups = changes.chunk_by(|left, right| find_bucket(left) == find_bucket(right));
+        let mut burst = Vec::with_capacity(BURST_SIZE);
+        loop {
+            burst.extend(groups.by_ref().take(BURST_SIZE));
+            if burst.is_empty() {
+                break;
             }
-            prefetch_line(changes.as_ptr().wrapping_add(index + PREFETCH_DISTANCE));
-            dirty_prefixes.push(bucket_changes[0].key.get_prefix());
-            self.update_bucket(located[index], delta, bucket_changes);
-            index += bucket_changes.len();
+            let first_index = dirty_prefixes.len();
+            dirty_prefixes.extend(burst.iter().map(|changes| changes[0].key.get_prefix()));
+            let (entries, parts) = self.locate_parts(dirty_prefixes[first_index..].iter().copied());
+            // Hashing reads the whole of each bucket next.
+            for entry in &entries[..burst.len()] {
+                prefetch_lines::<BUCKET_LINES, _>(&self.get_all_records()[entry.to_range()]);
+            }
+            for (index, bucket_changes) in burst.drain(..).enumerate() {
+                let range = match bucket_changes {
+                    [_] => entries[index].select_part(parts[index].into()),
+                    _ => entries[index].to_range(),
+                };
+                self.update_bucket(range, delta, bucket_changes);
+            }
         }
         while self.shape.bucket_count > 2 * choose_bucket_count(self.record_count) {
             self.merge_buckets(dirty_prefixes);
         }
     }
 
-    /// Overwrites values in place, until a change adds or removes a record.
+    /// Overwrites values among the records at `range`, until a change adds or removes a record.
     #[inline]
-    fn update_bucket(&mut self, run: Run, delta: Delta<'_>, changes: &[Change]) {
-        let bucket = self.arena.get_records_mut(run);
+    fn update_bucket(&mut self, range: Range<usize>, delta: Delta<'_>, changes: &[Change]) {
+        let bucket = self.arena.get_records_mut(range);
         for (change_index, change) in changes.iter().enumerate() {
             let value = delta.get_value(change);
             let Some(index) = find_record(bucket, &change.key).filter(|_| !value.is_empty()) else {
@@ -249,8 +296,8 @@ impl Table {
 
     /// Merges `changes` into the bucket in one pass.
     fn rebuild_bucket(&mut self, node: usize, delta: Delta<'_>, changes: &[Change]) {
-        let run = &mut self.runs[find_run_index(node)];
-        let mut rest = self.arena.get_records(*run);
+        let run = self.get_entry(node).to_run();
+        let mut rest = self.arena.get_records(run);
         self.record_count -= rest.len();
         self.scratch.clear();
         for change in changes {
@@ -272,15 +319,23 @@ impl Table {
         }
         self.scratch.extend_from_slice(rest);
         self.record_count += self.scratch.len();
-        self.arena.free_run(*run);
-        *run = self.arena.store_run(&self.scratch);
+        self.arena.free_run(run);
+        self.store_bucket(node);
+    }
+
+    /// Makes those records of `scratch` that are under `node` its bucket.
+    fn store_bucket(&mut self, node: usize) {
+        let range = self.shape.get_range(node);
+        let records = range.select_items(&self.scratch, |record| record.key.get_prefix());
+        let run = self.arena.store_run(records);
+        self.entries[find_entry_index(node)] = BucketEntry::new(run, records, range.depth);
     }
 
     /// Moves the records of the buckets at `nodes` to `scratch`.
     fn take_buckets(&mut self, nodes: &[usize]) {
         self.scratch.clear();
         for &node in nodes {
-            let run = self.runs[find_run_index(node)];
+            let run = self.get_entry(node).to_run();
             self.scratch.extend_from_slice(self.arena.get_records(run));
             self.arena.free_run(run);
         }
@@ -290,12 +345,10 @@ impl Table {
         let node = self.shape.bucket_count;
         self.take_buckets(&[node]);
         self.shape.bucket_count += 1;
-        self.runs.grow(self.shape.bucket_count);
+        self.entries.grow(self.shape.bucket_count);
         for child in [2 * node, 2 * node + 1] {
-            let range = self.shape.get_range(child);
-            let records = range.select_items(&self.scratch, |record| record.key.get_prefix());
-            self.runs[find_run_index(child)] = self.arena.store_run(records);
-            dirty_prefixes.push(range.first);
+            self.store_bucket(child);
+            dirty_prefixes.push(self.shape.get_range(child).first);
         }
     }
 
@@ -303,7 +356,7 @@ impl Table {
         let node = self.shape.bucket_count - 1;
         self.take_buckets(&[2 * node, 2 * node + 1]);
         self.shape.bucket_count = node;
-        self.runs[find_run_index(node)] = self.arena.store_run(&self.scratch);
+        self.store_bucket(node);
         dirty_prefixes.push(self.shape.get_range(node).first);
     }
 }

@@ -1,16 +1,15 @@
 //! The records of one stripe at any version: a table with deltas laid over it.
 
+use std::convert::Infallible;
+
 use kiroa_types::Key;
 
 use crate::{
     changes::{Delta, REFERENCE_BITS, StripeChanges},
     record::{Record, RecordRef, compare_keys},
     shape::PrefixRange,
-    table::Table,
+    table::{BURST_SIZE, Table},
 };
-
-/// Number of lookups by which the prefetches of changes run ahead.
-const PREFETCH_DISTANCE: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct View<'a> {
@@ -53,13 +52,18 @@ impl<'a> View<'a> {
         self.append_changes(range, &mut changes);
         keep_first_entries(&mut changes);
         let mut merged = StripeChanges::with_capacity(changes.len());
-        let located = self
-            .table
-            .locate_buckets(changes.iter().map(|(key, _)| key.get_prefix()));
-        for (index, (key, value)) in changes.into_iter().enumerate() {
-            let bucket = self.table.get_located_bucket(&located, index);
-            merged.push_change(key, self.table.find_value(bucket, key), value, None);
-        }
+        let table_view = View {
+            table: self.table,
+            deltas: Vec::new(),
+        };
+        let Ok(()) = table_view.visit_buckets::<_, Infallible>(
+            &changes,
+            |(key, _)| key.get_prefix(),
+            |&(key, value), bucket| {
+                merged.push_change(key, self.table.find_value(bucket, key), value, None);
+                Ok(())
+            },
+        );
         merged.finish(self.table.shape().range)
     }
 
@@ -93,7 +97,7 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Calls `visit` with each of `items` and the bucket of its prefix, prefetching ahead.
+    /// Calls `visit` with each of `items` and the part of a bucket that covers its prefix.
     #[inline(always)]
     pub(crate) fn visit_buckets<T, E>(
         &self,
@@ -101,19 +105,18 @@ impl<'a> View<'a> {
         get_prefix: impl Fn(&T) -> u64,
         mut visit: impl FnMut(&T, &'a [Record]) -> Result<(), E>,
     ) -> Result<(), E> {
-        for delta in &self.deltas {
-            items
-                .iter()
-                .for_each(|item| delta.changes.prefetch_index(get_prefix(item)));
-        }
-        let located = self.table.locate_buckets(items.iter().map(&get_prefix));
-        for (index, item) in items.iter().enumerate() {
-            if let Some(later_item) = items.get(index + PREFETCH_DISTANCE) {
-                for delta in &self.deltas {
-                    delta.changes.prefetch_candidates(get_prefix(later_item));
-                }
+        for burst in items.chunks(BURST_SIZE) {
+            let prefixes = burst.iter().map(&get_prefix);
+            for delta in &self.deltas {
+                (prefixes.clone()).for_each(|prefix| delta.changes.prefetch_index(prefix));
             }
-            visit(item, self.table.get_located_bucket(&located, index))?;
+            let located = self.table.locate_candidates(prefixes.clone());
+            for delta in &self.deltas {
+                (prefixes.clone()).for_each(|prefix| delta.changes.prefetch_candidates(prefix));
+            }
+            for (item, candidates) in burst.iter().zip(&located) {
+                visit(item, candidates)?;
+            }
         }
         Ok(())
     }
