@@ -12,8 +12,10 @@ use crate::{
 };
 
 pub(crate) struct Maintenance {
-    /// Height of the oldest version once the running prune job ends.
-    pruned_height: u64,
+    /// Height of the version that the state was loaded at. No older one was ever in memory.
+    loaded_height: u64,
+    /// The watermark's height when the last prune job started.
+    pruned_at_height: u64,
     is_pruning: bool,
     checkpoint: Option<CheckpointPace>,
 }
@@ -29,9 +31,10 @@ struct CheckpointPace {
 }
 
 impl Maintenance {
-    pub(crate) fn new(oldest_height: u64) -> Self {
+    pub(crate) fn new(loaded_height: u64) -> Self {
         Self {
-            pruned_height: oldest_height,
+            loaded_height,
+            pruned_at_height: loaded_height,
             is_pruning: false,
             checkpoint: None,
         }
@@ -44,21 +47,23 @@ impl Maintenance {
 }
 
 impl LoadedState {
-    /// Drops the versions more than `retained_version_count` below the watermark.
+    /// Drops the versions more than `retained_version_count` below the watermark, and allocates the
+    /// pages for the next blocks' new records.
     pub(crate) fn start_pruning(&mut self, context: &mut Context, options: &ReplicaOptions) {
-        let watermark_height = self.chain.get_watermark().height;
-        let height = watermark_height.saturating_sub(options.retained_version_count as u64);
-        if self.maintenance.is_pruning || height <= self.maintenance.pruned_height {
+        let (maintenance, watermark_height) =
+            (&mut self.maintenance, self.chain.get_watermark().height);
+        if maintenance.is_pruning || watermark_height <= maintenance.pruned_at_height {
             return;
         }
-        if let Some(version) = self.chain.find_committed_version(height) {
-            self.maintenance.pruned_height = height;
-            self.maintenance.is_pruning = true;
-            let store = self.chain.store.clone();
-            context.run_state_job(JobClass::Background, self.generation, move || {
-                StateEvent::Pruned(store.prune(version))
-            });
-        }
+        (maintenance.is_pruning, maintenance.pruned_at_height) = (true, watermark_height);
+        let height = watermark_height.saturating_sub(options.retained_version_count as u64);
+        let oldest = self.chain.find_committed_version(height);
+        let oldest = oldest.filter(|_| height > maintenance.loaded_height);
+        let store = self.chain.store.clone();
+        context.run_state_job(JobClass::Background, self.generation, move || {
+            store.prefault_growth();
+            StateEvent::Pruned(oldest.map_or(Ok(()), |version| store.prune(version)))
+        });
     }
 
     /// Runs a checkpoint step if log growth requires one, which bounds the log at any load, or if
