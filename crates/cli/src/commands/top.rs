@@ -11,7 +11,6 @@ use kiroa_client::{Client, ClientOptions};
 use ratatui::{
     DefaultTerminal,
     crossterm::event::{self, KeyCode, KeyModifiers},
-    widgets::TableState,
 };
 use tokio::sync::watch;
 
@@ -19,7 +18,7 @@ use crate::top::{Overview, draw_overview, watch_cluster};
 
 /// Longest wait for a key before new figures are drawn.
 const INPUT_TIMEOUT: Duration = Duration::from_millis(100);
-const PAGE_ROW_COUNT: u16 = 10;
+const PAGE_ROW_COUNT: usize = 10;
 
 /// Show a live view of a cluster: latency, throughput, and the load and state of every node.
 #[derive(Debug, clap::Args)]
@@ -36,9 +35,9 @@ fn run_terminal(
     terminal: &mut DefaultTerminal,
     overview: &watch::Receiver<Overview>,
 ) -> Result<()> {
-    let mut table = TableState::default();
+    let mut first_row = 0;
     loop {
-        terminal.draw(|frame| draw_overview(frame, &overview.borrow(), &mut table))?;
+        terminal.draw(|frame| draw_overview(frame, &overview.borrow(), &mut first_row))?;
         if !event::poll(INPUT_TIMEOUT)? {
             continue;
         }
@@ -48,10 +47,10 @@ fn run_terminal(
         match key.code {
             KeyCode::Char('q') | KeyCode::Esc => return Ok(()),
             KeyCode::Char('c') if key.modifiers.contains(KeyModifiers::CONTROL) => return Ok(()),
-            KeyCode::Down | KeyCode::Char('j') => table.select_next(),
-            KeyCode::Up | KeyCode::Char('k') => table.select_previous(),
-            KeyCode::PageDown => table.scroll_down_by(PAGE_ROW_COUNT),
-            KeyCode::PageUp => table.scroll_up_by(PAGE_ROW_COUNT),
+            KeyCode::Down | KeyCode::Char('j') => first_row += 1,
+            KeyCode::Up | KeyCode::Char('k') => first_row = first_row.saturating_sub(1),
+            KeyCode::PageDown => first_row += PAGE_ROW_COUNT,
+            KeyCode::PageUp => first_row = first_row.saturating_sub(PAGE_ROW_COUNT),
             _ => {}
         }
     }

@@ -18,24 +18,41 @@ use crate::harness::NodeHistory;
 
 /// Number of recent blocks whose latency is kept.
 const MAX_LATENCY_COUNT: usize = 512;
+/// Rates are averages over this many refreshes. One second holds 3 or 4 blocks of a 300 ms
+/// schedule, so a rate over one refresh would jump by a third.
+const RATE_INTERVAL_COUNT: usize = 6;
 
-/// What one node did between its last two answers.
+/// What one node did between two answers.
 #[derive(Debug)]
-pub(crate) struct NodeInterval {
-    pub(crate) history: NodeHistory,
+pub(super) struct NodeInterval {
+    pub(super) history: NodeHistory,
     /// `None` on the first answer, which has no predecessor.
-    duration: Option<Duration>,
+    pub(super) duration: Option<Duration>,
 }
 
-impl NodeInterval {
-    /// Converts an increase during the interval to a rate per second.
-    pub(crate) fn compute_rate(&self, increase: u64) -> f64 {
-        self.duration
-            .map_or(0.0, |duration| increase as f64 / duration.as_secs_f64())
+/// The recent intervals of one node, oldest first. It is empty while the node does not answer.
+#[derive(Debug, Default)]
+pub(super) struct NodeWindow(VecDeque<NodeInterval>);
+
+impl NodeWindow {
+    pub(super) fn get_latest(&self) -> Option<&NodeHistory> {
+        self.0.back().map(|interval| &interval.history)
     }
 
-    pub(crate) fn get_counter_rate(&self, name: &str) -> f64 {
-        self.compute_rate(self.history.sum_counter(name))
+    /// Converts the increase in each interval to a rate per second.
+    pub(super) fn compute_rate(&self, get_increase: impl Fn(&NodeHistory) -> u64) -> f64 {
+        let (mut increase, mut total_duration) = (0, Duration::ZERO);
+        for interval in &self.0 {
+            if let Some(duration) = interval.duration {
+                increase += get_increase(&interval.history);
+                total_duration += duration;
+            }
+        }
+        increase as f64 / total_duration.as_secs_f64().max(f64::EPSILON)
+    }
+
+    pub(super) fn compute_counter_rate(&self, name: &str) -> f64 {
+        self.compute_rate(|history| history.sum_counter(name))
     }
 }
 
@@ -44,8 +61,7 @@ impl NodeInterval {
 pub(crate) struct Overview {
     /// The answering coordinator with its status, or the reason that none answers.
     pub(crate) status: Option<Result<(u16, ClusterStatus), String>>,
-    /// `None` for a node that does not answer.
-    pub(crate) nodes: BTreeMap<NodeId, Option<NodeInterval>>,
+    pub(super) nodes: BTreeMap<NodeId, NodeWindow>,
     /// Microseconds from `received` to `committed` on the coordinator, oldest first.
     pub(crate) latencies_us: VecDeque<u64>,
     /// When a coordinator received each uncommitted height.
@@ -53,7 +69,8 @@ pub(crate) struct Overview {
 }
 
 impl Overview {
-    fn add_interval(&mut self, node: NodeId, interval: Option<NodeInterval>) {
+    /// `interval` is `None` if the node did not answer.
+    pub(super) fn add_interval(&mut self, node: NodeId, interval: Option<NodeInterval>) {
         for event in interval
             .iter()
             .flat_map(|interval| &interval.history.events)
@@ -72,7 +89,10 @@ impl Overview {
         }
         let excess_count = self.latencies_us.len().saturating_sub(MAX_LATENCY_COUNT);
         self.latencies_us.drain(..excess_count);
-        self.nodes.insert(node, interval);
+        let window = &mut self.nodes.entry(node).or_default().0;
+        let retained_count = interval.as_ref().map_or(0, |_| RATE_INTERVAL_COUNT - 1);
+        window.drain(..window.len().saturating_sub(retained_count));
+        window.extend(interval);
     }
 }
 
