@@ -38,9 +38,57 @@ struct Traces {
     events: VecDeque<TraceEvent>,
     /// The number of events ever recorded.
     next_index: u64,
-    /// The time of each recent session's first event on this node.
+    /// When each recent session reached the first stage of this node's role.
     session_starts: VecDeque<(SessionId, Instant)>,
+    /// Events without a start. Threads record concurrently, so the start may still follow.
+    untimed_events: VecDeque<(SessionId, Stage, Instant)>,
     histograms: BTreeMap<Stage, Histogram>,
+}
+
+impl Traces {
+    fn observe_stage(&mut self, stage: Stage, elapsed: Duration) {
+        let create_histogram = || Histogram::new(exponential_buckets(0.000_125, 2.0, 17));
+        let histogram = self
+            .histograms
+            .entry(stage)
+            .or_insert_with(create_histogram);
+        histogram.observe(elapsed.as_secs_f64());
+    }
+
+    /// Adds the event to its histogram, and returns the time since its session's start if known.
+    fn time_stage(&mut self, session: SessionId, stage: Stage, time: Instant) -> Option<Duration> {
+        let is_start = matches!(stage, Stage::Received | Stage::Assigned | Stage::Collected);
+        let known_start = self.session_starts.iter().rfind(|entry| entry.0 == session);
+        let elapsed = match known_start {
+            Some(entry) => time.saturating_duration_since(entry.1),
+            None if is_start => {
+                push_bounded(
+                    &mut self.session_starts,
+                    (session, time),
+                    MAX_TIMED_SESSIONS,
+                );
+                while let Some(index) = self
+                    .untimed_events
+                    .iter()
+                    .position(|event| event.0 == session)
+                {
+                    let (_, later_stage, later_time) = self.untimed_events.remove(index)?;
+                    self.observe_stage(later_stage, later_time.saturating_duration_since(time));
+                }
+                Duration::ZERO
+            }
+            None => {
+                push_bounded(
+                    &mut self.untimed_events,
+                    (session, stage, time),
+                    MAX_TIMED_SESSIONS,
+                );
+                return None;
+            }
+        };
+        self.observe_stage(stage, elapsed);
+        Some(elapsed)
+    }
 }
 
 pub(crate) struct Telemetry {
@@ -68,33 +116,14 @@ impl Telemetry {
         };
         push_bounded(&mut traces.events, event, MAX_TRACE_EVENTS);
         traces.next_index += 1;
-        let start = traces
-            .session_starts
-            .iter()
-            .rfind(|entry| entry.0 == session);
-        let elapsed = start.map(|entry| time.saturating_duration_since(entry.1));
-        match elapsed {
-            None => push_bounded(
-                &mut traces.session_starts,
-                (session, time),
-                MAX_TIMED_SESSIONS,
-            ),
-            Some(elapsed) => {
-                let create_histogram = || Histogram::new(exponential_buckets(0.000_125, 2.0, 17));
-                traces
-                    .histograms
-                    .entry(stage)
-                    .or_insert_with(create_histogram)
-                    .observe(elapsed.as_secs_f64());
-            }
-        }
+        let elapsed = traces.time_stage(session, stage, time);
         drop(traces);
         tracing::debug!(
             height = session.height,
             base_version = %session.base_version,
             block_hash = %session.block_hash,
             stage = format_stage(stage),
-            elapsed_us = elapsed.unwrap_or_default().as_micros() as u64,
+            elapsed_us = elapsed.map(|elapsed| elapsed.as_micros() as u64),
             "stage reached"
         );
     }
@@ -216,7 +245,7 @@ impl Collector for Scrape {
                 }
             }
         }
-        let help = "Time from a block's first event on this node until it reached the stage.";
+        let help = "Time from a block's first stage on this node until it reached the stage.";
         let mut family =
             encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
         for (&stage, histogram) in &self.histograms {
@@ -232,17 +261,44 @@ mod tests {
 
     use super::*;
 
+    fn create_session(height: u64) -> SessionId {
+        SessionId {
+            height,
+            base_version: StateVersion::default(),
+            block_hash: Hash::ZERO,
+        }
+    }
+
+    #[test]
+    fn stages_are_timed_from_the_first_stage_in_any_recording_order() {
+        let (telemetry, start) = (Telemetry::new(1), Instant::now() - Duration::from_secs(2));
+        for (height, stage, elapsed_ms) in [
+            (1, Stage::Assigned, 0),
+            (1, Stage::Summarized, 250),
+            (2, Stage::Summarized, 500),
+            (3, Stage::Summarized, 900),
+            (2, Stage::Assigned, 0),
+        ] {
+            let time = start + Duration::from_millis(elapsed_ms);
+            telemetry.record_stage(create_session(height), stage, time);
+        }
+        let text = telemetry.encode_metrics(Metrics::default());
+        for line in [
+            r#"kiroa_stage_seconds_sum{stage="summarized"} 0.75"#,
+            r#"kiroa_stage_seconds_count{stage="summarized"} 2"#,
+            r#"kiroa_stage_seconds_sum{stage="assigned"} 0.0"#,
+            r#"kiroa_stage_seconds_count{stage="assigned"} 2"#,
+        ] {
+            assert!(text.lines().any(|actual| actual == line), "{line}: {text}");
+        }
+    }
+
     #[test]
     fn trace_ring_is_bounded_and_read_incrementally() {
         let telemetry = Telemetry::new(1);
         let event_count = MAX_TRACE_EVENTS as u64 + 10;
         for height in 0..event_count {
-            let session = SessionId {
-                height,
-                base_version: StateVersion::default(),
-                block_hash: Hash::ZERO,
-            };
-            telemetry.record_stage(session, Stage::Received, Instant::now());
+            telemetry.record_stage(create_session(height), Stage::Received, Instant::now());
         }
         let list_heights = |index| {
             let diagnostics = telemetry.build_diagnostics(Metrics::default(), index);
