@@ -1,0 +1,85 @@
+"""A client of the Kiroa block executor: it signs payments, submits blocks and verifies proofs."""
+
+from kiroa._block import Block, encode_batch, read_block_file, write_block_file
+from kiroa._client import Client
+from kiroa._encoding import parse_address
+from kiroa._errors import (
+    ApiError,
+    CallError,
+    ClusterTimeoutError,
+    ConfigurationError,
+    InvalidProofError,
+    InvalidResponseError,
+    KiroaError,
+)
+from kiroa._keys import SigningKey
+from kiroa._proof import Leaf, Record, verify_records
+from kiroa._records import (
+    CONFIG_KEY,
+    Asset,
+    ChainConfig,
+    decode_asset,
+    decode_config,
+    decode_counter,
+    derive_asset_key,
+    derive_balance_key,
+    derive_frozen_key,
+    derive_nonce_key,
+)
+from kiroa._responses import BlockResult, ClusterStatus, Header, RecordSet
+from kiroa._transaction import (
+    Burn,
+    Mint,
+    Operation,
+    Output,
+    SetFrozen,
+    Status,
+    Sweep,
+    Transaction,
+    Transfer,
+    sign_payment,
+)
+
+__all__ = [
+    "CONFIG_KEY",
+    "ApiError",
+    "Asset",
+    "Block",
+    "BlockResult",
+    "Burn",
+    "CallError",
+    "ChainConfig",
+    "Client",
+    "ClusterStatus",
+    "ClusterTimeoutError",
+    "ConfigurationError",
+    "Header",
+    "InvalidProofError",
+    "InvalidResponseError",
+    "KiroaError",
+    "Leaf",
+    "Mint",
+    "Operation",
+    "Output",
+    "Record",
+    "RecordSet",
+    "SetFrozen",
+    "SigningKey",
+    "Status",
+    "Sweep",
+    "Transaction",
+    "Transfer",
+    "decode_asset",
+    "decode_config",
+    "decode_counter",
+    "derive_asset_key",
+    "derive_balance_key",
+    "derive_frozen_key",
+    "derive_nonce_key",
+    "encode_batch",
+    "parse_address",
+    "read_block_file",
+    "sign_payment",
+    "verify_records",
+    "write_block_file",
+]

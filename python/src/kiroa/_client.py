@@ -1,0 +1,233 @@
+"""The client of one cluster."""
+
+import math
+import os
+import weakref
+from collections.abc import Generator, Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import grpc
+
+from kiroa import _records
+from kiroa._block import Block
+from kiroa._cluster import ClusterDirectory, Role
+from kiroa._encoding import check_bytes32
+from kiroa._errors import ApiError, InvalidResponseError
+from kiroa._leader import LeaderTracker, RetryableError
+from kiroa._proof import verify_records
+from kiroa._records import Asset, ChainConfig
+from kiroa._responses import (
+    BlockResult,
+    ClusterStatus,
+    Header,
+    RecordSet,
+    parse_block_result,
+    parse_records,
+    parse_result,
+    parse_status,
+)
+from kiroa._submitter import Submitter
+from kiroa.v1 import kiroa_pb2 as proto
+
+_MAX_QUERY_KEYS = 1024
+
+
+def _report_deposed_coordinator() -> ApiError:
+    return ApiError("not_active", "the coordinator that answered no longer leads", True, None)
+
+
+class Client:
+    """A thread-safe client that follows the active coordinator.
+
+    `directory` is a cluster directory or client bundle. `role` selects the credentials; the default
+    is "admin" if they are present. Calls are retried for `timeout` seconds.
+    """
+
+    def __init__(
+        self, directory: str | os.PathLike[str], *, role: Role | None = None, timeout: float = 60.0
+    ) -> None:
+        if not timeout > 0:
+            raise ValueError(f"timeout must be above 0, not {timeout}")
+        self._cluster = ClusterDirectory(Path(directory), role)
+        self._tracker = LeaderTracker(self._cluster, timeout)
+        self._close_tracker = weakref.finalize(self, self._tracker.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections. Pending and later calls raise `ValueError`."""
+        self._close_tracker()
+
+    def open_channel(self, node: str) -> grpc.Channel:
+        """Returns a new channel to `node`, such as "shard-0", for the stubs in `kiroa.v1`."""
+        return self._cluster.open_channel(node)
+
+    @property
+    def acknowledged_height(self) -> int:
+        """The highest height that this client has seen committed."""
+        return self._tracker.acknowledged_height
+
+    def acknowledge_height(self, height: int) -> None:
+        """Restores a stored `acknowledged_height`. A cluster below it refuses blocks."""
+        self._tracker.acknowledge_height(height)
+
+    def _request_status(self, must_be_ready: bool) -> ClusterStatus:
+        def find_problem(status: proto.ClusterStatus) -> ApiError | None:
+            if status.HasField("problem") and (must_be_ready or not status.is_active):
+                return ApiError.from_message(status.problem)
+            return None
+
+        leader, response = self._tracker.call_leader(
+            lambda stub: stub.GetStatus.future(proto.GetStatusRequest()), find_problem
+        )
+        return parse_status(leader.node, response)
+
+    def get_status(self) -> ClusterStatus:
+        """Returns the status of the active coordinator, after waiting for one."""
+        return self._request_status(must_be_ready=False)
+
+    def wait_until_ready(self) -> ClusterStatus:
+        """Waits until the cluster can take blocks, and returns its status."""
+        return self._request_status(must_be_ready=True)
+
+    def submit_block(self, block: Block) -> BlockResult:
+        """Commits a final block. A block that is already committed returns its original result."""
+        (result,) = Submitter(self._tracker, 1, start_height=0).iter_results([block])
+        return result
+
+    def submit_blocks(
+        self, blocks: Iterable[Block], *, max_pending_blocks: int = 8
+    ) -> Generator[BlockResult, None, None]:
+        """Commits `blocks` in height order, pipelined, and yields each durable result.
+
+        Nothing is submitted until the generator is iterated. Another thread reads `blocks`, up to
+        `max_pending_blocks` ahead; its exception is raised after the results of the earlier blocks.
+        """
+        if max_pending_blocks < 1:
+            raise ValueError(f"max_pending_blocks must be at least 1, not {max_pending_blocks}")
+        start_height = self.wait_until_ready().committed.height
+        yield from Submitter(self._tracker, max_pending_blocks, start_height).iter_results(blocks)
+
+    def speculate_block(self, block: Block, parent: Header | None = None) -> BlockResult:
+        """Executes a proposal on `parent`, or on the last final block, without persisting it."""
+        request = proto.SpeculateRequest(
+            block=proto.Block(encoded=block.encode()),
+            parent_lineage=parent.lineage if parent else None,
+        )
+        _, response = self._tracker.call_leader(lambda stub: stub.Speculate.future(request))
+        return parse_block_result(response, block)
+
+    def finalize_proposal(self, header: Header) -> BlockResult:
+        """Commits a proposal and its ancestors. After "unknown_version", submit the block."""
+        request = proto.FinalizeRequest(
+            version=proto.StateVersion(height=header.height, lineage=header.lineage),
+            acknowledged_height=self.acknowledged_height,
+        )
+        _, response = self._tracker.call_leader(lambda stub: stub.Finalize.future(request))
+        return self._acknowledge_result(response, header.height)
+
+    def abandon_proposals(self, height: int) -> int:
+        """Drops every proposal at or above `height`, and returns their number."""
+        request = proto.AbandonRequest(height=height)
+        _, response = self._tracker.call_leader(lambda stub: stub.Abandon.future(request))
+        return response.abandoned_count
+
+    def _acknowledge_result(self, response: proto.BlockResult, height: int) -> BlockResult:
+        result = parse_result(response, height)
+        self.acknowledge_height(height)
+        return result
+
+    def get_result(self, height: int) -> BlockResult:
+        """Returns the result of a committed `height`."""
+        request = proto.GetResultRequest(height=height)
+        _, response = self._tracker.call_leader(lambda stub: stub.GetResult.future(request))
+        return self._acknowledge_result(response, height)
+
+    def stream_results(self, start_height: int) -> Generator[BlockResult, None, None]:
+        """Yields every committed result from `start_height` on, once each, without end.
+
+        It resumes by itself after a failure. It waits for the next block without a limit, but
+        raises `ClusterTimeoutError` if no coordinator is active for `timeout`.
+        """
+        height = start_height
+        while True:
+            leader = self._tracker.find_leader(self._tracker.compute_deadline())
+            call = leader.stub.StreamResults(proto.StreamResultsRequest(start_height=height))
+            try:
+                with suppress(RetryableError):
+                    while True:
+                        with self._tracker.watch_call(leader, call, math.inf):
+                            response = next(call, None)
+                        if response is None:
+                            raise InvalidResponseError(f"the stream ended before height {height}")
+                        yield self._acknowledge_result(response, height)
+                        height += 1
+            finally:
+                call.cancel()
+
+    def _request_records(self, keys: Sequence[bytes], height: int | None) -> RecordSet:
+        request = proto.GetRecordsRequest(keys=keys, height=height)
+        min_height = self.acknowledged_height if height is None else 0
+
+        def find_problem(response: proto.GetRecordsResponse) -> ApiError | None:
+            # A deposed coordinator may still answer from the last version that it committed.
+            is_outdated = response.header.version.height < min_height
+            return _report_deposed_coordinator() if is_outdated else None
+
+        _, response = self._tracker.call_leader(
+            lambda stub: stub.GetRecords.future(request), find_problem
+        )
+        return parse_records(response, request)
+
+    def get_records(
+        self, keys: Iterable[bytes], *, height: int | None = None, state_root: bytes | None = None
+    ) -> RecordSet:
+        """Returns any number of records from one version, after verifying their proofs.
+
+        `height` is a retained height; the default is the latest, never below `acknowledged_height`.
+        The proofs must lead to `state_root`, a root that you trust, or else to the cluster's own.
+        """
+        keys = [check_bytes32("each of keys", key) for key in keys]
+        first = self._request_records(keys[:_MAX_QUERY_KEYS], height)
+        header, records = first.header, first.records
+        for index in range(_MAX_QUERY_KEYS, len(keys), _MAX_QUERY_KEYS):
+            chunk = keys[index : index + _MAX_QUERY_KEYS]
+            records += self._request_records(chunk, header.height).records
+        if state_root is not None and check_bytes32("state_root", state_root) != header.state_root:
+            raise InvalidResponseError(
+                f"expected state_root {state_root.hex()} at height {header.height}, "
+                f"found {header.state_root.hex()}"
+            )
+        verify_records(header.state_root, records)
+        self.acknowledge_height(header.height)
+        return RecordSet(header, records)
+
+    def _get_value(self, key: bytes, height: int | None) -> bytes:
+        return self.get_records([key], height=height).records[0].value
+
+    def get_balance(self, address: bytes, asset: int = 0, *, height: int | None = None) -> int:
+        """Returns the proven balance of `address` in `asset`."""
+        key = _records.derive_balance_key(address, asset)
+        return _records.decode_counter(self._get_value(key, height))
+
+    def get_nonce(self, address: bytes, *, height: int | None = None) -> int:
+        """Returns the proven nonce that the next transaction of `address` must have."""
+        return _records.decode_counter(self._get_value(_records.derive_nonce_key(address), height))
+
+    def is_frozen(self, address: bytes, asset: int = 0, *, height: int | None = None) -> bool:
+        """Returns the proven frozen flag of `address` for `asset`."""
+        return bool(self._get_value(_records.derive_frozen_key(address, asset), height))
+
+    def get_asset(self, asset: int, *, height: int | None = None) -> Asset | None:
+        """Returns the proven issuer and supply of `asset`, or `None` if it does not exist."""
+        return _records.decode_asset(self._get_value(_records.derive_asset_key(asset), height))
+
+    def get_config(self) -> ChainConfig:
+        """Returns the proven chain id and minimum fee."""
+        return _records.decode_config(self._get_value(_records.CONFIG_KEY, None))

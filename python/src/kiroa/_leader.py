@@ -1,0 +1,199 @@
+"""Finding and following the active coordinator."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, Protocol, TypeVar
+
+import grpc
+
+from kiroa._cluster import ClusterDirectory
+from kiroa._errors import ApiError, ClusterTimeoutError, KiroaError, convert_rpc_error
+from kiroa.v1 import kiroa_pb2 as proto
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
+
+# The time between status polls of one coordinator, and between retries of a request.
+_POLL_INTERVAL_SECONDS = 0.05
+_POLL_TIMEOUT_SECONDS = 2.0
+
+Response = TypeVar("Response")
+
+
+class Cancellable(Protocol):
+    def cancel(self) -> Any: ...
+
+
+@dataclass(frozen=True, eq=False)
+class Leader:
+    """A coordinator that reported itself active."""
+
+    node: str
+    epoch: int
+    channel: grpc.Channel
+    stub: CoordinatorStub
+
+
+class RetryableError(Exception):
+    """One attempt failed, and the next may succeed."""
+
+
+class LeaderTracker:
+    """Knows the leader, and cancels the calls to one that has a successor.
+
+    A paused or cut-off coordinator leaves its connections open, so one thread for each coordinator
+    polls the others while a call is pending.
+    """
+
+    def __init__(self, cluster: ClusterDirectory, timeout: float) -> None:
+        self._timeout = timeout
+        self._channels = {node: cluster.open_channel(node) for node in cluster.coordinators}
+        # The condition protects the fields below it.
+        self._condition = threading.Condition()
+        self._leader: Leader | None = None
+        self._causes: dict[str, KiroaError] = {}
+        self._waiter_count = 0
+        self._calls: dict[Cancellable, tuple[Leader, float]] = {}
+        self._is_closed = False
+        self._acknowledged_height = 0
+        for node in self._channels:
+            threading.Thread(target=self._watch_node, args=[node], name=node, daemon=True).start()
+
+    def close(self) -> None:
+        with self._condition:
+            self._is_closed = True
+            self._condition.notify_all()
+        for channel in self._channels.values():
+            channel.close()
+
+    @property
+    def acknowledged_height(self) -> int:
+        return self._acknowledged_height
+
+    def acknowledge_height(self, height: int) -> None:
+        with self._condition:
+            self._acknowledged_height = max(self._acknowledged_height, height)
+
+    def compute_deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _cancel_calls(self) -> None:
+        """Cancels the calls that passed their deadline or went to a deposed leader."""
+        now, epoch = time.monotonic(), self._leader.epoch if self._leader else 0
+        for call, (leader, deadline) in self._calls.items():
+            if leader.epoch < epoch or now > deadline:
+                call.cancel()
+
+    def _is_poll_needed(self, node: str) -> bool:
+        if self._leader is None:
+            return bool(self._waiter_count or self._calls)
+        return bool(self._calls) and self._leader.node != node
+
+    def _watch_node(self, node: str) -> None:
+        stub = CoordinatorStub(self._channels[node])
+        while True:
+            with self._condition:
+                self._condition.wait_for(
+                    lambda: self._is_closed or self._is_poll_needed(node), _POLL_INTERVAL_SECONDS
+                )
+                if self._is_closed:
+                    return
+                self._cancel_calls()
+                if not self._is_poll_needed(node):
+                    continue
+            self._poll_node(node, stub)
+            time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _poll_node(self, node: str, stub: CoordinatorStub) -> None:
+        status = proto.ClusterStatus()
+        try:
+            status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
+            cause: KiroaError = ApiError.from_message(status.problem)
+        except grpc.RpcError as error:
+            cause = convert_rpc_error(node, error)
+        except ValueError:
+            return  # The channel is closed.
+        with self._condition:
+            if status.is_active and (self._leader is None or status.epoch > self._leader.epoch):
+                self._leader = Leader(node, status.epoch, self._channels[node], stub)
+                self._causes.pop(node, None)
+                self._cancel_calls()
+            elif self._leader is None:
+                self._causes[node] = cause
+            self._condition.notify_all()
+
+    def find_leader(self, deadline: float) -> Leader:
+        """Returns the known leader, or waits for a coordinator to become active."""
+        with self._condition:
+            while True:
+                if self._is_closed:
+                    raise ValueError("the client is closed")
+                if time.monotonic() > deadline:
+                    raise self._create_timeout_error()
+                if self._leader:
+                    return self._leader
+                for node, cause in self._causes.items():
+                    if not cause.is_retryable:
+                        raise self._causes.pop(node)
+                self._waiter_count += 1
+                if self._waiter_count == 1:
+                    self._condition.notify_all()
+                try:
+                    self._condition.wait(_POLL_INTERVAL_SECONDS)
+                finally:
+                    self._waiter_count -= 1
+
+    def _create_timeout_error(self) -> ClusterTimeoutError:
+        causes = "; ".join(map(str, self._causes.values())) or "the coordinator did not respond"
+        return ClusterTimeoutError(
+            f"no answer from the cluster within {self._timeout} s; last cause: {causes}"
+        )
+
+    @contextmanager
+    def watch_call(self, leader: Leader, call: Cancellable, deadline: float) -> Iterator[None]:
+        """Surrounds a wait for `call`, whose failure raises `RetryableError` or `KiroaError`."""
+        with self._condition:
+            self._calls[call] = (leader, deadline)
+        try:
+            yield
+        except grpc.FutureCancelledError:
+            raise RetryableError from None
+        except grpc.RpcError as error:
+            cause = convert_rpc_error(leader.node, error)
+            raise self.handle_failure(leader, cause) from None
+        finally:
+            with self._condition:
+                del self._calls[call]
+
+    def handle_failure(self, leader: Leader, cause: KiroaError) -> Exception:
+        """Returns the exception to raise. Before a retry it waits, unless a successor is known."""
+        if not cause.is_retryable:
+            return cause
+        with self._condition:
+            if self._leader is not leader:
+                return RetryableError()
+            self._leader, self._causes = None, {leader.node: cause}
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        return RetryableError()
+
+    def call_leader(
+        self,
+        start_call: Callable[[CoordinatorStub], "grpc.Future[Response]"],
+        find_problem: Callable[[Response], KiroaError | None] = lambda _: None,
+    ) -> tuple[Leader, Response]:
+        """Makes an idempotent call, with retries until the timeout."""
+        deadline = self.compute_deadline()
+        while True:
+            leader = self.find_leader(deadline)
+            call = start_call(leader.stub)
+            try:
+                with self.watch_call(leader, call, deadline):
+                    response = call.result()
+                if problem := find_problem(response):
+                    raise self.handle_failure(leader, problem)
+            except RetryableError:
+                continue
+            finally:
+                call.cancel()
+            return leader, response

@@ -1,0 +1,71 @@
+"""The keys and values of state records."""
+
+import struct
+from typing import Any, NamedTuple
+
+from kiroa._encoding import check_bytes32, compute_digest, encode_integer
+from kiroa._errors import InvalidResponseError
+
+CONFIG_KEY = compute_digest(b"\0")
+"""The key of the `ChainConfig`."""
+
+
+class ChainConfig(NamedTuple):
+    """The chain id that transactions must carry, and the minimum fee."""
+
+    chain_id: int
+    min_fee: int
+
+
+class Asset(NamedTuple):
+    """The issuer of an asset and the sum of its balances."""
+
+    issuer: bytes
+    supply: int
+
+
+def derive_nonce_key(address: bytes) -> bytes:
+    """Returns the key of the nonce of `address`."""
+    return compute_digest(b"\1" + check_bytes32("address", address))
+
+
+def _derive_account_key(prefix: bytes, address: bytes, asset: int) -> bytes:
+    asset_bytes = encode_integer("asset", asset, 4)
+    return compute_digest(prefix + asset_bytes + check_bytes32("address", address))
+
+
+def derive_balance_key(address: bytes, asset: int = 0) -> bytes:
+    """Returns the key of the balance of `address` in `asset`."""
+    return _derive_account_key(b"\2", address, asset)
+
+
+def derive_frozen_key(address: bytes, asset: int = 0) -> bytes:
+    """Returns the key of the frozen flag of `address` for `asset`."""
+    return _derive_account_key(b"\3", address, asset)
+
+
+def derive_asset_key(asset: int) -> bytes:
+    """Returns the key of the `Asset` record."""
+    return compute_digest(b"\4" + encode_integer("asset", asset, 4))
+
+
+def _unpack_value(name: str, layout: str, value: bytes) -> tuple[Any, ...]:
+    try:
+        return struct.unpack(layout, value)
+    except struct.error:
+        raise InvalidResponseError(f"value {value.hex()!r} is not {name} record") from None
+
+
+def decode_counter(value: bytes) -> int:
+    """Decodes a balance or nonce. An absent record is 0."""
+    return int(_unpack_value("a balance or nonce", "<Q", value)[0]) if value else 0
+
+
+def decode_config(value: bytes) -> ChainConfig:
+    """Decodes the config record."""
+    return ChainConfig(*_unpack_value("a config", "<IQ", value))
+
+
+def decode_asset(value: bytes) -> Asset | None:
+    """Decodes an asset record. Returns `None` if it is absent."""
+    return Asset(*_unpack_value("an asset", "<32sQ", value)) if value else None

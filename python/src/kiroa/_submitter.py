@@ -1,0 +1,143 @@
+"""Pipelined submission of final blocks across failovers."""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import suppress
+
+import grpc
+
+from kiroa._block import Block
+from kiroa._errors import InvalidResponseError
+from kiroa._leader import LeaderTracker, RetryableError
+from kiroa._responses import BlockResult, parse_block_result
+from kiroa.v1 import kiroa_pb2 as proto
+
+
+def _encode_field_prefix(length: int) -> bytes:
+    """Returns the key of the length-delimited field 1, then `length` as a varint."""
+    prefix = bytearray(b"\x0a")
+    while length > 0x7F:
+        prefix.append(length & 0x7F | 0x80)
+        length >>= 7
+    prefix.append(length)
+    return bytes(prefix)
+
+
+def _encode_request(block: bytes, acknowledged_height: int) -> bytes:
+    """Serializes a `SubmitRequest` with one copy of `block` (journal/python-client.md)."""
+    other_fields = proto.SubmitRequest(acknowledged_height=acknowledged_height).SerializeToString()
+    inner_prefix = _encode_field_prefix(len(block))
+    outer_prefix = _encode_field_prefix(len(inner_prefix) + len(block))
+    return b"".join((other_fields, outer_prefix, inner_prefix, block))
+
+
+class Submitter:
+    """Keeps each block until its result arrives, and sends it again after a failure.
+
+    One thread reads the caller's iterable, so a source that blocks delays no result.
+    """
+
+    def __init__(self, tracker: LeaderTracker, max_pending_blocks: int, start_height: int) -> None:
+        self._tracker = tracker
+        self._max_pending_blocks = max_pending_blocks
+        # The committed height before the first submission. No later block is sent until every
+        # block up to it has its result, so nothing commits on top of a block that conflicts.
+        self._start_height = start_height
+        self._deadline = tracker.compute_deadline()
+        # The condition protects the fields below it.
+        self._condition = threading.Condition()
+        self._pending: deque[Block] = deque()
+        self._unsent: deque[Block] = deque()
+        self._is_input_open = True
+        self._input_error: BaseException | None = None
+        self._is_stopped = False
+
+    def _wait_until(self, is_satisfied: Callable[[], object]) -> None:
+        self._condition.wait_for(lambda: self._is_stopped or is_satisfied())
+
+    def _is_accepting(self) -> bool:
+        is_replaying = self._pending and self._pending[-1].height == self._start_height
+        return len(self._pending) < self._max_pending_blocks and not is_replaying
+
+    def _read_input(self, blocks: Iterable[Block]) -> None:
+        try:
+            previous_height = None
+            for block in blocks:
+                if previous_height not in (None, block.height - 1):
+                    raise ValueError(
+                        f"the block after height {previous_height} has height {block.height}"
+                    )
+                previous_height = block.height
+                with self._condition:
+                    self._pending.append(block)
+                    self._unsent.append(block)
+                    self._condition.notify_all()
+                    self._wait_until(self._is_accepting)
+                    if self._is_stopped:
+                        return
+        except BaseException as error:  # noqa: BLE001 - `iter_results` raises it
+            self._input_error = error
+        with self._condition:
+            self._is_input_open = False
+            self._condition.notify_all()
+
+    def _iter_requests(self, unsent: deque[Block]) -> Iterator[bytes]:
+        """Yields the requests of one stream, until another stream replaces `unsent`."""
+        while True:
+            with self._condition:
+                self._wait_until(lambda: unsent or unsent is not self._unsent)
+                if self._is_stopped or unsent is not self._unsent:
+                    return
+                block = unsent.popleft()
+            yield _encode_request(block.encode(), self._tracker.acknowledged_height)
+
+    def _wait_for_block(self) -> bool:
+        """Returns `False` once the input has ended and every block has its result."""
+        with self._condition:
+            self._wait_until(lambda: self._pending or not self._is_input_open)
+            return bool(self._pending)
+
+    def _run_stream(self) -> Iterator[BlockResult]:
+        leader = self._tracker.find_leader(self._deadline)
+        with self._condition:
+            self._unsent = self._pending.copy()
+            self._condition.notify_all()
+        submit: grpc.StreamStreamMultiCallable[bytes, proto.BlockResult] = (
+            leader.channel.stream_stream(
+                "/kiroa.v1.Coordinator/SubmitBlocks", None, proto.BlockResult.FromString
+            )
+        )
+        call = submit(self._iter_requests(self._unsent))
+        try:
+            while True:
+                with self._tracker.watch_call(leader, call, self._deadline):
+                    response = next(call, None)
+                if response is None:
+                    raise InvalidResponseError("the result stream ended with blocks pending")
+                result = parse_block_result(response, self._pending[0])
+                self._tracker.acknowledge_height(result.header.height)
+                with self._condition:
+                    self._pending.popleft()
+                    self._condition.notify_all()
+                yield result
+                if not self._wait_for_block():
+                    return
+                self._deadline = self._tracker.compute_deadline()
+        finally:
+            call.cancel()
+
+    def iter_results(self, blocks: Iterable[Block]) -> Generator[BlockResult, None, None]:
+        threading.Thread(target=self._read_input, args=[blocks], daemon=True).start()
+        try:
+            self._wait_for_block()
+            self._deadline = self._tracker.compute_deadline()
+            while self._wait_for_block():
+                with suppress(RetryableError):
+                    yield from self._run_stream()
+            if self._input_error:
+                raise self._input_error
+        finally:
+            with self._condition:
+                self._is_stopped = True
+                self._condition.notify_all()

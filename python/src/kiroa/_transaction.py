@@ -1,0 +1,228 @@
+"""Transactions: encoding, signing and decoding."""
+
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import ClassVar, NamedTuple, Self
+
+from kiroa._encoding import MAX_U64, check_bytes32, compute_digest, encode_integer
+from kiroa._keys import SigningKey
+
+_MAX_OUTPUTS = 256
+_SIGNATURE_BYTES = 64
+# kind, flags, chain_id, asset, nonce, expiry_height, fee, sender
+_PREFIX = struct.Struct("<BBIIQQQ32s")
+_OUTPUT = struct.Struct("<32sQ")
+
+
+class Status(IntEnum):
+    """A transaction's outcome. 1 to 8 change nothing; 9 to 11 consume the nonce and the fee."""
+
+    SUCCESS = 0
+    MALFORMED = 1
+    WRONG_CHAIN = 2
+    EXPIRED = 3
+    FEE_TOO_LOW = 4
+    INVALID_SIGNATURE = 5
+    INVALID_NONCE = 6
+    FROZEN = 7
+    FEE_UNPAID = 8
+    INSUFFICIENT_FUNDS = 9
+    UNAUTHORIZED = 10
+    SUPPLY_OVERFLOW = 11
+
+
+class Output(NamedTuple):
+    """One payment of a transfer."""
+
+    recipient: bytes
+    amount: int
+
+
+def _encode_output(recipient: bytes, amount: int) -> bytes:
+    return check_bytes32("recipient", recipient) + encode_integer("amount", amount, 8, minimum=1)
+
+
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    """Pays 1 to 256 outputs, all or none. The minimum fee applies to each output."""
+
+    KIND: ClassVar[int] = 0
+    outputs: Sequence[Output]
+
+    def encode_payload(self) -> bytes:
+        output_count = len(self.outputs)
+        if not 1 <= output_count <= _MAX_OUTPUTS:
+            raise ValueError(f"outputs must have 1 to {_MAX_OUTPUTS} entries, not {output_count}")
+        outputs = [_encode_output(*output) for output in self.outputs]
+        return output_count.to_bytes(2, "little") + b"".join(outputs)
+
+
+@dataclass(frozen=True, slots=True)
+class Sweep:
+    """Moves the sender's whole balance to `recipient`."""
+
+    KIND: ClassVar[int] = 1
+    recipient: bytes
+
+    def encode_payload(self) -> bytes:
+        return check_bytes32("recipient", self.recipient)
+
+
+@dataclass(frozen=True, slots=True)
+class Mint:
+    """Creates supply and credits it. The sender must be the issuer."""
+
+    KIND: ClassVar[int] = 2
+    recipient: bytes
+    amount: int
+
+    def encode_payload(self) -> bytes:
+        return _encode_output(self.recipient, self.amount)
+
+
+@dataclass(frozen=True, slots=True)
+class Burn:
+    """Destroys an amount of the issuer's balance."""
+
+    KIND: ClassVar[int] = 3
+    amount: int
+
+    def encode_payload(self) -> bytes:
+        return encode_integer("amount", self.amount, 8, minimum=1)
+
+
+@dataclass(frozen=True, slots=True)
+class SetFrozen:
+    """Sets or clears the frozen flag of `address`. The sender must be the issuer."""
+
+    KIND: ClassVar[int] = 4
+    address: bytes
+    is_frozen: bool
+
+    def encode_payload(self) -> bytes:
+        return check_bytes32("address", self.address) + (b"\1" if self.is_frozen else b"\0")
+
+
+Operation = Transfer | Sweep | Mint | Burn | SetFrozen
+
+
+def _decode_operation(kind: int, payload: bytes) -> Operation:
+    match kind:
+        case Transfer.KIND:
+            return Transfer([Output(*fields) for fields in _OUTPUT.iter_unpack(payload[2:])])
+        case Sweep.KIND:
+            return Sweep(payload)
+        case Mint.KIND:
+            return Mint(*_OUTPUT.unpack(payload))
+        case Burn.KIND:
+            return Burn(*struct.unpack("<Q", payload))
+        case SetFrozen.KIND:
+            return SetFrozen(*struct.unpack("<32s?", payload))
+    raise ValueError(f"kind {kind} is unknown")
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Transaction:
+    """The signed fields of a transaction. The fee is in `asset`."""
+
+    chain_id: int
+    sender: bytes
+    nonce: int
+    fee: int
+    operation: Operation
+    asset: int = 0
+    expiry_height: int = MAX_U64
+    fee_payer: bytes | None = None
+    memo: bytes = b""
+
+    def encode_body(self) -> bytes:
+        """Returns the signed bytes. Raises `ValueError` for a field outside its range."""
+        fee_payer = b"" if self.fee_payer is None else check_bytes32("fee_payer", self.fee_payer)
+        parts = (
+            bytes((self.operation.KIND, bool(fee_payer))),
+            encode_integer("chain_id", self.chain_id, 4),
+            encode_integer("asset", self.asset, 4),
+            encode_integer("nonce", self.nonce, 8),
+            encode_integer("expiry_height", self.expiry_height, 8),
+            encode_integer("fee", self.fee, 8),
+            check_bytes32("sender", self.sender),
+            fee_payer,
+            encode_integer("the length of memo", len(self.memo), 1),
+            self.memo,
+            self.operation.encode_payload(),
+        )
+        return b"".join(parts)
+
+    def compute_id(self) -> bytes:
+        """Returns `transaction_id`."""
+        return compute_digest(self.encode_body())
+
+    def sign(self, sender_key: SigningKey, fee_payer_key: SigningKey | None = None) -> bytes:
+        """Returns the encoded transaction with its signatures."""
+        body = self.encode_body()
+        if sender_key.address != self.sender:
+            raise ValueError(f"sender_key is not the key of sender {self.sender.hex()}")
+        if (fee_payer_key and fee_payer_key.address) != self.fee_payer:
+            expected = self.fee_payer and f"the key of fee_payer {self.fee_payer.hex()}"
+            raise ValueError(f"fee_payer_key must be {expected}")
+        signed = body + sender_key.sign_body(body)
+        return signed if fee_payer_key is None else signed + fee_payer_key.sign_body(body)
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> Self:
+        """Decodes a signed transaction without checking its signatures.
+
+        Raises `ValueError` exactly if the ledger gives it `Status.MALFORMED`.
+        """
+        try:
+            kind, flags, chain_id, asset, nonce, expiry, fee, sender = _PREFIX.unpack_from(encoded)
+            body = encoded[: -_SIGNATURE_BYTES * (1 + bool(flags))]
+            memo_offset = _PREFIX.size + 32 * bool(flags) + 1
+            payload_offset = memo_offset + body[memo_offset - 1]
+            transaction = cls(
+                chain_id=chain_id,
+                sender=sender,
+                nonce=nonce,
+                fee=fee,
+                operation=_decode_operation(kind, body[payload_offset:]),
+                asset=asset,
+                expiry_height=expiry,
+                fee_payer=body[_PREFIX.size : memo_offset - 1] or None,
+                memo=body[memo_offset:payload_offset],
+            )
+        except (IndexError, struct.error):
+            raise ValueError(
+                f"{len(encoded)} bytes do not match the transaction's fields"
+            ) from None
+        # Every transaction has one encoding, so this applies the remaining range checks.
+        if transaction.encode_body() != body:
+            raise ValueError("flags, output_count or frozen is outside its range")
+        return transaction
+
+
+def sign_payment(
+    key: SigningKey,
+    recipient: bytes,
+    amount: int,
+    *,
+    chain_id: int,
+    nonce: int,
+    fee: int,
+    asset: int = 0,
+    expiry_height: int = MAX_U64,
+    memo: bytes = b"",
+) -> bytes:
+    """Returns a signed transfer of `amount` from the account of `key` to `recipient`."""
+    transaction = Transaction(
+        chain_id=chain_id,
+        sender=key.address,
+        nonce=nonce,
+        fee=fee,
+        operation=Transfer([Output(recipient, amount)]),
+        asset=asset,
+        expiry_height=expiry_height,
+        memo=memo,
+    )
+    return transaction.sign(key)

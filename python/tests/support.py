@@ -1,0 +1,132 @@
+"""Test vectors, and clusters of child processes."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+from blake3 import blake3
+
+import kiroa
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("KIROA_PROGRAM", REPOSITORY / "target/debug/kiroa")).resolve()
+TIMEOUT_SECONDS = 120
+"""Only a hung test reaches it."""
+
+
+def run_command(*arguments: object) -> str:
+    """Runs `kiroa`, which must succeed, and returns its standard output."""
+    command = [PROGRAM, *map(str, arguments)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def wait_until(description: str, is_satisfied: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_satisfied():
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.05)
+
+
+def derive_synthetic_key(seed: int, index: int) -> kiroa.SigningKey:
+    preimage = b"kiroa/synthetic/v1" + seed.to_bytes(8, "little") + index.to_bytes(8, "little")
+    return kiroa.SigningKey(blake3(preimage).digest())
+
+
+def reserve_ports(port_count: int, resources: ExitStack) -> int:
+    """Returns the first of `port_count` free TCP ports.
+
+    `resources` holds the UDP ports of the same numbers, so no other reservation overlaps them.
+    """
+    for base_port in random.sample(range(8000, 9000 - port_count), 100):
+        with ExitStack() as sockets:
+            try:
+                for port in range(base_port, base_port + port_count):
+                    udp_socket = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                    udp_socket.bind(("127.0.0.1", port))
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            resources.push(sockets.pop_all())
+            return base_port
+    raise OSError(f"found no {port_count} consecutive free ports")
+
+
+def start_process(command: list, log_path: Path, resources: ExitStack, **options):
+    """Starts `command`, which is killed when `resources` closes."""
+    with log_path.open("a") as log:
+        process = subprocess.Popen(command, stdout=log, stderr=log, **options)
+    resources.callback(process.wait)
+    resources.callback(process.kill)
+    return process
+
+
+class Vector:
+    """A directory of testdata/vectors. `expected` is indexed by height."""
+
+    def __init__(self, name: str) -> None:
+        self.directory = REPOSITORY / "testdata/vectors" / name
+        self.genesis_path = self.directory / "genesis.json"
+        self.genesis = json.loads(self.genesis_path.read_text())
+        self.blocks = list(kiroa.read_block_file(self.directory / "blocks.bin"))
+        lines = (self.directory / "expected.jsonl").read_text().splitlines()
+        self.expected = [json.loads(line) for line in lines]
+
+    def assert_results(self, results: list[kiroa.BlockResult], heights: range) -> None:
+        assert [result.header.height for result in results] == list(heights)
+        for result in results:
+            expected = self.expected[result.header.height]
+            for field in ("block_hash", "state_root", "receipts_root"):
+                assert getattr(result.header, field).hex() == expected[field]
+            assert result.list_statuses() == expected["statuses"]
+
+
+class Cluster:
+    """A cluster with one child process for each node, all ended when `resources` closes."""
+
+    def __init__(self, directory: Path, genesis: Path, flags: str, resources: ExitStack) -> None:
+        self.directory, self.resources = directory, resources
+        self.processes: dict[str, subprocess.Popen] = {}
+        arguments = ["--dir", directory, "--base-port", reserve_ports(24, resources)]
+        run_command("init", "--genesis", genesis, *arguments, *flags.split())
+        self.nodes = sorted(path.stem for path in directory.glob("credentials/*-*.crt"))
+
+    def start_node(self, node: str) -> None:
+        command = [PROGRAM, "node", "--log-json", "--dir", self.directory, "--name", node]
+        environment = os.environ | {"KIROA_LOG": "info,kiroa_node::telemetry=debug"}
+        log_path = self.directory / f"{node}.log"
+        self.processes[node] = start_process(command, log_path, self.resources, env=environment)
+
+    def start_all_nodes(self) -> None:
+        """Starts every node and waits until all take part."""
+        for node in self.nodes:
+            self.start_node(node)
+        client = self.open_client()
+        shard_count = sum(node.startswith("shard") for node in self.nodes)
+
+        def is_healthy() -> bool:
+            status = client.wait_until_ready()
+            standings = set(status.replica_standings.values())
+            return standings == {"voting"} and len(status.usable_shards) == shard_count
+
+        wait_until("the cluster is healthy", is_healthy)
+
+    def kill_node(self, node: str) -> None:
+        self.processes[node].kill()
+        self.processes[node].wait()
+
+    def pause_node(self, node: str) -> None:
+        self.processes[node].send_signal(signal.SIGSTOP)
+
+    def resume_node(self, node: str) -> None:
+        self.processes[node].send_signal(signal.SIGCONT)
+
+    def open_client(self, timeout: float = TIMEOUT_SECONDS, **options) -> kiroa.Client:
+        client = kiroa.Client(self.directory, timeout=timeout, **options)
+        return self.resources.enter_context(client)
