@@ -1,0 +1,101 @@
+# The labels `cluster`, `node`, `role` and `partition` come from `kiroa targets`.
+# docs/monitoring.md says what to do about each alert.
+groups:
+  - name: kiroa
+    rules:
+      - alert: KiroaDivergence
+        expr: max by (cluster) (kiroa_divergence) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Replicas or attempts disagree, so commits have stopped.
+
+      - alert: KiroaNotReady
+        expr: count by (cluster) (up{job="kiroa"}) unless on (cluster) kiroa_coordinator_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator can take blocks.
+
+      - alert: KiroaNoCommits
+        expr: sum by (cluster) (increase(kiroa_committed_blocks_total[1m])) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: No block was committed for two minutes.
+
+      - alert: KiroaSlowCommits
+        expr: |
+          histogram_quantile(0.99, sum by (cluster, le) (
+            rate(kiroa_stage_seconds_bucket{role="coordinator", stage="committed"}[2m])
+          )) > 0.3
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 commit time is above 300 ms.
+
+      - alert: KiroaFrequentRetries
+        expr: sum by (cluster) (rate(kiroa_attempt_retries_total[2m])) > 0.1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: More than one attempt is retried every 10 s.
+
+      - alert: KiroaNodeDown
+        expr: max by (cluster, node) (up{job="kiroa"}) == 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not answer."
+
+      - alert: KiroaNodeRestarting
+        expr: max by (cluster, node) (resets(kiroa_cpu_microseconds_total[15m])) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} restarted {{ $value }} times in 15 minutes."
+
+      - alert: KiroaShardsUnused
+        expr: |
+          count by (cluster) (up{job="kiroa", role="shard"})
+            - max by (cluster) (kiroa_usable_shards and kiroa_coordinator_active == 1) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards that receive no work: {{ $value }}."
+
+      - alert: KiroaPartitionDegraded
+        expr: |
+          count by (cluster, partition) (
+            up{job="kiroa", role="state"}
+              unless on (cluster, node) kiroa_standing{standing="voting"} == 1
+          )
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replicas of partition {{ $labels.partition }} that do not vote: {{ $value }}."
+
+      # A replica that is cut off reports no lag of its own, so this compares heights. The offset
+      # exceeds the time between two nodes' scrapes.
+      - alert: KiroaReplicaLagging
+        expr: |
+          max by (cluster) (kiroa_committed_height offset 15s)
+            - on (cluster) group_right () max by (cluster, node) (kiroa_durable_height) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is at least {{ $value }} blocks behind."
+
+      - alert: KiroaJobBacklog
+        expr: max by (cluster, node, class) (kiroa_queued_jobs) > 16
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} {{ $labels.class }} jobs wait for a thread on {{ $labels.node }}."
+
+      - alert: KiroaFrequentResends
+        expr: |
+          sum by (cluster, node) (rate(kiroa_link_resends_total[2m]))
+            / sum by (cluster, node) (rate(kiroa_link_messages_total[2m])) > 0.1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} resends more than 10% of its messages."

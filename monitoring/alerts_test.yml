@@ -1,0 +1,203 @@
+# Run with `promtool test rules monitoring/alerts_test.yml`. Series that must not fire stand beside
+# those that must.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - interval: 15s
+    input_series:
+      - series: kiroa_divergence{cluster="a"}
+        values: 0x3 1x3
+    alert_rule_test:
+      - {alertname: KiroaDivergence, eval_time: 15s, exp_alerts: []}
+      - alertname: KiroaDivergence
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: a}
+            exp_annotations: {summary: "Replicas or attempts disagree, so commits have stopped."}
+
+  - interval: 15s
+    input_series:
+      - series: up{job="kiroa", cluster="a", node="coordinator-0"}
+        values: 1x3 0x10
+      - series: kiroa_coordinator_ready{cluster="a", node="coordinator-0"}
+        values: 1x3 stale
+      - series: up{job="kiroa", cluster="b"}
+        values: 1x20
+      - series: kiroa_coordinator_ready{cluster="b", node="coordinator-0"}
+        values: 1x3 0x10
+      - series: kiroa_coordinator_ready{cluster="b", node="coordinator-1"}
+        values: 0x4 1x10
+    alert_rule_test:
+      - {alertname: KiroaNotReady, eval_time: 1m, exp_alerts: []}
+      - alertname: KiroaNotReady
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: a}
+            exp_annotations: {summary: "No coordinator can take blocks."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_committed_blocks_total{cluster="a"}
+        values: 0+50x4 200x20
+      - series: kiroa_committed_blocks_total{cluster="b", node="coordinator-0"}
+        values: 0x24
+      - series: kiroa_committed_blocks_total{cluster="b", node="coordinator-1"}
+        values: 0+50x24
+    alert_rule_test:
+      - {alertname: KiroaNoCommits, eval_time: 2m, exp_alerts: []}
+      - alertname: KiroaNoCommits
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: "No block was committed for two minutes."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="0.256"}
+        values: 0+45x24
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="0.512"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="+Inf"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="b", role="coordinator", stage="committed", le="0.256"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="b", role="coordinator", stage="committed", le="+Inf"}
+        values: 0+50x24
+    alert_rule_test:
+      - {alertname: KiroaSlowCommits, eval_time: 2m, exp_alerts: []}
+      - alertname: KiroaSlowCommits
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: "The p99 commit time is above 300 ms."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_attempt_retries_total{cluster="a"}
+        values: 0+5x24
+      - series: kiroa_attempt_retries_total{cluster="b"}
+        values: 0x8 100x16
+    alert_rule_test:
+      - {alertname: KiroaFrequentRetries, eval_time: 2m, exp_alerts: []}
+      - alertname: KiroaFrequentRetries
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: "More than one attempt is retried every 10 s."}
+
+  - interval: 15s
+    input_series:
+      - series: up{job="kiroa", cluster="a", node="shard-0"}
+        values: 1 0 1 0x4
+      - series: up{job="other", cluster="a", node="other"}
+        values: 0x8
+    alert_rule_test:
+      - {alertname: KiroaNodeDown, eval_time: 30s, exp_alerts: []}
+      - alertname: KiroaNodeDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: shard-0}
+            exp_annotations: {summary: "shard-0 does not answer."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_cpu_microseconds_total{cluster="a", node="shard-0"}
+        values: 90 5 80 4 70 3 60
+    alert_rule_test:
+      - {alertname: KiroaNodeRestarting, eval_time: 1m, exp_alerts: []}
+      - alertname: KiroaNodeRestarting
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: shard-0}
+            exp_annotations: {summary: "shard-0 restarted 3 times in 15 minutes."}
+
+  - interval: 15s
+    input_series:
+      - series: up{job="kiroa", cluster="a", role="shard", node="shard-0"}
+        values: 1x24
+      - series: up{job="kiroa", cluster="a", role="shard", node="shard-1"}
+        values: 1x24
+      - series: kiroa_coordinator_active{cluster="a", node="coordinator-0"}
+        values: 1x24
+      - series: kiroa_usable_shards{cluster="a", node="coordinator-0"}
+        values: 2x11 1x12
+      - series: kiroa_coordinator_active{cluster="a", node="coordinator-1"}
+        values: 0x24
+      - series: kiroa_usable_shards{cluster="a", node="coordinator-1"}
+        values: 2x24
+    alert_rule_test:
+      - {alertname: KiroaShardsUnused, eval_time: 4m, exp_alerts: []}
+      - alertname: KiroaShardsUnused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: "Shards that receive no work: 1."}
+
+  - interval: 15s
+    input_series:
+      - series: up{job="kiroa", cluster="a", role="state", partition="0", node="state-0-0"}
+        values: 1x16
+      - series: up{job="kiroa", cluster="a", role="state", partition="0", node="state-0-1"}
+        values: 1x16
+      - series: up{job="kiroa", cluster="a", role="state", partition="0", node="state-0-2"}
+        values: 0x16
+      - series: kiroa_standing{cluster="a", node="state-0-0", standing="voting"}
+        values: 1x16
+      - series: kiroa_standing{cluster="a", node="state-0-1", standing="voting"}
+        values: 0x16
+    alert_rule_test:
+      - {alertname: KiroaPartitionDegraded, eval_time: 1m, exp_alerts: []}
+      - alertname: KiroaPartitionDegraded
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, partition: "0"}
+            exp_annotations: {summary: "Replicas of partition 0 that do not vote: 2."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_committed_height{cluster="a", node="coordinator-0"}
+        values: 100+50x16
+      - series: kiroa_durable_height{cluster="a", node="state-0-0"}
+        values: 100x16
+      - series: kiroa_durable_height{cluster="a", node="state-0-1"}
+        values: 80+50x16
+    alert_rule_test:
+      - {alertname: KiroaReplicaLagging, eval_time: 1m, exp_alerts: []}
+      - alertname: KiroaReplicaLagging
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: state-0-0}
+            exp_annotations: {summary: "state-0-0 is at least 550 blocks behind."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_queued_jobs{cluster="a", node="shard-0", class="bulk"}
+        values: 40x16
+      - series: kiroa_queued_jobs{cluster="a", node="shard-1", class="bulk"}
+        values: 40x5 0 40x9
+    alert_rule_test:
+      - {alertname: KiroaJobBacklog, eval_time: 1m, exp_alerts: []}
+      - alertname: KiroaJobBacklog
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: shard-0, class: bulk}
+            exp_annotations: {summary: "40 bulk jobs wait for a thread on shard-0."}
+
+  - interval: 15s
+    input_series:
+      - series: kiroa_link_messages_total{cluster="a", node="shard-0"}
+        values: 0+100x24
+      - series: kiroa_link_resends_total{cluster="a", node="shard-0"}
+        values: 0+20x24
+      - series: kiroa_link_messages_total{cluster="a", node="shard-1"}
+        values: 0+100x24
+      - series: kiroa_link_resends_total{cluster="a", node="shard-1"}
+        values: 0+2x24
+    alert_rule_test:
+      - {alertname: KiroaFrequentResends, eval_time: 2m, exp_alerts: []}
+      - alertname: KiroaFrequentResends
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: shard-0}
+            exp_annotations: {summary: "shard-0 resends more than 10% of its messages."}
