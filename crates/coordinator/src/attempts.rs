@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kiroa_protocol::{
-    Admitted, Assignment, Body, Envelope, JobClass, LiveAttempt, Outbox, SliceFailure, SliceInput,
-    SlicePlacement, SliceSource, Stage, Tag, View,
-    api::{ApiError, BlockContent},
+    Admitted, Assignment, Body, Envelope, ForwardedSliceId, JobClass, LiveAttempt, Outbox,
+    SliceFailure, SliceInput, SlicePlacement, SliceSource, Stage, Tag, View,
+    api::{ApiError, BlockContent, ForwardedBlock},
 };
 use kiroa_types::{AttemptId, NodeId};
 
 use crate::{
     Completion, Coordinator,
+    forwarding::covers_block,
     placement::{compute_plan_hash, place_batches, reassign_slices, split_block},
     replicas::get_durable_height,
     sessions::{Attempt, Session},
@@ -64,7 +65,7 @@ impl Coordinator {
         for index in 0..self.sessions.all.len() {
             if self.needs_attempt(&self.sessions.all[index]) && self.find_problem().is_none() {
                 match self.create_attempt(index) {
-                    Ok(()) => started.push(index),
+                    Ok(forwarded) => started.push((index, forwarded)),
                     Err(error) => self.sessions.all[index].missing_batch = Some(error),
                 }
             }
@@ -74,16 +75,24 @@ impl Coordinator {
         }
         self.publish_view();
         self.send_replica_directives(false, outbox);
-        for index in started {
-            self.send_assignments(&self.sessions.all[index], outbox);
+        for (index, forwarded) in started {
+            self.send_assignments(&self.sessions.all[index], forwarded.as_ref(), outbox);
         }
         self.detect_stalls();
     }
 
-    fn create_attempt(&mut self, index: usize) -> Result<(), ApiError> {
+    /// Returns the forwarded slices that the attempt uses. Only a session's first attempt has any, so
+    /// a retry does not depend on what a shard has kept.
+    fn create_attempt(&mut self, index: usize) -> Result<Option<ForwardedBlock>, ApiError> {
         let session = &mut self.sessions.all[index];
         let usable_shards = &self.shards.usable;
+        let forwarded = session.block.forwarded.take().filter(|forwarded| {
+            matches!(session.block.content(), BlockContent::Full(block) if covers_block(forwarded, block))
+        });
         let placements = match (session.block.content(), &session.attempt) {
+            _ if let Some(forwarded) = &forwarded => {
+                reassign_slices(&forwarded.placements, usable_shards)
+            }
             (BlockContent::Preloaded { batches, .. }, _) => place_batches(batches, usable_shards)?,
             (BlockContent::Full(_), Some(previous)) if previous.is_inline => {
                 reassign_slices(&previous.placements, usable_shards)
@@ -123,7 +132,7 @@ impl Coordinator {
             is_executed: false,
             stall_count: self.stall_timer.stall_count,
         });
-        Ok(())
+        Ok(forwarded.map(|forwarded| *forwarded))
     }
 
     /// Lists each partition's usable replicas that hold the committed version.
@@ -141,7 +150,12 @@ impl Coordinator {
         self.replicas.iter_partitions().map(list_replicas).collect()
     }
 
-    fn send_assignments(&self, session: &Session, outbox: &mut Outbox<Self>) {
+    fn send_assignments(
+        &self,
+        session: &Session,
+        forwarded: Option<&ForwardedBlock>,
+        outbox: &mut Outbox<Self>,
+    ) {
         let Some(Attempt {
             live, placements, ..
         }) = &session.attempt
@@ -153,6 +167,17 @@ impl Coordinator {
         let create_input = |(slice, placement): (u16, &SlicePlacement)| {
             let first = placement.first_transaction as usize;
             let source = match content {
+                _ if let Some(ForwardedBlock {
+                    upload_id,
+                    placements,
+                }) = forwarded
+                    && placements[usize::from(slice)] == *placement =>
+                {
+                    SliceSource::Forwarded(ForwardedSliceId {
+                        upload_id: *upload_id,
+                        slice,
+                    })
+                }
                 BlockContent::Full(block) => SliceSource::Inline(
                     block.slice_transactions(first..first + placement.transaction_count as usize),
                 ),

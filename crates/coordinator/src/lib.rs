@@ -6,6 +6,7 @@ mod attempts;
 mod commit;
 mod coordinator;
 mod election;
+mod forwarding;
 mod history;
 mod leadership;
 mod lease;

@@ -6,8 +6,15 @@ use kiroa_protocol::{
 };
 use kiroa_types::{Block, Hash};
 
-/// Divides `block` evenly among `usable_shards`, which must not be empty. Successive heights start
-/// at different shards, so blocks with few slices use all shards in turn.
+/// Iterates over `usable_shards` from a start that depends on `height`, so blocks with few slices
+/// use all shards in turn.
+pub(crate) fn rotate_shards(usable_shards: &[u16], height: u64) -> impl Iterator<Item = u16> {
+    let start = height % usable_shards.len().max(1) as u64;
+    let (head, tail) = usable_shards.split_at(start as usize);
+    tail.iter().chain(head).copied()
+}
+
+/// Divides `block` evenly among `usable_shards`, which must not be empty.
 pub(crate) fn split_block(
     block: &Block,
     usable_shards: &[u16],
@@ -16,11 +23,14 @@ pub(crate) fn split_block(
     let transaction_count = block.transaction_count();
     let slice_count =
         (transaction_count / min_slice_transactions.max(1)).clamp(1, usable_shards.len());
-    let first_shard = (block.context().height % usable_shards.len() as u64) as usize * slice_count;
     let get_boundary = |slice: usize| (transaction_count * slice / slice_count) as u32;
     (0..slice_count)
-        .map(|slice| SlicePlacement {
-            shard: usable_shards[(first_shard + slice) % usable_shards.len()],
+        .zip(rotate_shards(
+            usable_shards,
+            block.context().height.wrapping_mul(slice_count as u64),
+        ))
+        .map(|(slice, shard)| SlicePlacement {
+            shard,
             first_transaction: get_boundary(slice),
             transaction_count: get_boundary(slice + 1) - get_boundary(slice),
         })

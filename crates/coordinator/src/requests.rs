@@ -81,6 +81,13 @@ impl Coordinator {
                     .is_some_and(|session| session.id.block_hash == block_hash);
                 return outbox.send_response(id, Ok(Response::IsPending(is_pending)));
             }
+            Request::PlanForwarding { height } => {
+                return outbox.send_response(id, Ok(self.plan_forwarding(height)));
+            }
+            Request::ForwardSlice { shard, slice } => {
+                let response = self.forward_slice(shard, slice, outbox);
+                return outbox.send_response(id, response);
+            }
             _ if !self.is_active() => {
                 return outbox
                     .send_response(id, Err(self.find_problem().unwrap_or(ApiError::NotActive)));
@@ -218,7 +225,7 @@ impl Coordinator {
         sessions.find(|session| session.is_final && session.id.height == height)
     }
 
-    fn get_final_tip(&self) -> StateVersion {
+    pub(crate) fn get_final_tip(&self) -> StateVersion {
         self.sessions
             .find_final_tip()
             .unwrap_or(self.history.committed().version)

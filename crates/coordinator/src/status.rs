@@ -16,6 +16,7 @@ pub(crate) struct Counters {
     pub(crate) committed_blocks: u64,
     pub(crate) committed_transactions: u64,
     pub(crate) relocated_transactions: u64,
+    pub(crate) forwarded_slices: u64,
     pub(crate) retries: u64,
     pub(crate) elections: u64,
     pub(crate) ignored_messages: u64,
@@ -145,6 +146,11 @@ impl Coordinator {
                 "relocated_transactions",
                 "Transactions planned on another slice than their own.",
                 counters.relocated_transactions,
+            ),
+            (
+                "forwarded_slices",
+                "Slices sent to shards while their block was arriving.",
+                counters.forwarded_slices,
             ),
             (
                 "attempt_retries",

@@ -2,9 +2,11 @@
 
 mod coordinator;
 mod diagnostics;
+mod request_body;
 mod server;
 mod shard;
 mod state;
+mod upload;
 
 use std::sync::Arc;
 

@@ -15,7 +15,7 @@ use std::{
 use kiroa_protocol::{
     Effect, Endpoint, Frame, Job, JobClass, Machine, Metrics, RequestId, Timestamp,
 };
-use kiroa_transport::{PreciseTimer, Transport};
+use kiroa_transport::{PreciseTimer, SendBatch, Transport};
 use kiroa_types::NodeId;
 use parking_lot::Mutex;
 use tokio::{
@@ -37,6 +37,8 @@ pub(crate) struct Resources {
     pub(crate) pools: Pools,
     pub(crate) telemetry: Telemetry,
     pub(crate) io_runtime: Handle,
+    /// Parses and hashes arriving blocks, while the API's threads decrypt their next bytes.
+    pub(crate) upload_runtime: Handle,
     pub(crate) stop_sender: mpsc::Sender<StopCause>,
 }
 
@@ -51,6 +53,13 @@ struct Core<M: Machine> {
     pending_requests: HashMap<RequestId, PendingRequest<M>>,
     next_request_id: RequestId,
     armed_deadline: Option<Timestamp>,
+}
+
+impl<M: Machine> Core<M> {
+    fn allocate_request_id(&mut self) -> RequestId {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
 }
 
 pub(crate) struct Driver<M: Machine> {
@@ -107,12 +116,21 @@ impl<M: Machine> Driver<M> {
     ) -> oneshot::Receiver<M::Response> {
         let (sender, receiver) = oneshot::channel();
         self.process_input(|core, now| {
-            let id = core.next_request_id;
-            core.next_request_id += 1;
+            let id = core.allocate_request_id();
             core.pending_requests.insert(id, (sender, permit));
             core.endpoint.handle_request(now, id, request);
         });
         receiver
+    }
+
+    /// Like [`Self::send_request`] for a request whose response is not needed. The connections'
+    /// tasks write the resulting frames, so the caller is not delayed by large ones.
+    pub(crate) fn send_bulk_request(self: &Arc<Self>, request: M::Request) {
+        let batch = self.resources.transport.begin_deferred_batch();
+        self.process_batched_input(batch, |core, now| {
+            let id = core.allocate_request_id();
+            core.endpoint.handle_request(now, id, request);
+        });
     }
 
     pub(crate) fn collect_metrics(&self) -> Metrics {
@@ -130,7 +148,14 @@ impl<M: Machine> Driver<M> {
     }
 
     fn process_input(self: &Arc<Self>, handle_input: impl FnOnce(&mut Core<M>, Timestamp)) {
-        let mut batch = self.resources.transport.begin_batch();
+        self.process_batched_input(self.resources.transport.begin_batch(), handle_input);
+    }
+
+    fn process_batched_input(
+        self: &Arc<Self>,
+        mut batch: SendBatch<'_>,
+        handle_input: impl FnOnce(&mut Core<M>, Timestamp),
+    ) {
         let (mut jobs, mut responses, mut stages) = (Vec::new(), Vec::new(), Vec::new());
         let mut core = self.core.lock();
         let now = self.origin.elapsed();

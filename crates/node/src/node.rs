@@ -85,6 +85,7 @@ pub struct Node {
     stop_receiver: mpsc::Receiver<StopCause>,
     _io_runtime: Executor,
     api_runtime: Executor,
+    _upload_runtime: Option<Executor>,
     _disk: Arc<FileDisk>,
 }
 
@@ -155,24 +156,30 @@ impl Node {
         let listener = bind_listener(address.get_listen_address())?;
         let incarnation = rand::random();
         let (stop_sender, stop_receiver) = mpsc::channel();
+        let is_coordinator = matches!(node, NodeId::Coordinator(_));
+        let api_runtime =
+            Executor::start("api", if is_coordinator { core_count.min(3) } else { 1 })?;
+        let upload_runtime =
+            (is_coordinator.then(|| Executor::start("upload", core_count.min(2)))).transpose()?;
         let resources = Resources {
             transport: Transport::new(config.topology, node, options.faults)
                 .map_err(NodeError::Resource)?,
             pools: Pools::start(node, threads).map_err(NodeError::Resource)?,
             telemetry: Telemetry::new(incarnation),
             io_runtime: io_handle.clone(),
+            upload_runtime: upload_runtime
+                .as_ref()
+                .unwrap_or(&api_runtime)
+                .handle
+                .clone(),
             stop_sender,
-        };
-        let api_thread_count = if matches!(node, NodeId::Coordinator(_)) {
-            core_count.min(3)
-        } else {
-            1
         };
         let started = Self {
             resources: resources.into(),
             stop_receiver,
             _io_runtime: io_runtime,
-            api_runtime: Executor::start("api", api_thread_count)?,
+            api_runtime,
+            _upload_runtime: upload_runtime,
             _disk: disk.clone(),
         };
         let launch = Launch {

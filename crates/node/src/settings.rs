@@ -58,6 +58,10 @@ fn parse_number<T: FromStr + PartialOrd + Display>(
     })
 }
 
+fn parse_boolean(text: &str) -> Result<bool, String> {
+    (text.parse()).map_err(|_| format!("expected true or false, found {text:?}"))
+}
+
 fn parse_duration(text: &str) -> Result<Duration, String> {
     let duration = humantime::parse_duration(text)
         .ok()
@@ -90,6 +94,7 @@ define_settings! {
     link.peer_timeout: parse_duration(),
     coordinator.pipeline_depth: parse_number(1..=MAX_LIVE_SESSIONS),
     coordinator.min_slice_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
+    coordinator.is_forwarding_enabled: parse_boolean(),
     coordinator.max_hops: parse_number(1..=254),
     coordinator.request_timeout: parse_duration(),
     coordinator.min_attempt_timeout: parse_duration(),

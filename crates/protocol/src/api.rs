@@ -6,7 +6,7 @@ use kiroa_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
+use crate::{ForwardedSlice, SlicePlacement, Standing};
 
 /// A batch that consensus gave to a shard ahead of ordering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,11 +43,22 @@ impl BlockContent {
     }
 }
 
+/// Where [`Request::ForwardSlice`] sent the slices of one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ForwardedBlock {
+    /// The `upload_id` of every slice.
+    pub upload_id: u128,
+    /// The slices in block order.
+    pub placements: Vec<SlicePlacement>,
+}
+
 /// A block with its hash. Construct it outside the state machine, because hashing is slow.
 #[derive(Clone, Debug)]
 pub struct HashedBlock {
     content: BlockContent,
     hash: Hash,
+    /// Set if the shards already have the slices, so that the first attempt need not send them.
+    pub forwarded: Option<Box<ForwardedBlock>>,
 }
 
 impl HashedBlock {
@@ -60,14 +71,19 @@ impl HashedBlock {
                 &batches.iter().map(|batch| batch.digest).collect::<Vec<_>>(),
             ),
         };
-        Self { content, hash }
+        Self {
+            content,
+            hash,
+            forwarded: None,
+        }
     }
 
-    /// Wraps `block`, given the digest of each of its batches, for a caller that hashes in parallel.
+    /// Wraps `block`, given the digest of each of its batches, for a caller that hashes on arrival.
     pub fn from_batch_digests(block: Block, batch_digests: &[Hash]) -> Self {
         Self {
             hash: compute_block_hash(block.context(), batch_digests),
             content: BlockContent::Full(block),
+            forwarded: None,
         }
     }
 
@@ -122,6 +138,19 @@ pub enum Request {
         /// The block's hash.
         block_hash: Hash,
     },
+    /// Where to send the slices of a block that has begun to arrive. Answered at once by
+    /// [`Response::ForwardingPlan`].
+    PlanForwarding {
+        /// The block's height.
+        height: u64,
+    },
+    /// Send a slice of an arriving block to a shard. Answered at once by [`Response::Forwarded`].
+    ForwardSlice {
+        /// Index of the shard.
+        shard: u16,
+        /// The slice.
+        slice: ForwardedSlice,
+    },
     /// Answered by [`Response::Status`], also on a standby.
     GetStatus,
     /// Answered by [`Response::Result`].
@@ -149,6 +178,15 @@ pub enum Response {
     Abandoned(usize),
     /// Whether the block awaits its commit.
     IsPending(bool),
+    /// How to cut a block that has begun to arrive.
+    ForwardingPlan {
+        /// The shard of each slice; empty if the block should not be forwarded.
+        shards: Vec<u16>,
+        /// Lower bound on the size of every slice but the last.
+        min_slice_transactions: usize,
+    },
+    /// The slice is on its way.
+    Forwarded,
     /// The coordinator's view of the cluster.
     Status(ClusterStatus),
     /// Records at a committed version.

@@ -11,7 +11,7 @@ use kiroa_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, ReadRefusal, Tag};
+use crate::{Envelope, ForwardedSlice, ReadRefusal, Tag};
 
 /// The partition that stores receipts.
 pub const RECEIPT_PARTITION: u16 = 0;
@@ -58,6 +58,8 @@ pub enum Message {
     },
     /// Between replicas of one partition, in the state service's encoding.
     CatchUp(Bytes),
+    /// Coordinator to shard, ahead of the assignment.
+    ForwardedSlice(ForwardedSlice),
 }
 
 impl From<Envelope> for Message {
@@ -74,6 +76,7 @@ impl Message {
             + match self {
                 Self::Session(envelope) => envelope.estimate_bytes(),
                 Self::CatchUp(bytes) => bytes.len(),
+                Self::ForwardedSlice(slice) => slice.transactions.count_bytes(),
                 Self::ReplicaStatus(status) => status
                     .versions
                     .iter()

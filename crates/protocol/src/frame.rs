@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Message;
 
 /// Version of the wire format. The transport refuses a peer with another one.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 
 /// Number of independent connections to each peer.
 pub const LANE_COUNT: u8 = 2;

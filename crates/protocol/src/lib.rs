@@ -25,6 +25,6 @@ pub use link::LinkOptions;
 pub use machine::{Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};
 pub use metrics::{MetricKind, Metrics, Sample};
 pub use session::{
-    Assignment, Body, Contribution, ReadId, ReadRefusal, SliceFailure, SliceInput, SlicePlacement,
-    SliceSource,
+    Assignment, Body, Contribution, ForwardedSlice, ForwardedSliceId, ReadId, ReadRefusal,
+    SliceFailure, SliceInput, SlicePlacement, SliceSource,
 };

@@ -100,6 +100,29 @@ pub enum SliceSource {
     Inline(Transactions),
     /// In the batch with this digest, which consensus gave to the shard ahead of ordering.
     Preloaded(Hash),
+    /// In a [`ForwardedSlice`], which may arrive after the assignment.
+    Forwarded(ForwardedSliceId),
+}
+
+/// Names the transactions of one [`ForwardedSlice`]. It is never used for other transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedSliceId {
+    /// Random for each upload of a block.
+    pub upload_id: u128,
+    /// Index of the slice.
+    pub slice: u16,
+}
+
+/// Transactions of a block that is still arriving, so it has no hash and no session yet. The shard
+/// only verifies them, which needs no state, until an admitted assignment names `id`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedSlice {
+    /// The name that the assignment uses.
+    pub id: ForwardedSliceId,
+    /// Height of the block. The shard drops the slice once that height is committed.
+    pub height: u64,
+    /// The content.
+    pub transactions: Transactions,
 }
 
 /// The reason that a shard gives up a slice.
@@ -182,6 +205,7 @@ impl Body {
                 let count_bytes = |input: &SliceInput| match &input.source {
                     SliceSource::Inline(transactions) => transactions.count_bytes(),
                     SliceSource::Preloaded(digest) => digest.0.len(),
+                    SliceSource::Forwarded(id) => size_of_val(id),
                 };
                 assignment.inputs.iter().map(count_bytes).sum()
             }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use kiroa_protocol::{
-    Body, Envelope, JobClass, MAX_FRAME_BYTES, Outbox, ReadId, ReadRefusal, SliceFailure,
-    SlicePlacement, Stage, Tag, Timestamp,
+    Assignment, Body, Envelope, JobClass, MAX_FRAME_BYTES, Outbox, ReadId, ReadRefusal,
+    SliceFailure, SlicePlacement, Stage, Tag, Timestamp,
 };
 use kiroa_types::{NodeId, Topology, ValueList};
 
@@ -133,6 +133,8 @@ pub(crate) struct StepsCompletion {
 /// A shard's part of one attempt.
 #[derive(Default)]
 pub(crate) struct Attempt {
+    /// An assignment that overtook its forwarded slice.
+    pub(crate) waiting_assignment: Option<Assignment>,
     /// Empty until a valid assignment arrives.
     pub(crate) placements: Vec<SlicePlacement>,
     pub(crate) read_replicas: Vec<Vec<u16>>,

@@ -5,16 +5,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kiroa_planner::Fingerprinter;
 use kiroa_protocol::{
-    Assignment, JobClass, LiveAttempt, Metrics, Outbox, RequestId, SliceFailure, SlicePlacement,
-    SliceSource, Stage,
+    Assignment, ForwardedSlice, JobClass, LiveAttempt, Metrics, Outbox, RequestId, SliceFailure,
+    SlicePlacement, SliceSource, Stage,
 };
-use kiroa_types::{Hash, Runtime, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{
+    Hash, Runtime,
+    limits::{MAX_BLOCK_TRANSACTIONS, MAX_LIVE_SESSIONS},
+};
 
 use crate::{
     PreloadError, PreloadedBatch, Shard, ShardCompletion, ShardOptions, SliceContext,
     SliceExecutor,
     attempt::{Attempt, Scope, SliceState},
     batches::{BatchStore, check_batch_size, parse_batch},
+    forwarded::ForwardedSlices,
     shard::Completion,
     verification::{VerdictCache, Verification, estimate_retained_bytes},
 };
@@ -35,6 +39,7 @@ pub(crate) struct Intake {
     runtime: Arc<dyn Runtime>,
     options: ShardOptions,
     pub(crate) verdict_cache: VerdictCache,
+    pub(crate) forwarded_slices: ForwardedSlices,
     batches: BatchStore,
     /// Memory of the batches that await hashing.
     pending_batch_bytes: usize,
@@ -48,6 +53,7 @@ impl Intake {
             runtime,
             options,
             verdict_cache: VerdictCache::default(),
+            forwarded_slices: ForwardedSlices::default(),
             batches: BatchStore::default(),
             pending_batch_bytes: 0,
             verification_job_count: 0,
@@ -84,6 +90,11 @@ impl Intake {
             let mut slices = assignment.inputs.iter().map(|input| input.slice);
             let slice = slices.find(|&slice| slice < live.slice_count).unwrap_or(0);
             return scope.report_failure(slice, SliceFailure::InvalidInput);
+        }
+        let is_late = |source: &SliceSource| matches!(*source, SliceSource::Forwarded(id) if !self.forwarded_slices.has_received(id));
+        if assignment.inputs.iter().any(|input| is_late(&input.source)) {
+            attempt.waiting_assignment = Some(assignment);
+            return;
         }
         scope.record_stage(Stage::Assigned);
         let context = Arc::new(SliceContext {
@@ -131,6 +142,13 @@ impl Intake {
                     .filter(|batch| batch.transactions.len() == count)
                     .ok_or(SliceFailure::BatchMissing);
             }
+            SliceSource::Forwarded(id) => {
+                let verification = (self.forwarded_slices.take_slice(id))
+                    .filter(|slice| slice.transactions.len() == count)
+                    .ok_or(SliceFailure::InvalidInput)?;
+                (self.verdict_cache).insert_verification(live, placement, verification.clone());
+                return Ok(verification);
+            }
         };
         let transactions: Arc<[Bytes]> = encoded.iter_shared().take(count + 1).collect();
         if transactions.len() != count {
@@ -148,6 +166,24 @@ impl Intake {
         cache.insert_verification(live, placement, verification.clone());
         unstarted.push(verification.clone());
         Ok(verification)
+    }
+
+    /// Stores a new `slice` and starts its verification.
+    pub(crate) fn handle_forwarded_slice(
+        &mut self,
+        slice: ForwardedSlice,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        if self.forwarded_slices.has_received(slice.id) {
+            return;
+        }
+        let transactions = slice.transactions.iter_shared();
+        let verification = Verification::new(
+            transactions.take(MAX_BLOCK_TRANSACTIONS + 1).collect(),
+            self.options.verification_chunk_transactions,
+        );
+        self.start_verification(&verification, slice.height, outbox);
+        (self.forwarded_slices).insert_slice(slice.id, slice.height, verification);
     }
 
     fn start_verification(
@@ -229,6 +265,11 @@ impl Intake {
                 "verdict_cache_bytes",
                 "Memory of the slices whose verdicts are kept for retries.",
                 self.verdict_cache.count_bytes(),
+            ),
+            (
+                "forwarded_bytes",
+                "Memory of forwarded slices that await their assignment.",
+                self.forwarded_slices.count_bytes(),
             ),
             (
                 "preloaded_bytes",

@@ -7,6 +7,7 @@ mod attempt;
 mod batches;
 mod counters;
 mod execution;
+mod forwarded;
 mod intake;
 mod options;
 mod prefetch;

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kiroa_planner::TaskId;
 use kiroa_protocol::{
-    Admitted, Body, Envelope, Fence, Input, Machine, Message, Metrics, Outbox, ShardStatus,
-    SliceFailure, Timestamp, View,
+    Admitted, Body, Envelope, Fence, ForwardedSlice, Input, Machine, Message, Metrics, Outbox,
+    ShardStatus, SliceFailure, Timestamp, View,
 };
 use kiroa_types::{NodeId, Runtime, Topology};
 
@@ -78,7 +78,33 @@ impl Shard {
                     self.send_status(from, outbox);
                 }
             }
+            Message::ForwardedSlice(slice) if matches!(from, NodeId::Coordinator(_)) => {
+                self.handle_forwarded_slice(now, slice, outbox)
+            }
             _ => self.environment.counters.unexpected_messages += 1,
+        }
+    }
+
+    fn handle_forwarded_slice(
+        &mut self,
+        now: Timestamp,
+        slice: ForwardedSlice,
+        outbox: &mut Outbox<Self>,
+    ) {
+        if slice.height <= self.fence.view().committed_height {
+            return;
+        }
+        self.intake.handle_forwarded_slice(slice, outbox);
+        for (live, attempt) in self.fence.iter_states_mut() {
+            if let Some(assignment) = attempt.waiting_assignment.take() {
+                let scope = &mut Scope {
+                    now,
+                    tag: live.get_tag(),
+                    environment: &mut self.environment,
+                    outbox,
+                };
+                (self.intake).handle_assignment(assignment, live, attempt, scope);
+            }
         }
     }
 
@@ -88,6 +114,7 @@ impl Shard {
         };
         self.intake.verdict_cache.prune_entries(self.fence.view());
         let committed_height = self.fence.view().committed_height;
+        self.intake.forwarded_slices.prune_entries(committed_height);
         for (live, attempt) in self.fence.iter_states_mut() {
             if live.session.base_version.height <= committed_height {
                 attempt.mark_base_staged(now);

@@ -1,5 +1,6 @@
 //! The simulated consensus: it orders blocks, submits them and resubmits after every failure.
 
+mod forwarding;
 mod queries;
 mod speculation;
 
@@ -36,6 +37,8 @@ pub(crate) enum ClientOutput {
 pub(crate) struct Client<'a> {
     scenario: &'a Scenario,
     random: Random,
+    /// A separate stream, so a run without forwarding does not depend on these draws.
+    forwarding_random: Random,
     coordinator: u16,
     /// The versions of the final blocks, indexed by height.
     chain: Vec<StateVersion>,
@@ -70,6 +73,7 @@ impl<'a> Client<'a> {
         Self {
             scenario,
             random: Random::new(scenario.seed, 2),
+            forwarding_random: Random::new(scenario.seed, 5),
             coordinator: 0,
             chain: vec![base],
             proposals: Vec::new(),
@@ -199,13 +203,13 @@ impl<'a> Client<'a> {
     }
 
     fn encode_block(
-        &self,
+        &mut self,
         version: StateVersion,
         checker: &mut Checker,
     ) -> CheckResult<HashedBlock> {
         let block_hash = checker.oracle.get_header(version)?.block_hash;
         let block = checker.oracle.get_block(&block_hash)?;
-        Ok(HashedBlock::new(match self.preloaded.get(&block_hash) {
+        let mut block = HashedBlock::new(match self.preloaded.get(&block_hash) {
             Some(batches) => {
                 checker.coverage.count_event("client.preloaded_block");
                 BlockContent::Preloaded {
@@ -214,7 +218,9 @@ impl<'a> Client<'a> {
                 }
             }
             None => BlockContent::Full(block.clone()),
-        }))
+        });
+        self.forward_slices(&mut block, checker);
+        Ok(block)
     }
 
     fn send_submission(&mut self, now: Timestamp, request: Request) {

@@ -68,6 +68,8 @@ pub struct Transport {
 pub struct SendBatch<'a> {
     transport: &'a Transport,
     slot_indexes: Vec<usize>,
+    /// Whether the dropping thread leaves every write to the connections' tasks.
+    is_deferred: bool,
 }
 
 impl SendBatch<'_> {
@@ -95,6 +97,9 @@ impl Drop for SendBatch<'_> {
     /// Hands all large writes but one to the connections' tasks, which run in parallel.
     fn drop(&mut self) {
         let get_lane = |index: usize| &self.transport.slots[index].lane;
+        if self.is_deferred {
+            return (self.slot_indexes.iter()).for_each(|&index| get_lane(index).wake_task());
+        }
         let mut last_large = None;
         self.slot_indexes.retain(|&index| {
             let is_small = get_lane(index).get_queued_bytes() < OFFLOAD_BYTES;
@@ -211,7 +216,15 @@ impl Transport {
         SendBatch {
             transport: self,
             slot_indexes: Vec::new(),
+            is_deferred: false,
         }
+    }
+
+    /// Starts a batch of frames that the connections' tasks write.
+    pub fn begin_deferred_batch(&self) -> SendBatch<'_> {
+        let mut batch = self.begin_batch();
+        batch.is_deferred = true;
+        batch
     }
 
     /// Silently discards every frame from the `inbound` peers and to the `outbound` peers, and no

@@ -1,20 +1,20 @@
 //! Block framing and hashing.
 
+mod parser;
+
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use parser::BlockParser;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash,
-    limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS},
+    limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS},
 };
 
 /// Size of `height`, `fee_recipient` and `batch_count`.
 pub(crate) const BLOCK_PREFIX_BYTES: usize = 44;
-
-/// How far parsing reads ahead of the current transaction.
-const PREFETCH_DISTANCE_BYTES: usize = 2048;
 
 /// The block fields that transactions can observe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,43 +101,44 @@ pub fn encode_batch(transactions: &[impl AsRef<[u8]>]) -> Vec<u8> {
     bytes
 }
 
-/// Passes each transaction of `batch` to `visit`, after checking that the batch keeps a block
-/// with `previous_count` earlier transactions within the limit.
-fn visit_batch<'a>(
-    mut batch: &'a [u8],
-    previous_count: usize,
-    mut visit: impl FnMut(&'a [u8]),
-) -> Result<(), BlockError> {
-    let count = take_length(&mut batch).ok_or(BlockError::Truncated("transaction_count"))?;
-    check_limit(
-        "transactions",
-        previous_count + count,
-        MAX_BLOCK_TRANSACTIONS,
-    )?;
-    for _ in 0..count {
-        // Each length depends on the previous one, so their cache misses would be serial. These
-        // independent loads of three cache lines overlap them (journal/client.md).
-        if let Some(ahead) = batch.get(PREFETCH_DISTANCE_BYTES..PREFETCH_DISTANCE_BYTES + 129) {
-            std::hint::black_box(ahead[0] ^ ahead[64] ^ ahead[128]);
-        }
-        visit(take_framed(&mut batch).ok_or(BlockError::Truncated("a transaction"))?);
-    }
-    match batch.len() {
-        0 => Ok(()),
-        byte_count => Err(BlockError::TrailingBytes {
-            unit: "transaction",
-            byte_count,
-        }),
-    }
-}
-
 /// Validates the framing of an encoded batch and returns its transactions.
 pub fn split_batch(batch: &Bytes) -> Result<Transactions, BlockError> {
     check_limit("bytes", batch.len(), MAX_BLOCK_BYTES)?;
-    visit_batch(batch, 0, |_| ())?;
+    let mut rest = &batch[..];
+    let count = take_length(&mut rest).ok_or(BlockError::Truncated("transaction_count"))?;
+    check_limit("transactions", count, MAX_BLOCK_TRANSACTIONS)?;
+    for _ in 0..count {
+        take_framed(&mut rest).ok_or(BlockError::Truncated("a transaction"))?;
+    }
+    check_no_trailing_bytes(rest.len(), "transaction")?;
     Ok(Transactions {
         runs: vec![batch.slice(4..)],
     })
+}
+
+fn check_no_trailing_bytes(byte_count: usize, unit: &'static str) -> Result<(), BlockError> {
+    match byte_count {
+        0 => Ok(()),
+        _ => Err(BlockError::TrailingBytes { unit, byte_count }),
+    }
+}
+
+/// Returns the byte range, within each batch, of the transactions with indexes in `range`. No
+/// transaction of `transaction_offsets` extends beyond `end_offset`.
+fn list_runs(
+    batches: &[Range<usize>],
+    transaction_offsets: &[u32],
+    end_offset: usize,
+    range: Range<usize>,
+) -> impl Iterator<Item = Range<usize>> {
+    let get_offset =
+        |index| (transaction_offsets.get(index)).map_or(end_offset, |&offset| offset as usize);
+    let (start, end) = (get_offset(range.start), get_offset(range.end));
+    batches[batches.partition_point(|batch| batch.end <= start)..]
+        .iter()
+        .take_while(move |batch| batch.start < end)
+        .map(move |batch| start.max(batch.start + 4)..end.min(batch.end))
+        .filter(|run| !run.is_empty())
 }
 
 /// Computes `block_hash` from the digests of the block's batches.
@@ -196,42 +197,7 @@ pub struct Block {
 impl Block {
     /// Validates `bytes`, which must hold exactly one block.
     pub fn parse(bytes: Bytes) -> Result<Self, BlockError> {
-        check_limit("bytes", bytes.len(), MAX_BLOCK_BYTES)?;
-        let (height, rest) = bytes
-            .split_first_chunk()
-            .ok_or(BlockError::Truncated("height"))?;
-        let (fee_recipient, mut rest) = rest
-            .split_first_chunk()
-            .ok_or(BlockError::Truncated("fee_recipient"))?;
-        let context = BlockContext {
-            height: u64::from_le_bytes(*height),
-            fee_recipient: *fee_recipient,
-        };
-        let batch_count = take_length(&mut rest).ok_or(BlockError::Truncated("batch_count"))?;
-        check_limit("batches", batch_count, MAX_BLOCK_BATCHES)?;
-        let (mut batches, mut transaction_offsets) = (Vec::new(), Vec::new());
-        for _ in 0..batch_count {
-            let batch = take_framed(&mut rest).ok_or(BlockError::Truncated("a batch"))?;
-            let end = bytes.len() - rest.len();
-            batches.push(end - batch.len()..end);
-            let mut offset = end - batch.len() + 4;
-            visit_batch(batch, transaction_offsets.len(), |transaction| {
-                transaction_offsets.push(offset as u32);
-                offset += 4 + transaction.len();
-            })?;
-        }
-        match rest.len() {
-            0 => Ok(Self {
-                bytes,
-                context,
-                batches,
-                transaction_offsets,
-            }),
-            byte_count => Err(BlockError::TrailingBytes {
-                unit: "batch",
-                byte_count,
-            }),
-        }
+        BlockParser::new(bytes.len())?.finish_block(bytes)
     }
 
     /// Builds a block from batches that [`encode_batch`] produced.
@@ -280,21 +246,10 @@ impl Block {
 
     /// Returns the transactions with indexes in `range`, without copying them.
     pub fn slice_transactions(&self, range: Range<usize>) -> Transactions {
-        let get_offset = |index| {
-            self.transaction_offsets
-                .get(index)
-                .map_or(self.bytes.len(), |&offset| offset as usize)
-        };
-        let (start, end) = (get_offset(range.start), get_offset(range.end));
-        let first_batch = self.batches.partition_point(|batch| batch.end <= start);
-        let runs = self.batches[first_batch..]
-            .iter()
-            .take_while(|batch| batch.start < end)
-            .map(|batch| start.max(batch.start + 4)..end.min(batch.end))
-            .filter(|run| !run.is_empty())
-            .map(|run| self.bytes.slice(run));
+        let (offsets, end_offset) = (&self.transaction_offsets, self.bytes.len());
+        let runs = list_runs(&self.batches, offsets, end_offset, range);
         Transactions {
-            runs: runs.collect(),
+            runs: runs.map(|run| self.bytes.slice(run)).collect(),
         }
     }
 

@@ -11,7 +11,8 @@ mod runtime;
 mod value;
 
 pub use block::{
-    Block, BlockContext, BlockError, Transactions, compute_block_hash, encode_batch, split_batch,
+    Block, BlockContext, BlockError, BlockParser, Transactions, compute_block_hash, encode_batch,
+    split_batch,
 };
 pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
 pub use hash::{Hash, Key, ParseHashError};

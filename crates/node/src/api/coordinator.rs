@@ -2,32 +2,34 @@
 
 use std::time::Duration;
 
+use axum::middleware;
 use futures::{
     FutureExt, StreamExt,
     future::{self, BoxFuture},
     stream::{self, BoxStream},
 };
 use kiroa_api::{
-    encode_status, parse_hash, parse_required,
+    encode_status, parse_hash,
     proto::{
         self,
         coordinator_server::{self, CoordinatorServer},
     },
 };
 use kiroa_coordinator::Coordinator;
-use kiroa_protocol::api::{self, ApiError, BlockContent, HashedBlock};
-use kiroa_types::{Block, Hash, limits::MAX_LIVE_SESSIONS};
-use rayon::prelude::*;
+use kiroa_protocol::api::{self, ApiError};
+use kiroa_types::limits::MAX_LIVE_SESSIONS;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming, server::NamedService, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use super::{Role, Service, report_stop};
+use super::{
+    Role, Service, report_stop,
+    request_body::{MessageReader, detach_body},
+    upload::Received,
+};
 
 /// Blocks of one stream without a result. The rest of the live sessions remain for proposals.
 const MAX_STREAM_BLOCKS: usize = MAX_LIVE_SESSIONS / 2;
-/// Hashing this much takes longer than waking another thread for it.
-const PARALLEL_HASH_BYTES: usize = 512 << 10;
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 
 type Answer = Result<api::Response, ApiError>;
@@ -36,9 +38,10 @@ type PendingResult = Result<BoxFuture<'static, Result<proto::BlockResult, Status
 
 impl Role for Coordinator {
     fn add_service(routes: Routes, service: Service<Self>, max_request_bytes: usize) -> Routes {
-        routes.add_service(
-            CoordinatorServer::new(service).max_decoding_message_size(max_request_bytes),
-        )
+        let server = CoordinatorServer::new(service).max_decoding_message_size(max_request_bytes);
+        let detach = move |request| future::ready(detach_body(request, max_request_bytes));
+        let router = routes.add_service(server).into_axum_router();
+        router.layer(middleware::map_request(detach)).into()
     }
 
     /// The service is healthy while this coordinator can take blocks.
@@ -67,32 +70,6 @@ impl Role for Coordinator {
     }
 }
 
-fn hash_batches_in_parallel(block: &Block) -> Vec<Hash> {
-    let hash_batch = |batch: &[u8]| match batch.len() < PARALLEL_HASH_BYTES {
-        true => Hash::digest(batch),
-        false => Hash(blake3::Hasher::new().update_rayon(batch).finalize().into()),
-    };
-    let batches: Vec<_> = block.iter_batches().collect();
-    batches.par_iter().map(|batch| hash_batch(batch)).collect()
-}
-
-/// Validates and hashes a block, and returns it with its size.
-fn parse_block(message: Option<proto::Block>) -> Result<(HashedBlock, usize), Status> {
-    let content = parse_required("block", message).map_err(encode_status)?;
-    let byte_count = match &content {
-        BlockContent::Full(block) => block.as_bytes().len(),
-        BlockContent::Preloaded { .. } => 0,
-    };
-    let block = match content {
-        BlockContent::Full(block) if byte_count >= PARALLEL_HASH_BYTES => {
-            let digests = hash_batches_in_parallel(&block);
-            HashedBlock::from_batch_digests(block, &digests)
-        }
-        content => HashedBlock::new(content),
-    };
-    Ok((block, byte_count))
-}
-
 fn convert_answer<T: TryFrom<api::Response, Error = ApiError>>(
     answer: Answer,
 ) -> Result<T, Status> {
@@ -108,8 +85,12 @@ fn convert_request(
 impl Service<Coordinator> {
     /// Returns once the block is known to be part of the chain, or refused. A block does not name
     /// its parent, so the stream's next block must not reach the machine before that.
-    async fn submit_block(&self, message: proto::SubmitRequest) -> PendingResult {
-        let (block, byte_count) = parse_block(message.block)?;
+    async fn submit_block(&self, received: Received<proto::SubmitRequest>) -> PendingResult {
+        let Received {
+            message,
+            block,
+            byte_count,
+        } = received;
         let query = api::Request::IsPending {
             height: block.content().context().height,
             block_hash: block.hash(),
@@ -129,19 +110,19 @@ impl Service<Coordinator> {
     /// Reads a block only when `pending` has room, so HTTP/2 flow control slows the client.
     async fn read_submissions(
         self,
-        mut messages: Streaming<proto::SubmitRequest>,
+        mut reader: MessageReader,
         pending: mpsc::Sender<PendingResult>,
     ) {
         while let Ok(slot) = pending.reserve().await {
-            let message = tokio::select! {
+            let received = tokio::select! {
                 biased;
                 () = pending.closed() => return,
-                message = messages.next() => message,
+                received = self.receive_block(&mut reader) => received,
             };
-            let result = match message {
-                None => return,
-                Some(Ok(message)) => self.submit_block(message).await,
-                Some(Err(status)) => Err(status),
+            let result = match received {
+                Ok(None) => return,
+                Ok(Some(received)) => self.submit_block(received).await,
+                Err(status) => Err(status),
             };
             let is_failure = result.is_err();
             slot.send(result);
@@ -178,7 +159,8 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
     ) -> Result<Response<ResultStream>, Status> {
         // One more block is outside the channel while its result is awaited.
         let (sender, receiver) = mpsc::channel(MAX_STREAM_BLOCKS - 1);
-        tokio::spawn(self.clone().read_submissions(request.into_inner(), sender));
+        let reader = MessageReader::from_request(request)?;
+        (self.driver.resources.upload_runtime).spawn(self.clone().read_submissions(reader, sender));
         let results = stream::try_unfold(receiver, async |mut receiver| {
             let Some(pending) = receiver.recv().await else {
                 return Ok(None);
@@ -230,12 +212,19 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         &self,
         request: Request<proto::SpeculateRequest>,
     ) -> Result<Response<proto::BlockResult>, Status> {
-        let message = request.into_inner();
+        let (service, mut reader) = (self.clone(), MessageReader::from_request(request)?);
+        let receive = async move { service.receive_block(&mut reader).await };
+        let received = self.driver.resources.upload_runtime.spawn(receive).await;
+        let Received::<proto::SpeculateRequest> {
+            message,
+            block,
+            byte_count,
+        } = (received.map_err(report_stop)??)
+            .ok_or_else(|| Status::internal("the request has no message"))?;
         let parent_lineage = message
             .parent_lineage
             .map(|bytes| parse_hash("parent_lineage", &bytes));
         let parent_lineage = parent_lineage.transpose().map_err(encode_status)?;
-        let (block, byte_count) = parse_block(message.block)?;
         let request = api::Request::Speculate {
             block,
             parent_lineage,
@@ -255,29 +244,5 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         request: Request<proto::AbandonRequest>,
     ) -> Result<Response<proto::AbandonResponse>, Status> {
         convert_answer(self.run_command(convert_request(request)?, 0).await?).map(Response::new)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kiroa_types::{BlockContext, encode_batch};
-
-    use super::*;
-
-    #[test]
-    fn parallel_hash_equals_the_sequential_hash() {
-        let context = BlockContext {
-            height: 1,
-            fee_recipient: [2; 32],
-        };
-        let batches = [0, 100, 3 * PARALLEL_HASH_BYTES + 1, 7]
-            .map(|length| encode_batch(&[vec![length as u8; length]]));
-        let block = Block::from_batches(context, &batches).unwrap();
-        let (hashed, byte_count) =
-            parse_block(Some(BlockContent::Full(block.clone()).into())).unwrap();
-        assert_eq!(
-            (hashed.hash(), byte_count),
-            (block.compute_hash(), block.as_bytes().len())
-        );
     }
 }

@@ -1,12 +1,12 @@
 //! Reuse and cancellation of verification, and preloaded batches.
 
 use bytes::Bytes;
-use kiroa_protocol::{SliceFailure, SliceSource};
+use kiroa_protocol::{ForwardedSlice, ForwardedSliceId, Message, SliceFailure, SliceSource};
 use kiroa_shard::{PreloadError, PreloadedBatch, ShardOptions};
-use kiroa_types::{Hash, encode_batch};
+use kiroa_types::{Hash, NodeId, encode_batch};
 
 use crate::support::{
-    cluster::{Cluster, TRANSACTION_COUNT},
+    cluster::{COORDINATOR, Cluster, Packet, TRANSACTION_COUNT},
     toy,
 };
 
@@ -147,4 +147,75 @@ fn oversized_excess_and_misframed_batches_are_refused() {
         ]
     ));
     assert_eq!(cluster.sum_metric("preloaded_bytes"), 0);
+}
+
+const FORWARDED_ID: ForwardedSliceId = ForwardedSliceId {
+    upload_id: 9,
+    slice: 0,
+};
+
+fn forward_block(cluster: &mut Cluster, from: NodeId) {
+    let slice = ForwardedSlice {
+        id: FORWARDED_ID,
+        height: cluster.block.context().height,
+        transactions: (cluster.block).slice_transactions(0..TRANSACTION_COUNT as usize),
+    };
+    cluster.deliver_packet(Packet {
+        from,
+        to: NodeId::Shard(0),
+        message: Message::ForwardedSlice(slice),
+    });
+}
+
+fn start_forwarded_attempt(cluster: &mut Cluster) {
+    let source = SliceSource::Forwarded(FORWARDED_ID);
+    cluster.start_edited_attempt(1, |assignment| assignment.inputs[0].source = source.clone());
+    cluster.run_shards();
+}
+
+#[test]
+fn forwarded_slice_is_verified_once_despite_duplicates_and_a_retry() {
+    let mut cluster = create_cluster();
+    forward_block(&mut cluster, COORDINATOR);
+    cluster.run_until_idle();
+    assert_eq!(
+        cluster.sum_metric("verified_transactions"),
+        TRANSACTION_COUNT
+    );
+    start_forwarded_attempt(&mut cluster);
+    forward_block(&mut cluster, COORDINATOR);
+    cluster.finish_attempt("forwarded slice");
+    cluster.start_attempt(1);
+    cluster.finish_attempt("inline retry");
+    assert_eq!(
+        cluster.sum_metric("verified_transactions"),
+        TRANSACTION_COUNT
+    );
+}
+
+#[test]
+fn assignment_waits_for_its_late_slice_from_a_coordinator_p5() {
+    let mut cluster = create_cluster();
+    start_forwarded_attempt(&mut cluster);
+    forward_block(&mut cluster, NodeId::Shard(0));
+    cluster.run_until_idle();
+    for name in ["verified_transactions", "prefetched_keys", "failed_slices"] {
+        assert_eq!(cluster.sum_metric(name), 0, "{name}");
+    }
+    forward_block(&mut cluster, COORDINATOR);
+    cluster.finish_attempt("late forwarded slice");
+}
+
+#[test]
+fn unassigned_slice_is_dropped_when_its_height_commits() {
+    let mut cluster = create_cluster();
+    forward_block(&mut cluster, COORDINATOR);
+    assert!(cluster.sum_metric("forwarded_bytes") > 0);
+    cluster.view.committed_height = cluster.block.context().height;
+    retire_attempt(&mut cluster);
+    forward_block(&mut cluster, COORDINATOR);
+    cluster.run_until_idle();
+    for name in ["forwarded_bytes", "verified_transactions"] {
+        assert_eq!(cluster.sum_metric(name), 0, "{name}");
+    }
 }

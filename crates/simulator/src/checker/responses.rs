@@ -96,7 +96,8 @@ impl Checker {
             (Request::GetStatus, Response::Status(status)) => {
                 self.record_commit(&status.committed, epoch)
             }
-            (Request::Abandon { .. }, Response::Abandoned(_)) => Ok(()),
+            (Request::Abandon { .. }, Response::Abandoned(_))
+            | (Request::ForwardSlice { .. }, Response::Forwarded) => Ok(()),
             (request, response) => Err(violation!("responses", "{request:?} got {response:?}")),
         }
     }

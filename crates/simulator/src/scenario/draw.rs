@@ -48,7 +48,7 @@ impl Scenario {
         } else {
             random.draw_between(10, 40)
         };
-        let mut client = draw_client(random, duration / action_count as u32);
+        let mut client = draw_client(seed, random, duration / action_count as u32);
         if may_exceed_tolerance {
             // A cluster that has lost a block cannot tell a delayed rival from the original.
             client.replacement_probability = 0.0;
@@ -94,13 +94,14 @@ fn draw_topology(random: &mut Random) -> Topology {
     }
 }
 
-fn draw_client(random: &mut Random, interval: std::time::Duration) -> ClientProfile {
+fn draw_client(seed: u64, random: &mut Random, interval: std::time::Duration) -> ClientProfile {
     ClientProfile {
         interval,
         window: random.choose_item(&[1, 2, 4, 4, 8, 8, 40]),
         timeout: random.draw_log_uniform(millis(200), millis(3000)),
         speculation_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.8]),
         preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
+        forwarding_probability: Random::new(seed, 4).choose_item(&[0.0, 0.0, 0.5, 1.0]),
         query_probability: random.choose_item(&[0.0, 0.2, 0.2, 0.9]),
         replacement_probability: random.choose_item(&[0.0, 0.1, 0.6]),
     }

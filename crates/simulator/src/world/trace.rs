@@ -103,6 +103,7 @@ fn describe_message(message: &Message) -> String {
         },
         Message::ReplicaStatus(status) => describe_status(status),
         Message::CatchUp(bytes) => format!("catch-up of {} bytes", bytes.len()),
+        Message::ForwardedSlice(slice) => format!("{:?} of height {}", slice.id, slice.height),
         Message::QueryReply { id, answer } => format!(
             "query reply {} {:?}",
             id.sequence,

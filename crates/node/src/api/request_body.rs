@@ -1,0 +1,190 @@
+//! gRPC request messages, read as their bytes arrive.
+//!
+//! tonic yields a message only when it is complete. For the calls that carry a block, a middleware
+//! takes the body away from tonic, so that the service can work on a prefix of the block.
+
+use std::{ops::Range, sync::Arc};
+
+use axum::{body::Body, extract::Request};
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tonic::Status;
+
+/// The calls whose request has a `Block` as field 1.
+const BLOCK_PATHS: [&str; 2] = [
+    "/kiroa.v1.Coordinator/SubmitBlocks",
+    "/kiroa.v1.Coordinator/Speculate",
+];
+/// A compression flag and a length.
+const HEADER_BYTES: usize = 5;
+/// The key of a length-delimited field with number 1: the request's `block` and `Block.encoded`.
+const FIRST_FIELD_KEY: usize = 0x0a;
+const WIRE_TYPE_MASK: usize = 7;
+const VARINT_TYPE: usize = 0;
+const LENGTH_DELIMITED_TYPE: usize = 2;
+/// A block is only searched for behind this many other fields.
+const MAX_SKIPPED_FIELDS: usize = 4;
+
+/// An extension must be `Clone`.
+#[derive(Clone)]
+struct DetachedReader(Arc<Mutex<Option<MessageReader>>>);
+
+/// Moves the body of a call that carries a block into a [`MessageReader`], and leaves tonic one
+/// empty message.
+pub(super) fn detach_body(mut request: Request, max_message_bytes: usize) -> Request {
+    if BLOCK_PATHS.contains(&request.uri().path()) {
+        let body = std::mem::replace(request.body_mut(), Body::from(&[0; HEADER_BYTES][..]));
+        let reader = MessageReader::new(body, max_message_bytes);
+        (request.extensions_mut()).insert(DetachedReader(Arc::new(Some(reader).into())));
+    }
+    request
+}
+
+pub(super) struct MessageReader {
+    chunks: axum::body::BodyDataStream,
+    /// The unread part of the last chunk.
+    chunk: Bytes,
+    max_message_bytes: usize,
+}
+
+impl MessageReader {
+    fn new(body: Body, max_message_bytes: usize) -> Self {
+        Self {
+            chunks: body.into_data_stream(),
+            chunk: Bytes::new(),
+            max_message_bytes,
+        }
+    }
+
+    /// Returns the reader that [`detach_body`] left in `request`.
+    pub(super) fn from_request<T>(request: tonic::Request<T>) -> Result<Self, Status> {
+        let detached = request.extensions().get::<DetachedReader>();
+        (detached.and_then(|detached| detached.0.lock().take()))
+            .ok_or_else(|| Status::internal("the request has no detached body"))
+    }
+
+    /// Waits until `chunk` is not empty. Returns `false` at the end of the body.
+    async fn fill_chunk(&mut self) -> Result<bool, Status> {
+        while self.chunk.is_empty() {
+            let Some(chunk) = self.chunks.next().await else {
+                return Ok(false);
+            };
+            self.chunk = chunk.map_err(|error| Status::from_error(error.into_inner()))?;
+        }
+        Ok(true)
+    }
+
+    /// Appends at least one byte to `buffer`, without growing it beyond `byte_count`.
+    pub(super) async fn extend_buffer(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        byte_count: usize,
+    ) -> Result<(), Status> {
+        if !self.fill_chunk().await? {
+            return Err(Status::internal("the request ends inside a message"));
+        }
+        let length = self.chunk.len().min(byte_count - buffer.len());
+        buffer.extend_from_slice(&self.chunk[..length]);
+        self.chunk.advance(length);
+        Ok(())
+    }
+
+    /// Returns the size of the next message, or `None` at the end of the body.
+    pub(super) async fn read_header(&mut self) -> Result<Option<usize>, Status> {
+        if !self.fill_chunk().await? {
+            return Ok(None);
+        }
+        let mut header = Vec::with_capacity(HEADER_BYTES);
+        while header.len() < HEADER_BYTES {
+            self.extend_buffer(&mut header, HEADER_BYTES).await?;
+        }
+        let mut header = &header[..];
+        let limit = self.max_message_bytes;
+        match (header.get_u8(), header.get_u32() as usize) {
+            (1.., _) => Err(Status::unimplemented("compression is not supported")),
+            (_, byte_count) if byte_count > limit => Err(Status::out_of_range(format!(
+                "the message is too large: {byte_count} bytes, above the limit of {limit}"
+            ))),
+            (_, byte_count) => Ok(Some(byte_count)),
+        }
+    }
+}
+
+fn take_varint(rest: &mut &[u8]) -> Option<usize> {
+    prost::decode_length_delimiter(rest).ok()
+}
+
+/// Returns the range of the first `block.encoded` field of a request, once `prefix` shows it. The
+/// range may be wrong for a malformed message, or be replaced by a later field.
+pub(super) fn locate_block(prefix: &[u8]) -> Option<Range<usize>> {
+    let rest = &mut &prefix[..];
+    for _ in 0..=MAX_SKIPPED_FIELDS {
+        let (key, value) = (take_varint(rest)?, take_varint(rest)?);
+        match key & WIRE_TYPE_MASK {
+            _ if key == FIRST_FIELD_KEY => {
+                take_varint(rest).filter(|&key| key == FIRST_FIELD_KEY)?;
+                let (length, start) = (take_varint(rest)?, prefix.len() - rest.len());
+                return Some(start..start.checked_add(length)?);
+            }
+            VARINT_TYPE => {}
+            LENGTH_DELIMITED_TYPE => *rest = rest.get(value..)?,
+            _ => break,
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_api::proto;
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn block_is_located_before_or_after_the_other_fields() {
+        let block = proto::SubmitRequest {
+            block: Some(proto::Block {
+                content: Some(proto::block::Content::Encoded(vec![7; 300].into())),
+            }),
+            acknowledged_height: 0,
+        };
+        let height = proto::SubmitRequest {
+            block: None,
+            acknowledged_height: u64::MAX,
+        };
+        let parent = proto::SpeculateRequest {
+            block: None,
+            parent_lineage: Some(vec![0x0a; 32].into()),
+        };
+        for other in [height.encode_to_vec(), parent.encode_to_vec()] {
+            for message in [
+                [block.encode_to_vec(), other.clone()].concat(),
+                [other, block.encode_to_vec()].concat(),
+            ] {
+                let range = locate_block(&message).unwrap();
+                assert_eq!(message[range.clone()], [7; 300]);
+                assert_eq!(locate_block(&message[..range.start]), Some(range.clone()));
+                assert!((0..range.start).all(|end| locate_block(&message[..end]).is_none()));
+            }
+        }
+    }
+
+    async fn read_error(bytes: &'static [u8]) -> Status {
+        let mut reader = MessageReader::new(Body::from(bytes), 100);
+        reader.read_header().await.unwrap_err()
+    }
+
+    #[tokio::test]
+    async fn invalid_headers_name_the_cause() {
+        for (bytes, expected) in [
+            (&[0, 0, 0, 0, 101][..], "101 bytes, above the limit of 100"),
+            (&[1, 0, 0, 0, 1], "compression"),
+            (&[0, 0], "ends inside a message"),
+        ] {
+            let status = read_error(bytes).await;
+            assert!(status.message().contains(expected), "{status}");
+        }
+    }
+}
