@@ -57,13 +57,18 @@ pub(crate) struct Entry<'a> {
     value: ValuePart<'a>,
 }
 
-#[inline]
-fn append_number(bytes: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
+/// Appends `number`, which is below 2^56. Its length is unpredictable, so this does not branch.
+#[inline(always)]
+fn append_number(bytes: &mut Vec<u8>, number: u64) {
+    debug_assert_eq!(number >> 56, 0);
+    // Spreads 8 groups of 7 bits over 8 bytes.
+    let mut groups = number & 0x0fff_ffff | number >> 28 << 32;
+    groups = groups & 0x0000_3fff_0000_3fff | (groups & 0x0fff_c000_0fff_c000) << 2;
+    groups = groups & 0x007f_007f_007f_007f | (groups & 0x3f80_3f80_3f80_3f80) << 1;
+    let last_index = (groups | 1).ilog2() as usize / 8;
+    let continuation_bits = 0x8080_8080_8080_8080 & ((1 << (8 * last_index)) - 1);
+    bytes.extend_from_slice(&(groups | continuation_bits).to_le_bytes());
+    bytes.truncate(bytes.len() - 7 + last_index);
 }
 
 #[inline]
@@ -222,4 +227,21 @@ pub(crate) fn resolve_entries(
         },
     )?;
     Ok(changes.finish(view.table.shape().range))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_length_have_their_shortest_encoding() {
+        for bit_count in 0..=56u32 {
+            for pattern in [u64::MAX, 1 << 63, 0xb6d3_95a7_c1e4_82f9] {
+                let (number, mut bytes) = (pattern.unbounded_shr(64 - bit_count), Vec::new());
+                append_number(&mut bytes, number);
+                assert_eq!(bytes.len() as u32, bit_count.div_ceil(7).max(1));
+                assert_eq!(take_number(&mut &bytes[..]), Some(number));
+            }
+        }
+    }
 }
