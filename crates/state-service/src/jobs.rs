@@ -15,7 +15,9 @@ pub struct Completion(pub(crate) Box<Event>);
 pub(crate) enum Event {
     Opened(Result<Loaded, ReplicaError>),
     SnapshotStepped(Result<SnapshotStep, ReplicaError>),
-    Read(Tag, Read, Result<ValueList, StoreError>),
+    /// Reads, and the result of each.
+    Read(Tag, Vec<Read>, Vec<Result<ValueList, StoreError>>),
+    Prefetched(Tag, Vec<Read>),
     /// The answer to a coordinator's query.
     QueryAnswered(NodeId, Message),
     ClientAnswered(RequestId, Result<ReplicaResponse, ReadRefusal>),

@@ -1,7 +1,11 @@
 //! The shards' reads (P2): each is answered at its session's base version, parked or refused.
+//!
+//! A read that is parked for the very next version is *prefetched* at the current one. Once its
+//! version is staged, only that block's changes are applied to the values, which keeps the trie's
+//! cache misses and locks off the path from one block to the next. See `journal/parked-reads.md`.
 
 use kiroa_protocol::{Body, Envelope, JobClass, ReadId, ReadRefusal, Tag};
-use kiroa_trie::StoreError;
+use kiroa_trie::{Store, StoreError};
 use kiroa_types::{KeyList, NodeId, StateVersion, ValueList, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
@@ -15,16 +19,57 @@ const MAX_PENDING_READS: usize = 16_384;
 const MAX_PENDING_READ_BYTES: usize = 512 << 20;
 /// A read further above the watermark is refused, since the replica lags by many blocks.
 const MAX_PARKED_DEPTH: u64 = MAX_LIVE_SESSIONS as u64 + 8;
+/// A prefetch has a whole block's time, so few threads suffice.
+const READS_PER_PREFETCH_JOB: usize = 8;
 
 pub(crate) struct Read {
-    pub(crate) shard: NodeId,
-    pub(crate) id: ReadId,
-    pub(crate) keys: KeyList,
+    shard: NodeId,
+    id: ReadId,
+    keys: KeyList,
+    prefetch: Prefetch,
+}
+
+enum Prefetch {
+    NotStarted,
+    /// The values at another version than the read's.
+    Finished(StateVersion, ValueList),
+    Failed,
 }
 
 impl Read {
+    pub(crate) fn new(shard: NodeId, id: ReadId, keys: KeyList) -> Self {
+        Self {
+            shard,
+            id,
+            keys,
+            prefetch: Prefetch::NotStarted,
+        }
+    }
+
     fn count_bytes(&self) -> usize {
         self.keys.as_bytes().len()
+    }
+
+    fn needs_prefetch(&self) -> bool {
+        matches!(self.prefetch, Prefetch::NotStarted)
+    }
+
+    fn prefetch_values(&mut self, store: &Store, version: StateVersion) {
+        let values = store.read(version, self.keys.as_keys());
+        self.prefetch = values.map_or(Prefetch::Failed, |values| {
+            Prefetch::Finished(version, values)
+        });
+    }
+
+    fn read_values(&self, store: &Store, version: StateVersion) -> Result<ValueList, StoreError> {
+        let keys = self.keys.as_keys();
+        match &self.prefetch {
+            // The prefetched version may have been discarded.
+            Prefetch::Finished(old_version, old_values) => store
+                .update_values(version, keys, *old_version, old_values)
+                .or_else(|_| store.read(version, keys)),
+            Prefetch::NotStarted | Prefetch::Failed => store.read(version, keys),
+        }
     }
 }
 
@@ -52,7 +97,7 @@ impl Replica {
         if count >= MAX_PENDING_READS || byte_count > MAX_PENDING_READ_BYTES {
             self.send_read_reply(context, tag, &read, Err(ReadRefusal::Overloaded));
         } else {
-            self.dispatch_read(context, tag, read);
+            self.dispatch_reads(context, tag, vec![read]);
         }
     }
 
@@ -68,61 +113,133 @@ impl Replica {
         }
     }
 
-    fn dispatch_read(&mut self, context: &mut Context, tag: Tag, read: Read) {
-        let version = tag.session.base_version;
-        match (self.check_readable(version), self.state.get_loaded()) {
-            (Ok(true), Some(state)) => {
-                self.running_jobs.read_count += 1;
-                self.running_jobs.read_bytes += read.count_bytes();
-                let store = state.chain.store.clone();
-                context.run_job(JobClass::Critical, move || {
-                    let values = store.read(version, read.keys.as_keys());
-                    Event::Read(tag, read, values)
-                });
-            }
-            (Ok(_), _) => {
-                if let Some((_, state)) = self.fence.get_state(&tag) {
-                    state.parked_reads.push(read);
+    /// Answers, refuses or parks `reads`. They share a job only if all are prefetched.
+    fn dispatch_reads(&mut self, context: &mut Context, tag: Tag, mut reads: Vec<Read>) {
+        match self.check_readable(tag.session.base_version) {
+            Ok(true) => {
+                let is_prefetched =
+                    |read: &mut Read| matches!(read.prefetch, Prefetch::Finished(..));
+                let prefetched_reads = reads.extract_if(.., is_prefetched).collect();
+                self.start_reads(context, tag, prefetched_reads);
+                for read in reads {
+                    self.start_reads(context, tag, vec![read]);
                 }
             }
-            (Err(refusal), _) => self.send_read_reply(context, tag, &read, Err(refusal)),
-        }
-    }
-
-    /// Starts or refuses the parked reads that no longer have to wait.
-    pub(crate) fn release_parked_reads(&mut self, context: &mut Context) {
-        let tags: Vec<_> = (self.fence.iter_states())
-            .filter(|(live, state)| {
-                !state.parked_reads.is_empty()
-                    && self.check_readable(live.session.base_version) != Ok(false)
-            })
-            .map(|(live, _)| live.get_tag())
-            .collect();
-        for tag in tags {
-            let state = self.fence.get_state(&tag);
-            let reads = state.map(|(_, state)| std::mem::take(&mut state.parked_reads));
-            for read in reads.into_iter().flatten() {
-                self.dispatch_read(context, tag, read);
+            Ok(false) => {
+                if let Some((_, state)) = self.fence.get_state(&tag) {
+                    state.parked_reads.append(&mut reads);
+                }
+            }
+            Err(refusal) => {
+                for read in reads {
+                    self.send_read_reply(context, tag, &read, Err(refusal));
+                }
             }
         }
     }
 
-    pub(crate) fn finish_read(
+    /// Runs `job` on `reads`, if there are any, and counts them as running.
+    fn run_read_job(
+        &mut self,
+        context: &mut Context,
+        reads: Vec<Read>,
+        job: impl FnOnce(&Store, Vec<Read>) -> Event + Send + 'static,
+    ) {
+        if let Some(state) = self.state.get_loaded().filter(|_| !reads.is_empty()) {
+            self.running_jobs.read_count += reads.len();
+            self.running_jobs.read_bytes += reads.iter().map(Read::count_bytes).sum::<usize>();
+            let store = state.chain.store.clone();
+            context.run_job(JobClass::Critical, move || job(&store, reads));
+        }
+    }
+
+    /// Reverses the counting of `run_read_job`, and returns whether the attempt is still live.
+    fn finish_read_job(&mut self, tag: Tag, reads: &[Read]) -> bool {
+        self.running_jobs.read_count -= reads.len();
+        self.running_jobs.read_bytes -= reads.iter().map(Read::count_bytes).sum::<usize>();
+        self.fence.get_state(&tag).is_some()
+    }
+
+    fn start_reads(&mut self, context: &mut Context, tag: Tag, reads: Vec<Read>) {
+        self.run_read_job(context, reads, move |store, reads| {
+            let read_values = |read: &Read| read.read_values(store, tag.session.base_version);
+            let results = reads.iter().map(read_values).collect();
+            Event::Read(tag, reads, results)
+        });
+    }
+
+    /// Returns a readable version at the height below `version`: usually its parent.
+    fn find_prefetch_version(&self, version: StateVersion) -> Option<StateVersion> {
+        let chain = &self.state.get_loaded()?.chain;
+        let mut versions = chain
+            .versions
+            .keys()
+            .copied()
+            .chain([chain.get_watermark()]);
+        versions.rfind(|other| other.height.checked_add(1) == Some(version.height))
+    }
+
+    /// Starts or refuses the parked reads that no longer have to wait, then starts prefetches.
+    pub(crate) fn release_parked_reads(&mut self, context: &mut Context) {
+        let (mut ready_tags, mut prefetches) = (Vec::new(), Vec::new());
+        let states = self.fence.iter_states();
+        for (live, state) in states.filter(|(_, state)| !state.parked_reads.is_empty()) {
+            let (tag, base) = (live.get_tag(), live.session.base_version);
+            if self.check_readable(base) != Ok(false) {
+                ready_tags.push(tag);
+            } else if state.parked_reads.iter().any(Read::needs_prefetch) {
+                prefetches.extend(
+                    self.find_prefetch_version(base)
+                        .map(|version| (tag, version)),
+                );
+            }
+        }
+        for tag in ready_tags {
+            let reads = self.take_parked_reads(tag, |_| true);
+            self.dispatch_reads(context, tag, reads);
+        }
+        for (tag, version) in prefetches {
+            let mut reads = self.take_parked_reads(tag, Read::needs_prefetch);
+            while !reads.is_empty() {
+                let job_reads = reads.split_off(reads.len().saturating_sub(READS_PER_PREFETCH_JOB));
+                self.run_read_job(context, job_reads, move |store, mut reads| {
+                    (reads.iter_mut()).for_each(|read| read.prefetch_values(store, version));
+                    Event::Prefetched(tag, reads)
+                });
+            }
+        }
+    }
+
+    fn take_parked_reads(&mut self, tag: Tag, is_selected: impl Fn(&Read) -> bool) -> Vec<Read> {
+        let state = self.fence.get_state(&tag);
+        state.map_or(Vec::new(), |(_, state)| {
+            let reads = state.parked_reads.extract_if(.., |read| is_selected(read));
+            reads.collect()
+        })
+    }
+
+    pub(crate) fn finish_prefetch(&mut self, context: &mut Context, tag: Tag, reads: Vec<Read>) {
+        if self.finish_read_job(tag, &reads) {
+            self.dispatch_reads(context, tag, reads);
+        }
+    }
+
+    pub(crate) fn finish_reads(
         &mut self,
         context: &mut Context,
         tag: Tag,
-        read: Read,
-        values: Result<ValueList, StoreError>,
+        reads: Vec<Read>,
+        results: Vec<Result<ValueList, StoreError>>,
     ) {
-        self.running_jobs.read_count -= 1;
-        self.running_jobs.read_bytes -= read.count_bytes();
-        if self.fence.get_state(&tag).is_none() {
+        if !self.finish_read_job(tag, &reads) {
             return;
         }
-        match values {
-            // The version was discarded under the job, and may be staged again.
-            Err(StoreError::UnknownVersion(_)) => self.dispatch_read(context, tag, read),
-            _ => self.send_read_reply(context, tag, &read, values.map_err(convert_store_error)),
+        for (read, values) in reads.into_iter().zip(results) {
+            match values {
+                // The version was discarded under the job, and may be staged again.
+                Err(StoreError::UnknownVersion(_)) => self.dispatch_reads(context, tag, vec![read]),
+                _ => self.send_read_reply(context, tag, &read, values.map_err(convert_store_error)),
+            }
         }
     }
 

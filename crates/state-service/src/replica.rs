@@ -184,7 +184,7 @@ impl Replica {
         let tag = admitted.live.get_tag();
         match admitted.body {
             Body::ReadRequest { id, keys } => {
-                self.handle_read(context, tag, Read { shard, id, keys });
+                self.handle_read(context, tag, Read::new(shard, id, keys));
             }
             Body::Output(contribution) => self.handle_contribution(context, tag, contribution),
             _ => self.counters.ignored_messages += 1,
@@ -195,7 +195,8 @@ impl Replica {
         match event {
             Event::Opened(result) => self.install_loaded(context, result?),
             Event::SnapshotStepped(result) => self.handle_snapshot_step(context, result?),
-            Event::Read(tag, read, values) => self.finish_read(context, tag, read, values),
+            Event::Read(tag, reads, results) => self.finish_reads(context, tag, reads, results),
+            Event::Prefetched(tag, reads) => self.finish_prefetch(context, tag, reads),
             Event::QueryAnswered(coordinator, message) => {
                 self.running_jobs.query_count -= 1;
                 context.outbox.send_message(coordinator, message);

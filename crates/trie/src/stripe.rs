@@ -56,12 +56,30 @@ impl<'a> Reader<'a> {
         stripe: &Stripe,
         visit: impl FnOnce(&View<'_>) -> R,
     ) -> Result<R, StoreError> {
-        let contents = stripe.contents.read();
+        self.view_contents(stripe.index, &stripe.contents.read(), visit)
+    }
+
+    /// Like `view_records`, but returns `None` instead of waiting for a cursor move.
+    pub(crate) fn try_view_records<R>(
+        &mut self,
+        stripe: &Stripe,
+        visit: impl FnOnce(&View<'_>) -> R,
+    ) -> Option<Result<R, StoreError>> {
+        let contents = stripe.contents.try_read()?;
+        Some(self.view_contents(stripe.index, &contents, visit))
+    }
+
+    fn view_contents<R>(
+        &mut self,
+        stripe_index: usize,
+        contents: &Contents,
+        visit: impl FnOnce(&View<'_>) -> R,
+    ) -> Result<R, StoreError> {
         let path = match self.path.take() {
             Some(path) if Arc::ptr_eq(&path.source, &contents.cursor) => path,
             _ => Path::find(&contents.cursor, self.version)?,
         };
-        let deltas = self.path.insert(path).list_deltas(stripe.index).collect();
+        let deltas = self.path.insert(path).list_deltas(stripe_index).collect();
         Ok(visit(&View {
             table: &contents.table,
             deltas,

@@ -102,8 +102,8 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    /// Finds the path through the closest common ancestor. `source` is a cursor, which pruning
-    /// keeps connected to every retained version, so a failure means that `target` is removed.
+    /// Finds the path through the closest common ancestor. Pruning keeps a cursor connected to
+    /// every retained version, so if `source` is one, a failure means that `target` is removed.
     pub(crate) fn find(source: &Arc<Version>, target: &Arc<Version>) -> Result<Self, StoreError> {
         let (mut steps, mut redo_steps) = (Vec::new(), Vec::new());
         let (mut undo_end, mut redo_start) = (source.clone(), target.clone());
@@ -124,6 +124,14 @@ impl Path {
         Ok(Self {
             source: source.clone(),
             steps,
+        })
+    }
+
+    /// Lists, for each write set in the order in which they apply, the delta of every stripe.
+    pub(crate) fn list_steps(&self) -> impl Iterator<Item = Vec<Delta<'_>>> {
+        self.steps.iter().map(|(write_set, is_undo)| {
+            let stripes = write_set.stripes().iter();
+            stripes.map(|stripe| stripe.to_delta(*is_undo)).collect()
         })
     }
 

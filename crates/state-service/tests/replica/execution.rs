@@ -72,6 +72,30 @@ fn p2_read_is_parked_until_its_base_is_staged_and_does_not_wait_for_the_log() {
 }
 
 #[test]
+fn p2_read_that_was_prefetched_on_another_branch_returns_its_base_version() {
+    for is_rival_discarded in [false, true] {
+        let mut cluster = Cluster::create_voting(1);
+        cluster.commit_blocks(3);
+        let base = cluster.leader.get_committed();
+        let rival = cluster.execute_block(base, 1, false);
+        let grandparent = cluster.announce_block(base, 0, false);
+        let parent = cluster.announce_block(grandparent.version, 0, false);
+        let child = cluster.announce_block(parent.version, 0, false);
+        let job_count = cluster.nodes[0].job_count;
+        cluster.send_read(0, &child, 0, &list_keys());
+        assert_eq!(cluster.nodes[0].job_count, job_count + 1);
+        if is_rival_discarded {
+            cluster.leader.remove_attempt(&rival);
+            cluster.publish_view();
+        }
+        cluster.send_output(0, &grandparent);
+        assert_eq!(cluster.take_read_replies(0, &child), []);
+        cluster.send_output(0, &parent);
+        cluster.assert_read_answered(0, &child);
+    }
+}
+
+#[test]
 fn p2_read_returns_its_base_version_when_newer_and_rival_versions_exist() {
     let mut cluster = Cluster::create_voting(1);
     cluster.commit_blocks(7);

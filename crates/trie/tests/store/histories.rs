@@ -81,6 +81,21 @@ impl History {
         });
     }
 
+    /// Updates values from a random version, which may be a descendant or on another branch.
+    fn check_updated_values(&mut self, version: StateVersion) {
+        let old_version = *self.versions.keys().choose(&mut self.rng).unwrap();
+        let records = &self.versions[&version].0;
+        for store in &self.stores {
+            let is_owned = |key: &Key| store.layout().find_segment(key).is_ok();
+            let keys: Vec<_> = self.keys.iter().copied().filter(is_owned).collect();
+            let old_values = store.read(old_version, &keys).unwrap();
+            let values = store.update_values(version, &keys, old_version, &old_values);
+            let expected =
+                (keys.iter()).map(|key| records.get(key).map_or(&[][..], Value::as_bytes));
+            assert!(values.unwrap().iter().eq(expected));
+        }
+    }
+
     fn run_step(&mut self) {
         let version = *self.versions.keys().choose(&mut self.rng).unwrap();
         let records = &self.versions[&version].0;
@@ -91,7 +106,8 @@ impl History {
                 self.remove_versions(version, false)
             }
             7 => self.remove_versions(version, true),
-            8..11 => self
+            8 => self.check_updated_values(version),
+            9..11 => self
                 .stores
                 .iter()
                 .for_each(|store| check_records(store, version, records, &self.keys)),
