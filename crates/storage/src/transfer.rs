@@ -1,15 +1,17 @@
 //! Copying a partition from a running replica.
 //!
 //! The receiver pulls all headers, then each segment at whatever height the source has committed,
-//! then the blocks between the lowest and the highest of those heights. That is a rolling
-//! checkpoint with its log, so ordinary recovery finishes the transfer. The source keeps no state
-//! and retains no version for it.
+//! and after each piece of segments the blocks up to its height. That is a rolling checkpoint with
+//! its log, so ordinary recovery finishes the transfer. The source keeps no state and retains no
+//! version for it.
 
+mod cursor;
 mod receiver;
 
 use kiroa_trie::Store;
 use serde::{Deserialize, Serialize};
 
+pub use cursor::TransferCursor;
 pub use receiver::{AcceptOutcome, TransferReceiver};
 
 use crate::{

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kiroa_protocol::JobClass;
 use kiroa_storage::{
-    AcceptOutcome, StorageError, TransferPiece, TransferReceiver, TransferRequest,
+    AcceptOutcome, StorageError, TransferCursor, TransferPiece, TransferReceiver, TransferRequest,
 };
 
 use kiroa_types::StateVersion;
@@ -27,8 +27,8 @@ pub(crate) struct Snapshot {
     /// `None` while a job uses it.
     receiver: Option<Box<TransferReceiver>>,
     pieces: VecDeque<TransferPiece>,
-    /// The request that follows the last received piece, if that piece determines it.
-    predicted_request: Option<TransferRequest>,
+    /// The receiver's position after the received pieces, if those pieces determine it.
+    predicted_cursor: Option<TransferCursor>,
     /// The version of the last header on the disk.
     stored_version: Option<StateVersion>,
 }
@@ -48,13 +48,17 @@ impl Snapshot {
 
     fn set_receiver(&mut self, receiver: Box<TransferReceiver>) {
         self.stored_version = receiver.get_last_header().map(|last| last.header.version);
+        self.predicted_cursor = receiver
+            .get_cursor()
+            .and_then(|cursor| (self.pieces.iter()).try_fold(cursor, TransferCursor::advance_over));
         self.receiver = Some(receiver);
     }
 
     fn find_next_request(&self) -> Option<TransferRequest> {
         match &self.receiver {
             Some(receiver) => receiver.next_request(),
-            None => (self.predicted_request).filter(|_| self.pieces.len() < MAX_QUEUED_PIECES),
+            None if self.pieces.len() < MAX_QUEUED_PIECES => self.predicted_cursor?.next_request(),
+            None => None,
         }
     }
 
@@ -98,19 +102,6 @@ fn step_receiver(
         },
     };
     Ok(SnapshotStep::Continued(receiver, outcome))
-}
-
-fn predict_next_request(piece: &TransferPiece) -> Option<TransferRequest> {
-    let TransferPiece::Segments {
-        first_index,
-        segment_count,
-        segments,
-    } = piece
-    else {
-        return None;
-    };
-    let first_index = first_index.checked_add(segments.len())?;
-    (first_index < *segment_count).then_some(TransferRequest::Segments { first_index })
 }
 
 impl Replica {
@@ -159,7 +150,8 @@ impl Replica {
     pub(super) fn accept_piece(&mut self, context: &mut Context, piece: TransferPiece) {
         match &mut self.state {
             State::Empty(snapshot) => {
-                snapshot.predicted_request = predict_next_request(&piece);
+                let cursor = snapshot.predicted_cursor;
+                snapshot.predicted_cursor = cursor.and_then(|cursor| cursor.advance_over(&piece));
                 snapshot.pieces.push_back(piece);
             }
             _ => self.peers.fail_request(context.now),
@@ -173,16 +165,18 @@ impl Replica {
         match step {
             SnapshotStep::Continued(receiver, outcome) => {
                 self.epochs.durable_promise = receiver.get_promised_epoch();
-                snapshot.set_receiver(receiver);
                 if outcome != AcceptOutcome::Accepted {
                     snapshot.pieces.clear();
-                    snapshot.predicted_request = None;
                 }
+                snapshot.set_receiver(receiver);
                 match outcome {
                     AcceptOutcome::Accepted => self.peers.record_success(),
                     AcceptOutcome::Ignored => self.peers.fail_request(context.now),
                     // The peer is ahead of the received segments, so it stays the source.
-                    AcceptOutcome::Restarted => self.peers.cancel_request(),
+                    AcceptOutcome::Restarted => {
+                        tracing::warn!("the source cannot continue the transfer; restarting it");
+                        self.peers.cancel_request();
+                    }
                 }
             }
             SnapshotStep::Finished(loaded) => {

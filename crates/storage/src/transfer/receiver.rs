@@ -1,13 +1,13 @@
 //! The receiving side of a transfer.
 
-use super::{TransferPiece, TransferRequest};
+use super::{TransferCursor, TransferPiece, TransferRequest};
 use crate::{
     BlockRecord, CommittedHeader, LogEntry, RECOVERED_HEADER_COUNT, Recovered, SegmentData,
     StorageError,
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
-    log::{LogWriter, parse_segment_name},
+    log::{LogWriter, parse_segment_name, scan_log},
     manifest::Manifest,
     recovery::recover,
     sealed::SealedFile,
@@ -32,8 +32,8 @@ pub enum AcceptOutcome {
 }
 
 /// A replica without state. Send [`Self::next_request`] to a peer and pass the answer to
-/// [`Self::accept`] until there is no request left; then call [`Self::finish`]. Accepted headers
-/// and segments survive a crash.
+/// [`Self::accept`] until there is no request left; then call [`Self::finish`]. Once the first
+/// segment is accepted, everything that is accepted survives a crash.
 pub struct TransferReceiver {
     context: Context,
     manifest: Manifest,
@@ -43,18 +43,15 @@ pub struct TransferReceiver {
 
 enum Phase {
     Headers,
-    Segments,
-    Blocks(Box<BlockPhase>),
+    /// Segments and blocks, interleaved.
+    State(Box<StatePhase>),
     /// After a failed write, or after `finish`.
     Closed,
 }
 
-struct BlockPhase {
+struct StatePhase {
     writer: LogWriter,
-    next_height: u64,
-    /// Recovery needs every block from this height on.
-    needed_height: u64,
-    last_height: u64,
+    cursor: TransferCursor,
 }
 
 impl std::fmt::Debug for TransferReceiver {
@@ -81,8 +78,16 @@ impl TransferReceiver {
         }
         let file = HeaderFile::open(directory, base_height)?;
         receiver.last_header = file.read_headers(header_end - 1..header_end)?.pop();
-        if !receiver.manifest.checkpoint.segments.is_empty() {
-            receiver.select_phase_after_segments()?;
+        let has_segments = !receiver.manifest.checkpoint.segments.is_empty();
+        if let Some(last_header) = receiver.last_header.filter(|_| has_segments) {
+            match scan_log(directory, &receiver.manifest, last_header) {
+                Ok((index, tail)) => {
+                    let writer = tail.repair(directory, &receiver.context.options)?;
+                    receiver.enter_state_phase(writer, index.get_block_heights().end);
+                }
+                Err(error) if error.is_damage() => drop(receiver.restart_segments()?),
+                Err(error) => return Err(error),
+            }
         }
         Ok(receiver)
     }
@@ -113,30 +118,32 @@ impl TransferReceiver {
         self.manifest.checkpoint.count_bytes()
     }
 
+    /// Returns the position among the segments and blocks; `None` while headers are missing.
+    pub fn get_cursor(&self) -> Option<TransferCursor> {
+        match &self.phase {
+            Phase::State(phase) => Some(phase.cursor),
+            Phase::Headers | Phase::Closed => None,
+        }
+    }
+
     /// Returns the request to send; `None` if [`Self::finish`] is next. Does not block.
     pub fn next_request(&self) -> Option<TransferRequest> {
         match &self.phase {
             Phase::Headers => Some(TransferRequest::Headers {
                 first_height: self.get_header_end(),
             }),
-            Phase::Segments => Some(TransferRequest::Segments {
-                first_index: self.manifest.checkpoint.segments.len(),
-            }),
-            Phase::Blocks(phase) if phase.next_height <= phase.last_height => {
-                Some(TransferRequest::Blocks {
-                    first_height: phase.next_height,
-                    last_height: phase.last_height,
-                })
-            }
-            Phase::Blocks(_) | Phase::Closed => None,
+            _ => self.get_cursor()?.next_request(),
         }
     }
 
     /// Writes `piece` if it answers the current request. An error is a disk failure, after which
     /// the receiver is closed.
     pub fn accept(&mut self, piece: TransferPiece) -> Result<AcceptOutcome> {
+        if matches!(self.phase, Phase::Closed) {
+            return Err(self.context.report_closed());
+        }
+        let next_cursor = (self.get_cursor()).and_then(|cursor| cursor.advance_over(&piece));
         let result = match piece {
-            _ if matches!(self.phase, Phase::Closed) => Err(self.context.report_closed()),
             TransferPiece::Headers {
                 first_height,
                 committed_height,
@@ -145,12 +152,10 @@ impl TransferReceiver {
                 self.accept_headers(committed_height, &headers)
             }
             TransferPiece::Segments {
-                first_index,
                 segment_count,
                 segments,
-            } if self.next_request() == Some(TransferRequest::Segments { first_index }) => {
-                self.accept_segments(segment_count, &segments)
-            }
+                ..
+            } if next_cursor.is_some() => self.accept_segments(segment_count, &segments),
             TransferPiece::Blocks {
                 first_height,
                 retained_height,
@@ -158,6 +163,11 @@ impl TransferReceiver {
             } => self.accept_blocks(first_height, retained_height, blocks),
             _ => Ok(AcceptOutcome::Ignored),
         };
+        if let (Ok(AcceptOutcome::Accepted), Phase::State(phase), Some(cursor)) =
+            (&result, &mut self.phase, next_cursor)
+        {
+            phase.cursor = cursor;
+        }
         result.inspect_err(|_| self.phase = Phase::Closed)
     }
 
@@ -169,7 +179,7 @@ impl TransferReceiver {
             let reason = format!("{request:?} is not answered yet");
             return Err(StorageError::InvalidTransfer(reason));
         }
-        let Phase::Blocks(mut phase) = std::mem::replace(&mut self.phase, Phase::Closed) else {
+        let Phase::State(mut phase) = std::mem::replace(&mut self.phase, Phase::Closed) else {
             return Err(self.context.report_closed());
         };
         phase.writer.sync_frames()?;
@@ -222,9 +232,34 @@ impl TransferReceiver {
         self.manifest.write_to(directory)?;
         self.last_header = headers.last().copied().or(self.last_header);
         if self.get_header_end() > committed_height {
-            self.phase = Phase::Segments;
+            self.create_log()?;
         }
         Ok(AcceptOutcome::Accepted)
+    }
+
+    /// Replaces the log with an empty one that begins shortly below the last stored header.
+    fn create_log(&mut self) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        directory.remove_files(|name| parse_segment_name(name).is_some())?;
+        let writer = LogWriter::create(directory, options)?;
+        let history_height = self.get_header_end().saturating_sub(HISTORY_BLOCK_COUNT);
+        let first_height = history_height.max(self.context.get_base_height() + 1);
+        self.enter_state_phase(writer, first_height);
+        Ok(())
+    }
+
+    fn enter_state_phase(&mut self, writer: LogWriter, next_height: u64) {
+        let checkpoint = &self.manifest.checkpoint;
+        let (_, highest_height) = checkpoint.get_height_bounds();
+        let cursor = TransferCursor {
+            next_index: checkpoint.segments.len(),
+            segment_count: Some(checkpoint.segment_count).filter(|&count| count > 0),
+            next_height,
+            last_height: highest_height.max(self.get_header_end() - 1),
+        };
+        self.phase = Phase::State(StatePhase { writer, cursor }.into());
     }
 
     fn accept_segments(
@@ -237,8 +272,9 @@ impl TransferReceiver {
             identity,
             options,
         } = &self.context;
+        // The log may have no block up to the last stored header, so it cannot advance an older segment.
+        let heights = self.get_header_end() - 1..u64::MAX;
         let checkpoint = &mut self.manifest.checkpoint;
-        let heights = identity.base.version.height..u64::MAX;
         if identity.create_layout(segment_count).is_err()
             || !segments
                 .iter()
@@ -256,30 +292,7 @@ impl TransferReceiver {
         let file = directory.open_file(checkpoint.get_file_name())?;
         checkpoint.append_segments(&file, segments, options.checkpoint_sync_bytes)?;
         self.manifest.write_to(directory)?;
-        self.select_phase_after_segments()?;
         Ok(AcceptOutcome::Accepted)
-    }
-
-    fn select_phase_after_segments(&mut self) -> Result<()> {
-        let Context {
-            directory, options, ..
-        } = &self.context;
-        if !self.manifest.checkpoint.has_all_segments() {
-            self.phase = Phase::Segments;
-            return Ok(());
-        }
-        directory.remove_files(|name| parse_segment_name(name).is_some())?;
-        let (lowest_height, highest_height) = self.manifest.checkpoint.get_height_bounds();
-        let filed_height = self.get_header_end() - 1;
-        let needed_height = lowest_height.min(filed_height) + 1;
-        let history_height = needed_height.saturating_sub(HISTORY_BLOCK_COUNT);
-        self.phase = Phase::Blocks(Box::new(BlockPhase {
-            writer: LogWriter::create(directory, options)?,
-            next_height: history_height.max(self.context.get_base_height() + 1),
-            needed_height,
-            last_height: highest_height.max(filed_height),
-        }));
-        Ok(())
     }
 
     fn accept_blocks(
@@ -288,39 +301,37 @@ impl TransferReceiver {
         retained_height: u64,
         blocks: Vec<(BlockRecord, CommittedHeader)>,
     ) -> Result<AcceptOutcome> {
-        let phase = match &mut self.phase {
-            Phase::Blocks(phase)
-                if first_height == phase.next_height && first_height <= phase.last_height =>
-            {
-                phase
-            }
-            _ => return Ok(AcceptOutcome::Ignored),
+        let needed_height = self.get_header_end();
+        let Phase::State(phase) = &mut self.phase else {
+            return Ok(AcceptOutcome::Ignored);
         };
+        let heights = first_height..=phase.cursor.last_height;
+        if first_height != phase.cursor.next_height || heights.is_empty() {
+            return Ok(AcceptOutcome::Ignored);
+        }
         if blocks.is_empty() && retained_height > first_height {
-            if retained_height > phase.needed_height {
+            if retained_height > needed_height {
                 return self.restart_segments();
             }
             // Only history is unavailable. The log must have no gap, so it begins again.
             phase.writer.write_frame(&[LogEntry::TruncateAbove(0)])?;
-            phase.next_height = retained_height;
+            phase.writer.sync_frames()?;
+            phase.cursor.next_height = retained_height;
             return Ok(AcceptOutcome::Accepted);
         }
-        let heights = first_height..=phase.last_height;
         let valid_blocks = blocks
-            .into_iter()
+            .iter()
             .zip(heights)
-            .map_while(|(block, height)| {
-                let (record, header) = block;
-                (record.version.height == height && record.version == header.header.version)
-                    .then_some([LogEntry::Block(record), LogEntry::Commit(header)])
+            .filter(|((record, header), height)| {
+                record.version.height == *height && record.version == header.header.version
             });
-        let entries: Vec<_> = valid_blocks.flatten().collect();
-        if entries.is_empty() {
+        if blocks.is_empty() || valid_blocks.count() < blocks.len() {
             return Ok(AcceptOutcome::Ignored);
         }
+        let create_entries = |(record, header)| [LogEntry::Block(record), LogEntry::Commit(header)];
+        let entries: Vec<_> = blocks.into_iter().flat_map(create_entries).collect();
         phase.writer.write_frame(&entries)?;
         phase.writer.sync_frames()?;
-        phase.next_height += entries.len() as u64 / 2;
         Ok(AcceptOutcome::Accepted)
     }
 

@@ -137,6 +137,74 @@ fn transfer_resumes_after_a_crash_and_restarts_if_the_source_dropped_its_log() {
 }
 
 #[test]
+fn transfer_that_outlasts_the_sources_log_continues_through_power_losses() {
+    let (_, source) = create_replica(10);
+    let disk = MemoryDisk::new();
+    let mut receiver = open_receiver(&disk).unwrap();
+    let mut segment_heights = Vec::new();
+    while let Some(request) = receiver.next_request() {
+        if matches!(request, TransferRequest::Segments { .. }) {
+            source.commit_through(source.get_height() + 4).unwrap();
+            source.complete_checkpoint();
+            segment_heights.push(source.get_height());
+        }
+        let piece = serve_request(&source, &request);
+        assert_eq!(receiver.accept(piece).unwrap(), AcceptOutcome::Accepted);
+        if !segment_heights.is_empty() {
+            let cursor = receiver.get_cursor();
+            disk.lose_power(source.get_height());
+            receiver = open_receiver(&disk).unwrap();
+            assert_eq!(receiver.get_cursor(), cursor);
+        }
+    }
+    let retained_heights = source.0.storage.get_block_heights();
+    assert!(retained_heights.start > segment_heights[0] + 1);
+    let replica = Replica::verify(receiver.finish().unwrap()).unwrap();
+    assert_eq!(replica.get_height(), source.get_height());
+}
+
+#[test]
+fn damaged_log_of_an_interrupted_transfer_restarts_its_segments() {
+    let (_, source) = create_replica(10);
+    let (disk, request) = (
+        MemoryDisk::new(),
+        TransferRequest::Segments { first_index: 2 },
+    );
+    accept_until(&mut open_receiver(&disk).unwrap(), &source, request);
+    let mut files = disk.export_files();
+    files.get_mut("log-0000000000000000").unwrap()[100] ^= 1;
+    disk.replace_files(files);
+    let receiver = open_receiver(&disk).unwrap();
+    assert_eq!(receiver.count_received_bytes(), 0);
+    run_transfer(receiver, &source).unwrap();
+}
+
+/// P3: a killed process may leave the manifest's rename unsynced, and `open` reports its promise
+/// as durable.
+#[test]
+fn promise_that_a_restart_reports_survives_a_power_loss() {
+    let (_, source) = create_replica(3);
+    let mut unconfirmed_count = 0;
+    for (operation_count, seed) in (0..8).flat_map(|count| (0..20).map(move |seed| (count, seed))) {
+        let (disk, request) = (
+            MemoryDisk::new(),
+            TransferRequest::Segments { first_index: 0 },
+        );
+        let mut receiver = open_receiver(&disk).unwrap();
+        accept_until(&mut receiver, &source, request);
+        disk.fail_after(operation_count);
+        let is_confirmed = receiver.promise_epoch(5).is_ok();
+        disk.crash_process();
+        let reported_epoch = open_receiver(&disk).unwrap().get_promised_epoch();
+        unconfirmed_count += u64::from(!is_confirmed && reported_epoch == 5);
+        disk.lose_power(seed);
+        let epoch = open_receiver(&disk).unwrap().get_promised_epoch();
+        assert_eq!(epoch, reported_epoch, "operation {operation_count}");
+    }
+    assert!(unconfirmed_count > 0, "a kill follows the rename");
+}
+
+#[test]
 fn wrong_segment_fails_verification_and_the_transfer_begins_again() {
     let (_, source) = create_replica(10);
     let (disk, request) = (
