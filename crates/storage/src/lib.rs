@@ -30,10 +30,12 @@ pub use log::{BlockRecord, LogEntry};
 pub use options::Options;
 pub use recovery::{RECOVERED_HEADER_COUNT, Recovered, UncommittedBlock};
 pub use snapshot::{
-    BASE_SNAPSHOT_NAME, PieceSource, Progress, Snapshot, SnapshotError, export_snapshot,
+    BASE_SNAPSHOT_NAME, PieceSource, Progress, Snapshot, SnapshotError, export_snapshot, write_base_snapshot,
 };
 pub use startup::{
     Opened, has_bootstrap_marker, open, quarantine_damaged_files, write_bootstrap_marker,
 };
 pub use storage::Storage;
-pub use transfer::{AcceptOutcome, TransferPiece, TransferReceiver, TransferRequest};
+pub use transfer::{
+    AcceptOutcome, TransferCursor, TransferPiece, TransferReceiver, TransferRequest,
+};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use export::{PieceSource, export_snapshot};
 use writer::SnapshotWriter;
+pub use writer::write_base_snapshot;
 
 use crate::{StorageError, directory::NamedFile, error::Result, sealed::unseal_value};
 
@@ -96,6 +97,22 @@ fn wrap_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> St
 fn list_key_bytes(partitioning: Partitioning, partition: u16) -> Range<usize> {
     let count = MAX_PARTITIONS >> partitioning.prefix_bits();
     usize::from(partition) * count..(usize::from(partition) + 1) * count
+}
+
+fn list_fields(header: &Header) -> [(&'static str, String); 5] {
+    let Header {
+        version: StateVersion { height, lineage },
+        block_hash,
+        state_root,
+        receipts_root,
+    } = header;
+    [
+        ("height", height.to_string()),
+        ("lineage", lineage.to_string()),
+        ("state root", state_root.to_string()),
+        ("block hash", block_hash.to_string()),
+        ("receipts root", receipts_root.to_string()),
+    ]
 }
 
 fn check_root(header: &Header, roots: &[kiroa_types::SubtreeRoot]) -> Result<(), SnapshotError> {
@@ -188,32 +205,16 @@ impl Snapshot {
             .map_err(convert_error)
     }
 
-    /// Checks that the snapshot has the trusted `version` and that its records have the trusted
-    /// `state_root`. It holds a few 256ths of the state in memory at a time.
+    /// Checks that the snapshot has the `trusted` header and that its records have that header's
+    /// state root. It holds a few 256ths of the state in memory at a time.
     pub fn verify(
         &self,
-        version: StateVersion,
-        state_root: Hash,
+        trusted: &Header,
         report_progress: &Progress<'_>,
     ) -> Result<(), SnapshotError> {
         let header = self.index.header;
-        for (field, expected, found) in [
-            (
-                "height",
-                version.height.to_string(),
-                header.version.height.to_string(),
-            ),
-            (
-                "lineage",
-                version.lineage.to_string(),
-                header.version.lineage.to_string(),
-            ),
-            (
-                "state root",
-                state_root.to_string(),
-                header.state_root.to_string(),
-            ),
-        ] {
+        let fields = list_fields(trusted).into_iter().zip(list_fields(&header));
+        for ((field, expected), (_, found)) in fields {
             if expected != found {
                 return Err(SnapshotError::Untrusted {
                     field,
@@ -225,7 +226,7 @@ impl Snapshot {
         let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
         let compute_root = |&partition: &u16| -> Result<_> {
             let store = self.load_partition(Layout::new(partitioning, partition, 1)?)?;
-            Ok(store.compute_root(version)?)
+            Ok(store.compute_root(header.version)?)
         };
         let mut roots = Vec::new();
         for partitions in Vec::from_iter(0..partitioning.partition_count()).chunks(8) {

@@ -170,7 +170,7 @@ impl PieceSource for Cluster {
 
 fn verify_file(path: &Path, header: Header) -> Result<Snapshot, SnapshotError> {
     let snapshot = Snapshot::open(path)?;
-    snapshot.verify(header.version, header.state_root, &|_, _, _| ())?;
+    snapshot.verify(&header, &|_, _, _| ())?;
     Ok(snapshot)
 }
 
@@ -226,17 +226,16 @@ fn every_partition_count_writes_the_fixture() {
 }
 
 #[test]
-fn untrusted_height_lineage_or_root_is_named() {
+fn each_untrusted_header_field_is_named() {
     let header = Snapshot::open(&get_fixture_path()).unwrap().get_header();
-    let mut wrong = [header; 3];
+    let (mut wrong, hash) = ([header; 5], Hash([0x11; 32]));
     wrong[0].version.height = 7;
-    wrong[1].version.lineage = Hash::ZERO;
-    wrong[2].state_root = Hash::ZERO;
-    for (trusted, field) in
-        wrong
-            .into_iter()
-            .zip(["height is 7", "lineage is 00", "state root is 00"])
-    {
+    wrong[1].version.lineage = hash;
+    wrong[2].state_root = hash;
+    wrong[3].block_hash = hash;
+    wrong[4].receipts_root = hash;
+    let fields = ["height is 7", "lineage is 11", "state root is 11", "block hash is 11", "receipts root is 11"];
+    for (trusted, field) in wrong.into_iter().zip(fields) {
         let error = verify_file(&get_fixture_path(), trusted).err().unwrap();
         assert!(error.to_string().contains(field), "{error}");
     }
@@ -299,7 +298,8 @@ proptest! {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, &bytes).unwrap();
         let header = Snapshot::open(&get_fixture_path()).unwrap().get_header();
-        if verify_file(file.path(), header).is_ok() {
+        if let Ok(snapshot) = verify_file(file.path(), header) {
+            prop_assert_eq!(snapshot.get_header(), header);
             prop_assert_eq!(&bytes[..index_start], &original[..index_start]);
         }
     }

@@ -18,7 +18,7 @@ use kiroa_config::{Cluster, ClusterSpec};
 use kiroa_storage::{
     BASE_SNAPSHOT_NAME, FileDisk, PieceSource, Progress, Snapshot, TransferPiece, TransferRequest,
 };
-use kiroa_types::{Hash, NodeId, StateVersion};
+use kiroa_types::{Hash, Header, NodeId, StateVersion};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -63,7 +63,9 @@ struct ExportArguments {
     timeout: Duration,
 }
 
-/// Check a snapshot against a trusted height, lineage and state root
+/// Check a snapshot against a trusted header
+///
+/// `kiroa snapshot export` and `kiroa status` print all five values.
 #[derive(Debug, clap::Args)]
 struct TrustedSnapshot {
     /// The snapshot file
@@ -78,6 +80,12 @@ struct TrustedSnapshot {
     /// The trusted state root at that height
     #[arg(long, value_name = "HEX")]
     state_root: Hash,
+    /// The trusted hash of the block at that height
+    #[arg(long, value_name = "HEX")]
+    block_hash: Hash,
+    /// The trusted receipts root of that block
+    #[arg(long, value_name = "HEX")]
+    receipts_root: Hash,
 }
 
 /// Verify a snapshot and create a new cluster that continues from it
@@ -175,7 +183,13 @@ impl TrustedSnapshot {
             height: self.height,
             lineage: self.lineage,
         };
-        Ok(snapshot.verify(version, self.state_root, report_progress)?)
+        let header = Header {
+            version,
+            block_hash: self.block_hash,
+            state_root: self.state_root,
+            receipts_root: self.receipts_root,
+        };
+        Ok(snapshot.verify(&header, report_progress)?)
     }
 }
 
@@ -233,14 +247,18 @@ fn print_summary(snapshot: &Snapshot, is_json: bool) {
             "height": header.version.height,
             "lineage": header.version.lineage,
             "state_root": header.state_root,
+            "block_hash": header.block_hash,
+            "receipts_root": header.receipts_root,
             "record_count": record_count,
         });
         return println!("{summary}");
     }
-    println!("height      {}", header.version.height);
-    println!("lineage     {}", header.version.lineage);
-    println!("state root  {}", header.state_root);
-    println!("records     {record_count}");
+    println!("height         {}", header.version.height);
+    println!("lineage        {}", header.version.lineage);
+    println!("state root     {}", header.state_root);
+    println!("block hash     {}", header.block_hash);
+    println!("receipts root  {}", header.receipts_root);
+    println!("records        {record_count}");
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {

@@ -41,6 +41,8 @@ fn format_json(coordinator: NodeId, status: &ClusterStatus) -> Value {
         "committed_height": status.committed.version.height,
         "state_root": status.committed.state_root,
         "lineage": status.committed.version.lineage,
+        "block_hash": status.committed.block_hash,
+        "receipts_root": status.committed.receipts_root,
         "is_ready": problem.is_none(),
         "problem": problem.map(|problem| json!({"kind": problem.kind, "message": problem.message})),
         "coordinator": coordinator.to_string(),
@@ -73,6 +75,8 @@ fn write_text(
         "lineage           {}",
         status.committed.version.lineage
     )?;
+    writeln!(output, "block hash        {}", status.committed.block_hash)?;
+    writeln!(output, "receipts root     {}", status.committed.receipts_root)?;
     writeln!(output, "{coordinator:18}{activity}, epoch {}", status.epoch)?;
     writeln!(
         output,

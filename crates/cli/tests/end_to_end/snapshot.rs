@@ -34,7 +34,9 @@ impl ExportedFile {
             summary: parse_lines(&run_successfully(&mut create_export_command(fixture))).remove(0),
         };
         let expected = &fixture.vector.expected[exported.get_height()];
-        assert_eq!(exported.summary["state_root"], expected["state_root"]);
+        for field in ["state_root", "block_hash", "receipts_root"] {
+            assert_eq!(exported.summary[field], expected[field]);
+        }
         exported
     }
 
@@ -44,11 +46,12 @@ impl ExportedFile {
 
     fn create_command(&self, subcommand: &str) -> Command {
         let Self { path, summary } = self;
-        let arguments = format!(
-            "snapshot {subcommand} --height {} --lineage {} --state-root {} --file",
-            summary["height"], summary["lineage"], summary["state_root"]
-        );
-        let mut command = create_command(&arguments.replace('"', ""));
+        let mut command = create_command(&format!("snapshot {subcommand}"));
+        for field in ["height", "lineage", "state_root", "block_hash", "receipts_root"] {
+            command.arg(format!("--{}", field.replace('_', "-")));
+            command.arg(summary[field].to_string().trim_matches('"'));
+        }
+        command.arg("--file");
         command.arg(path);
         command
     }
@@ -129,6 +132,8 @@ fn bad_snapshot_input_names_its_cause_and_creates_nothing() {
     bytes[50] ^= 1;
     fs::write(&exported.path, &bytes).unwrap();
     assert_import_refused(&exported, "wrong checksum");
+    exported.summary["receipts_root"] = exported.summary["block_hash"].clone();
+    assert_import_refused(&exported, "the trusted receipts root is");
     exported.summary["height"] = 9.into();
     assert_import_refused(&exported, "the trusted height is 9");
     fs::write(&exported.path, &bytes[..bytes.len() / 2]).unwrap();

@@ -5,19 +5,19 @@ use std::{
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use kiroa_trie::decode_records;
 use kiroa_types::Header;
 use tempfile::TempPath;
 
-use super::{CHUNK_BYTES, Chunk, Index, MAGIC, wrap_io};
-use crate::{directory::NamedFile, error::Result, sealed::seal_value};
+use super::{BASE_SNAPSHOT_NAME, CHUNK_BYTES, Chunk, Index, MAGIC, wrap_io};
+use crate::{Disk, directory::{Directory, NamedFile}, error::Result, sealed::seal_value};
 
-/// The file gets its name only when it is complete, and never replaces another.
 pub(super) struct SnapshotWriter {
-    path: PathBuf,
-    temporary_path: TempPath,
+    /// The file's path, and the path that it gets when it is complete.
+    rename: Option<(TempPath, PathBuf)>,
     file: NamedFile,
     offset: u64,
     chunks: Vec<Chunk>,
@@ -32,7 +32,18 @@ pub(super) fn get_parent(path: &Path) -> &Path {
     parent.unwrap_or(Path::new("."))
 }
 
+/// Writes the [`BASE_SNAPSHOT_NAME`] file of a new data directory. `records` are the partition's at
+/// `header`, sorted and packed as by [`Store::export_segment`](kiroa_trie::Store::export_segment).
+pub fn write_base_snapshot(disk: Arc<dyn Disk>, header: Header, records: &[u8]) -> Result<()> {
+    let directory = Directory::new(disk);
+    let mut writer = SnapshotWriter::new(directory.create_file(BASE_SNAPSHOT_NAME)?, None)?;
+    writer.append_records(records)?;
+    writer.finish(header)?;
+    directory.sync_entries()
+}
+
 impl SnapshotWriter {
+    /// The file gets the name `path` only when it is complete, and never replaces another.
     pub(super) fn create(path: &Path) -> Result<Self> {
         if path.exists() {
             return Err(wrap_io("create", path)(io::ErrorKind::AlreadyExists.into()));
@@ -44,11 +55,13 @@ impl SnapshotWriter {
             .tempfile_in(get_parent(path))
             .map_err(wrap_io("create", path))?
             .into_parts();
-        let file = NamedFile::new(path, file);
+        Self::new(NamedFile::new(path, file), Some((temporary_path, path.to_owned())))
+    }
+
+    fn new(file: NamedFile, rename: Option<(TempPath, PathBuf)>) -> Result<Self> {
         file.write_at(0, MAGIC)?;
         Ok(Self {
-            path: path.to_owned(),
-            temporary_path,
+            rename,
             file,
             offset: MAGIC.len() as u64,
             chunks: Vec::new(),
@@ -98,10 +111,13 @@ impl SnapshotWriter {
         footer.extend(self.offset.to_le_bytes());
         self.file.write_at(self.offset, &footer)?;
         self.file.sync_data()?;
-        let result = self.temporary_path.persist_noclobber(&self.path);
+        let Some((temporary_path, path)) = self.rename else {
+            return Ok(());
+        };
+        let result = temporary_path.persist_noclobber(&path);
         result
             .map_err(io::Error::from)
-            .and_then(|()| File::open(get_parent(&self.path))?.sync_all())
-            .map_err(wrap_io("create", &self.path))
+            .and_then(|()| File::open(get_parent(&path))?.sync_all())
+            .map_err(wrap_io("create", &path))
     }
 }
