@@ -32,6 +32,8 @@ pub(crate) struct ReplicaRecord {
     pub(crate) is_foreign: bool,
     /// Whether the running process has reported that it votes.
     pub(crate) is_voting: bool,
+    /// Whether the running process started with `--trust-disk`.
+    pub(crate) is_trusted: bool,
     /// The committed height when the running process started.
     pub(crate) start_height: u64,
     /// The highest promise that the node has reported from its current disk.
@@ -102,10 +104,9 @@ impl Checker {
     pub(crate) fn new(topology: Topology, oracle: Oracle) -> Self {
         Self {
             topology,
-            commits: vec![Commit {
-                header: oracle.base(),
-                epoch: 0,
-            }],
+            commits: (oracle.list_base_history().into_iter())
+                .map(|header| Commit { header, epoch: 0 })
+                .collect(),
             oracle,
             final_blocks: BTreeSet::new(),
             speculative_versions: BTreeMap::new(),

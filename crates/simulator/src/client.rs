@@ -11,7 +11,7 @@ use kiroa_protocol::{
     RequestId, Timestamp,
     api::{ApiError, BatchReference, BlockContent, ClusterStatus, HashedBlock, Request, Response},
 };
-use kiroa_types::{Block, Hash, StateVersion, split_batch};
+use kiroa_types::{Block, Hash, Header, StateVersion, split_batch};
 
 use crate::{
     Scenario,
@@ -69,19 +69,21 @@ pub(crate) struct Client<'a> {
 }
 
 impl<'a> Client<'a> {
-    pub(crate) fn new(scenario: &'a Scenario, base: StateVersion) -> Self {
+    /// `history` holds the headers from genesis to the cluster's base.
+    pub(crate) fn new(scenario: &'a Scenario, history: &[Header]) -> Self {
+        let base_height = history.len() as u64 - 1;
         Self {
             scenario,
             random: Random::new(scenario.seed, 2),
             forwarding_random: Random::new(scenario.seed, 5),
             coordinator: 0,
-            chain: vec![base],
+            chain: history.iter().map(|header| header.version).collect(),
             proposals: Vec::new(),
-            acknowledged_height: 0,
-            next_height: 1,
+            acknowledged_height: base_height,
+            next_height: base_height + 1,
             submissions: Vec::new(),
             unanswered_submissions: BTreeSet::new(),
-            submitted_height: 0,
+            submitted_height: base_height,
             preloaded: BTreeMap::new(),
             resume_at: Timestamp::ZERO,
             progress_at: Timestamp::ZERO,

@@ -47,6 +47,37 @@ impl Oracle {
         oracle
     }
 
+    /// Executes `block` on the base and makes the result the base, as a snapshot import does.
+    pub(crate) fn advance_base(&mut self, block: Block) -> CheckResult {
+        let version = self.add_block(self.base.version, block)?;
+        self.base = self.get_header(version)?;
+        Ok(())
+    }
+
+    /// Lists the headers from genesis to the base.
+    pub(crate) fn list_base_history(&self) -> Vec<Header> {
+        let get_parent = |header: &Header| {
+            let parent = self.versions[&header.version].parent;
+            (parent != header.version).then(|| *self.versions[&parent].state.header())
+        };
+        let mut headers: Vec<_> = std::iter::successors(Some(self.base), get_parent).collect();
+        headers.reverse();
+        headers
+    }
+
+    /// Returns the base's sorted records in `partition`, packed as in a snapshot.
+    pub(crate) fn pack_base_records(&self, partition: u16) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for (key, value) in self.versions[&self.base.version].state.list_records() {
+            if self.partitioning.find_partition(&key) == partition {
+                bytes.extend(key.0);
+                bytes.push(value.as_bytes().len() as u8);
+                bytes.extend(value.as_bytes());
+            }
+        }
+        bytes
+    }
+
     pub(crate) fn base(&self) -> Header {
         self.base
     }

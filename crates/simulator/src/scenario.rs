@@ -35,6 +35,11 @@ pub struct Scenario {
     pub job_delay: Duration,
     /// The probability that a restarted node receives a sample of its earlier frames again.
     pub replay_probability: f64,
+    /// The number of blocks before the snapshot from which the cluster is imported; 0 starts it
+    /// from the genesis.
+    pub base_height: u64,
+    /// The probability that a replica restarts with `--trust-disk`, if it has voted with its disk.
+    pub trust_probability: f64,
     /// Whether a partition may lose more disks than its replica count tolerates. Once it has, the
     /// cluster need not make progress, but must still give no wrong answer.
     pub may_exceed_tolerance: bool,
@@ -153,6 +158,8 @@ impl Scenario {
             latency: micros(250),
             job_delay: micros(500),
             replay_probability: 0.0,
+            base_height: 0,
+            trust_probability: 0.0,
             may_exceed_tolerance: false,
             phases: vec![Phase::default()],
         }

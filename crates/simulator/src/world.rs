@@ -111,6 +111,18 @@ pub(crate) struct World<'a> {
     trace: Option<&'a mut (dyn Write + Send)>,
 }
 
+/// Executes the blocks that precede the scenario's snapshot.
+fn advance_to_snapshot(oracle: &mut Oracle, scenario: &Scenario) -> CheckResult {
+    let mut random = Random::new(scenario.seed, 3);
+    for _ in 0..scenario.base_height {
+        let state = &oracle.get_version(oracle.base().version)?.state;
+        if let Some(block) = scenario.workload.build_block(state, &mut random) {
+            oracle.advance_base(block)?;
+        }
+    }
+    Ok(())
+}
+
 impl<'a> World<'a> {
     pub(crate) fn new(scenario: &'a Scenario, trace: Option<&'a mut (dyn Write + Send)>) -> Self {
         let input_log = Arc::<Mutex<InputLog>>::default();
@@ -123,11 +135,12 @@ impl<'a> World<'a> {
             })
         };
         let genesis = Arc::new(scenario.workload.build_genesis());
-        let oracle = Oracle::new(
+        let mut oracle = Oracle::new(
             create_runtime(true),
             &genesis,
             scenario.topology.partitioning,
         );
+        advance_to_snapshot(&mut oracle, scenario).expect("the reference executes the workload");
         let nodes: Vec<_> = scenario.topology.list_nodes().map(Node::new).collect();
         Self {
             scenario,
@@ -139,7 +152,7 @@ impl<'a> World<'a> {
             queue: EventQueue::new(),
             network: Network::new(nodes.len(), scenario.latency),
             nodes,
-            client: Client::new(scenario, oracle.base().version),
+            client: Client::new(scenario, &oracle.list_base_history()),
             checker: Checker::new(scenario.topology, oracle),
             is_client_stopped: false,
             has_corrupted_frame: false,

@@ -267,7 +267,7 @@ impl Checker {
             return Ok(());
         };
         require!(
-            self.is_beyond_tolerance || durable_height >= record.start_height,
+            self.is_beyond_tolerance || record.is_trusted || durable_height >= record.start_height,
             "P3",
             "{node} votes at durable height {durable_height}, but height {} was committed when it started",
             record.start_height

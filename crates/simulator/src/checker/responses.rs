@@ -186,15 +186,16 @@ impl Checker {
                 "error.not_committed",
                 self.is_beyond_tolerance || *height > received.min_height,
             ),
-            ApiError::NotRetained { .. } => (
+            ApiError::NotRetained { height } => (
                 "error.not_retained",
-                matches!(
-                    request,
-                    Request::GetRecords {
-                        height: Some(_),
-                        ..
-                    }
-                ),
+                *height < self.oracle.base().version.height
+                    || matches!(
+                        request,
+                        Request::GetRecords {
+                            height: Some(_),
+                            ..
+                        }
+                    ),
             ),
             ApiError::InvalidRequest(_) => (
                 "error.invalid_request",

@@ -17,6 +17,8 @@ impl Scenario {
         if random.draw_bool(0.25) {
             scenario.focus_on_elections(random);
         }
+        scenario.base_height = random.choose_item(&[0, 0, 0, 0, 1, 5]);
+        scenario.trust_probability = random.choose_item(&[0.0, 0.0, 0.0, 0.0, 0.3, 1.0]);
         scenario
     }
 
@@ -70,6 +72,8 @@ impl Scenario {
             latency: random.choose_item(&[20, 100, 250, 250, 500, 1000, 1000, 5000].map(micros)),
             job_delay: random.choose_item(&[20, 200, 500, 1000, 3000, 10_000].map(micros)),
             replay_probability: random.choose_item(&[0.0, 0.3, 1.0]),
+            base_height: 0,
+            trust_probability: 0.0,
             may_exceed_tolerance,
             phases,
         }

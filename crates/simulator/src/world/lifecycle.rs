@@ -5,8 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::{Endpoint, MetricKind, Timestamp};
 use kiroa_shard::Shard;
-use kiroa_state_service::{Replica, ReplicaDisk};
-use kiroa_storage::{Identity, MemoryDisk, write_bootstrap_marker};
+use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
+use kiroa_storage::{
+    Identity, MemoryDisk, StorageError, write_base_snapshot, write_bootstrap_marker,
+};
 use kiroa_types::{Hash, NodeId};
 
 use super::{Event, Node, World};
@@ -57,17 +59,22 @@ impl World<'_> {
         }
     }
 
-    /// Does what `kiroa init` does, and schedules the starts in a random order.
+    fn initialize_disk(&self, disk: &MemoryDisk, identity: &Identity) -> Result<(), StorageError> {
+        if identity.base.version.height > 0 {
+            let records = self.checker.oracle.pack_base_records(identity.partition);
+            write_base_snapshot(Arc::new(disk.clone()), identity.base, &records)?;
+        }
+        write_bootstrap_marker(Arc::new(disk.clone()), identity)
+    }
+
+    /// Does what `kiroa init` or `kiroa snapshot import` does, and schedules the starts in a random order.
     pub(super) fn initialize_cluster(&mut self) -> CheckResult {
         for index in 0..self.nodes.len() {
             if let (NodeId::State { partition, replica }, Some(disk)) =
                 (self.nodes[index].id, self.get_disk(index))
             {
-                write_bootstrap_marker(
-                    Arc::new(disk.clone()),
-                    &self.build_identity(partition, replica),
-                )
-                .map_err(|error| violation!("P5", "cannot initialize a disk: {error}"))?;
+                self.initialize_disk(&disk, &self.build_identity(partition, replica))
+                    .map_err(|error| violation!("P5", "cannot initialize a disk: {error}"))?;
                 self.nodes[index].disk_copies.push(disk.copy_contents());
             }
             let delay = self.random.draw_delay(millis(20));
@@ -110,11 +117,15 @@ impl World<'_> {
                 let disk = ReplicaDisk {
                     disk: Arc::new(self.checker.replicas[&id].disk.clone()),
                     identity: self.build_identity(partition, replica),
-                    genesis: Some(self.genesis.clone()),
+                    genesis: (self.scenario.base_height == 0).then(|| self.genesis.clone() as _),
+                };
+                let replica_options = ReplicaOptions {
+                    is_disk_trusted: self.checker.replicas[&id].is_trusted,
+                    ..options.replica
                 };
                 Box::new(Endpoint::new(
                     id,
-                    Replica::new(topology, incarnation, disk, options.replica),
+                    Replica::new(topology, incarnation, disk, replica_options),
                     options.link,
                     incarnation,
                 ))
@@ -126,7 +137,17 @@ impl World<'_> {
         self.trace_node(index, format_args!("starts"));
         let id = self.nodes[index].id;
         let start_height = self.checker.get_committed_version().height;
+        let probability = self.scenario.trust_probability;
+        let may_trust = probability > 0.0 && self.nodes[index].boot_count > 0;
         self.checker.replicas.entry(id).and_modify(|record| {
+            // The operator follows `docs/operations.md`: the disk is not an old or partial copy.
+            record.is_trusted = may_trust
+                && !record.is_recovering
+                && record.is_intact()
+                && self.random.draw_bool(probability);
+            if record.is_trusted {
+                self.checker.coverage.count_event("disk.trusted");
+            }
             record.start_height = start_height;
             record.start_promised_epoch = record.promised_epoch;
         });
