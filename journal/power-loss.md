@@ -11,8 +11,8 @@ had never been run either.
 Six AMD EPYC virtual machines, 2 ms apart, ext4: three with 8 cores for the state nodes, two with 4
 cores for 2 coordinators and 16 shards, and one for the client, which never lost power. A power loss
 kills every process without closing its connections and discards the writes that were not synced. The
-cluster ran from the bundles of `kiroa init --state-hosts A,B,C --hosts D,E` under `kiroa up`, at
-commit `5033d2d`, with 50 million keys, 4 partitions and 20,000 `uniform` transactions every 300 ms.
+cluster ran from the bundles of `kiroa init --state-hosts A,B,C --hosts D,E` under `kiroa up`,
+with 50 million keys, 4 partitions and 20,000 `uniform` transactions every 300 ms.
 
 Resubmission could hide a loss, because a block that is executed again gives the same result. So the
 client never sent an acknowledged block again, and worked in episodes. `kiroa submit --timeout 1500ms`
@@ -41,7 +41,8 @@ a few blocks, so checkpoints ran almost without a pause and most of those losses
 1 replica the disks were also limited to 1,000 operations a second to widen the fsync window. At the
 end of the run with 3 replicas, all 1,704 blocks were submitted again and returned the recorded results.
 
-No defect was found. A state host reloaded its 50 million keys in 1 to 3 s.
+No defect was found. A state host usually reloaded its 50 million keys in 1 to 3 s; one load was still
+running after 3.6 s.
 
 **The check can fail.** In a last run with 1 replica, a preloaded library made `fsync` and `fdatasync`
 return without effect. After the next power loss the audit found height 387 committed and 415
@@ -61,7 +62,7 @@ full disks within 0.4 s (443 and 593 ms).
 | replicas | disks filled | result |
 |---|---|---|
 | 3 | one host for 50 s, a second for the last 28 s of them | 14 exits, each naming the file and `No space left on device`; commits continued, and every replica voted again |
-| 1 | one host for 18 s, followed by a power loss of all hosts | the node stopped at each of 7 starts; the height stayed at 345 with nothing acknowledged, and continued once there was space |
+| 1 | one host for 18 s, followed by a power loss of all hosts | the node stopped 7 times; the height stayed at 345 with nothing acknowledged, and continued once there was space |
 
 The first node stopped only 22 s after its disk was full, because log segments and checkpoint files are
 overwritten in turn and need no new space. Between its exits the single replica is loaded and reports

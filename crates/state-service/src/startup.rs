@@ -103,7 +103,10 @@ impl Replica {
                 (State::Loaded(state.into()), recovered.promised_epoch)
             }
             Loaded::Empty(receiver) => {
-                if self.topology.replica_count > 1 {
+                let byte_count = receiver.count_received_bytes();
+                if byte_count > 0 {
+                    tracing::warn!(byte_count, "continuing an interrupted transfer");
+                } else if self.topology.replica_count > 1 {
                     tracing::warn!("the data directory has no state; it must come from a peer");
                 } else {
                     tracing::error!(

@@ -234,7 +234,13 @@ fn each_untrusted_header_field_is_named() {
     wrong[2].state_root = hash;
     wrong[3].block_hash = hash;
     wrong[4].receipts_root = hash;
-    let fields = ["height is 7", "lineage is 11", "state root is 11", "block hash is 11", "receipts root is 11"];
+    let fields = [
+        "height is 7",
+        "lineage is 11",
+        "state root is 11",
+        "block hash is 11",
+        "receipts root is 11",
+    ];
     for (trusted, field) in wrong.into_iter().zip(fields) {
         let error = verify_file(&get_fixture_path(), trusted).err().unwrap();
         assert!(error.to_string().contains(field), "{error}");

@@ -76,7 +76,11 @@ fn write_text(
         status.committed.version.lineage
     )?;
     writeln!(output, "block hash        {}", status.committed.block_hash)?;
-    writeln!(output, "receipts root     {}", status.committed.receipts_root)?;
+    writeln!(
+        output,
+        "receipts root     {}",
+        status.committed.receipts_root
+    )?;
     writeln!(output, "{coordinator:18}{activity}, epoch {}", status.epoch)?;
     writeln!(
         output,

@@ -16,7 +16,7 @@ use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockReader, NodeId};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
+pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
 /// Only a hung test reaches it.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -229,6 +229,11 @@ impl Fixture {
     /// Starts every node and waits until all take part.
     pub(crate) fn start_all_nodes(&mut self) {
         self.supervisor.start_nodes(self.list_nodes()).unwrap();
+        self.wait_until_healthy();
+    }
+
+    /// Waits until every replica votes and every shard is usable. No node may exit meanwhile.
+    pub(crate) fn wait_until_healthy(&mut self) {
         let shard_count = usize::from(self.cluster.config.topology.shard_count);
         wait_until("the cluster is healthy", || {
             self.supervisor.check_running().unwrap();

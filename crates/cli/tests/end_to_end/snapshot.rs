@@ -1,4 +1,4 @@
-//! `kiroa snapshot`: backup, repartitioning and recovery of a single-replica partition.
+//! `kiroa snapshot`: backup and repartitioning.
 
 use std::{fs, path::PathBuf, process::Command};
 
@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::fixture::{
     Fixture, Vector, assert_refused, create_command, encode_block_file, parse_lines,
-    run_successfully, wait_until,
+    run_successfully,
 };
 
 const STATE_NODE: NodeId = NodeId::State {
@@ -15,7 +15,7 @@ const STATE_NODE: NodeId = NodeId::State {
     replica: 0,
 };
 
-struct ExportedFile {
+pub(crate) struct ExportedFile {
     path: PathBuf,
     summary: Value,
 }
@@ -28,7 +28,7 @@ fn create_export_command(fixture: &Fixture) -> Command {
 }
 
 impl ExportedFile {
-    fn export_from(fixture: &Fixture) -> Self {
+    pub(crate) fn export_from(fixture: &Fixture) -> Self {
         let exported = Self {
             path: fixture.directory.path().join("state.snapshot"),
             summary: parse_lines(&run_successfully(&mut create_export_command(fixture))).remove(0),
@@ -40,14 +40,20 @@ impl ExportedFile {
         exported
     }
 
-    fn get_height(&self) -> usize {
+    pub(crate) fn get_height(&self) -> usize {
         self.summary["height"].as_u64().unwrap() as usize
     }
 
     fn create_command(&self, subcommand: &str) -> Command {
         let Self { path, summary } = self;
         let mut command = create_command(&format!("snapshot {subcommand}"));
-        for field in ["height", "lineage", "state_root", "block_hash", "receipts_root"] {
+        for field in [
+            "height",
+            "lineage",
+            "state_root",
+            "block_hash",
+            "receipts_root",
+        ] {
             command.arg(format!("--{}", field.replace('_', "-")));
             command.arg(summary[field].to_string().trim_matches('"'));
         }
@@ -58,7 +64,7 @@ impl ExportedFile {
 
     /// Imports the file, and checks that the new cluster commits the vector's remaining blocks
     /// and keeps them through a restart.
-    fn assert_import_continues(&self, layout_arguments: &str) {
+    pub(crate) fn assert_import_continues(&self, layout_arguments: &str) {
         let (vector, command) = (Vector::load("dense"), self.create_command("import"));
         let mut fixture = Fixture::create_with_command(vector, command, layout_arguments);
         fixture.start_all_nodes();
@@ -86,25 +92,6 @@ fn export_under_load_with_a_dead_replica_starts_clusters_of_other_partition_coun
     });
     exported.assert_import_continues("--shards 1 --partitions 1 --replicas 3");
     exported.assert_import_continues("--shards 1 --partitions 8");
-}
-
-/// P3: the cluster refuses blocks instead of starting a second history.
-#[test]
-fn lost_single_replica_partition_is_recovered_from_a_backup_by_resubmission() {
-    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
-    fixture.submit_prefix(4);
-    let backup = ExportedFile::export_from(&fixture);
-    fixture.submit_prefix(8);
-    fixture.supervisor.kill_node(STATE_NODE).unwrap();
-    fs::remove_dir_all(fixture.cluster.get_data_directory(STATE_NODE)).unwrap();
-    fixture.supervisor.start_node(STATE_NODE).unwrap();
-    wait_until("the status names the node and the way to recover", || {
-        let output = fixture.create_command("status").output().unwrap();
-        let message = String::from_utf8_lossy(&output.stderr);
-        message.contains("state-1-0") && message.contains("kiroa snapshot import")
-    });
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    backup.assert_import_continues("--shards 1 --partitions 2");
 }
 
 #[test]

@@ -13,7 +13,12 @@ use kiroa_types::Header;
 use tempfile::TempPath;
 
 use super::{BASE_SNAPSHOT_NAME, CHUNK_BYTES, Chunk, Index, MAGIC, wrap_io};
-use crate::{Disk, directory::{Directory, NamedFile}, error::Result, sealed::seal_value};
+use crate::{
+    Disk,
+    directory::{Directory, NamedFile},
+    error::Result,
+    sealed::seal_value,
+};
 
 pub(super) struct SnapshotWriter {
     /// The file's path, and the path that it gets when it is complete.
@@ -55,7 +60,10 @@ impl SnapshotWriter {
             .tempfile_in(get_parent(path))
             .map_err(wrap_io("create", path))?
             .into_parts();
-        Self::new(NamedFile::new(path, file), Some((temporary_path, path.to_owned())))
+        Self::new(
+            NamedFile::new(path, file),
+            Some((temporary_path, path.to_owned())),
+        )
     }
 
     fn new(file: NamedFile, rename: Option<(TempPath, PathBuf)>) -> Result<Self> {

@@ -1,0 +1,92 @@
+//! A partition has no quorum, or its nodes restart in turn. Every test proves P3.
+
+use kiroa_types::NodeId;
+
+use super::{Files, REPLICATED, name_replica};
+use crate::{fixture::Fixture, snapshot::ExportedFile};
+
+const SURVIVORS: [NodeId; 2] = [name_replica(0, 0), name_replica(0, 1)];
+const MISSING_NODE: NodeId = name_replica(0, 2);
+
+/// Returns a cluster that restarted without `MISSING_NODE`. Only that node and the first survivor
+/// have the blocks from height 4 to 8.
+fn restart_without_one_replica() -> Fixture {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(3);
+    fixture.supervisor.kill_node(SURVIVORS[1]).unwrap();
+    fixture.submit_prefix(8);
+    let mut nodes = fixture.list_nodes();
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    nodes.retain(|&node| node != MISSING_NODE);
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.wait_for_refusal(
+        "state-0-0 has restarted and is not verified, state-0-1 has restarted and is not \
+         verified, state-0-2 does not answer",
+    );
+    fixture
+}
+
+fn restart_trusted(fixture: &mut Fixture, node: NodeId) {
+    fixture.supervisor.kill_node(node).unwrap();
+    fixture
+        .supervisor
+        .start_node_with(node, &["--trust-disk"])
+        .unwrap();
+}
+
+#[test]
+fn trusted_majority_continues_without_the_missing_replica_which_may_return_later() {
+    let mut fixture = restart_without_one_replica();
+    restart_trusted(&mut fixture, SURVIVORS[1]);
+    fixture.wait_for_refusal("state-0-0 has restarted and is not verified, state-0-1 is up");
+    restart_trusted(&mut fixture, SURVIVORS[0]);
+    fixture.assert_height(8);
+    fixture.submit_prefix(10);
+    fixture.supervisor.start_node(MISSING_NODE).unwrap();
+    fixture.assert_replica_rejoins(MISSING_NODE, SURVIVORS[0]);
+}
+
+#[test]
+fn empty_replacement_of_the_missing_replica_completes_the_quorum() {
+    let mut fixture = restart_without_one_replica();
+    fixture.restart_with_files(MISSING_NODE, &Files::new());
+    fixture.assert_height(8);
+    fixture.assert_replica_rejoins(MISSING_NODE, SURVIVORS[0]);
+}
+
+#[test]
+fn two_lost_disks_stop_the_cluster_and_the_third_exports_a_snapshot() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(8);
+    fixture.wait_for_logged_header(SURVIVORS[0], 8);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for node in [SURVIVORS[1], MISSING_NODE] {
+        fixture.stop_and_replace_files(node, &Files::new());
+    }
+    fixture
+        .supervisor
+        .start_nodes(fixture.list_nodes())
+        .unwrap();
+    restart_trusted(&mut fixture, SURVIVORS[0]);
+    fixture.wait_for_refusal("state-0-0 is up, state-0-1 has no state, state-0-2 has no state");
+    let exported = ExportedFile::export_from(&fixture);
+    assert_eq!(exported.get_height(), 8);
+    exported.assert_import_continues(REPLICATED);
+}
+
+#[test]
+fn rolling_restart_keeps_committing_while_each_node_is_down() {
+    let layout = "--shards 2 --partitions 1 --replicas 3 --coordinators 2";
+    let mut fixture = Fixture::start("dense", layout);
+    for (node, height) in fixture.list_nodes().into_iter().zip(1..) {
+        fixture.supervisor.kill_node(node).unwrap();
+        fixture.submit_prefix(height);
+        fixture.supervisor.start_node(node).unwrap();
+        // `kiroa status` may still show the standing of the previous process.
+        if matches!(node, NodeId::State { .. }) {
+            fixture.wait_for_admission(node);
+        }
+        fixture.wait_until_healthy();
+    }
+    fixture.submit_prefix(fixture.vector.blocks.len());
+}

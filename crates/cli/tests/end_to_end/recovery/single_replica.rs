@@ -1,0 +1,105 @@
+//! A partition without another replica is stale, lost or damaged. Every test proves P3: the
+//! cluster refuses blocks instead of starting a second history.
+
+use kiroa_types::NodeId;
+
+use super::{FIRST_SEGMENT, Files, name_replica};
+use crate::{
+    fixture::{Fixture, assert_refused, encode_block_file},
+    snapshot::ExportedFile,
+};
+
+const LAYOUT: &str = "--shards 1 --partitions 2";
+const NODE: NodeId = name_replica(1, 0);
+const OTHER_NODE: NodeId = name_replica(0, 0);
+
+/// Commits the blocks up to `height`, and returns a copy of the data directory of each partition.
+fn copy_directories_at(fixture: &mut Fixture, height: usize) -> [Files; 2] {
+    fixture.submit_prefix(height);
+    [OTHER_NODE, NODE].map(|node| {
+        fixture.wait_for_logged_header(node, height);
+        let files = fixture.stop_and_read_files(node);
+        fixture.supervisor.start_node(node).unwrap();
+        fixture.wait_for_admission(node);
+        files
+    })
+}
+
+/// Asserts that status and submission name the node, both heights and the way to recover, both
+/// under the coordinator that saw the commits and after a restart of every node.
+fn assert_partition_refused(fixture: &mut Fixture, height: usize) {
+    let cause = format!("state-1-0 is at height {height}, but height 8 is committed");
+    for _ in 0..2 {
+        fixture.wait_for_refusal(&cause);
+        let mut submit = fixture.create_submit(&encode_block_file(&fixture.vector.blocks[8..]));
+        let output = assert_refused(&mut submit, &cause);
+        assert!(output.stdout.is_empty());
+        assert!(String::from_utf8_lossy(&output.stderr).contains("kiroa snapshot import"));
+        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+        fixture
+            .supervisor
+            .start_nodes(fixture.list_nodes())
+            .unwrap();
+    }
+}
+
+#[test]
+fn stale_partition_is_refused_until_its_current_disk_returns() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    let [_, old_files] = copy_directories_at(&mut fixture, 3);
+    let [_, current_files] = copy_directories_at(&mut fixture, 8);
+    fixture.restart_with_files(NODE, &old_files);
+    assert_partition_refused(&mut fixture, 3);
+    fixture.restart_with_files(NODE, &current_files);
+    fixture.wait_until_healthy();
+    fixture.assert_height(8);
+    fixture.submit_prefix(fixture.vector.blocks.len());
+}
+
+#[test]
+fn lost_partition_is_refused_and_recovered_from_a_backup_by_resubmission() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    fixture.submit_prefix(4);
+    let backup = ExportedFile::export_from(&fixture);
+    fixture.submit_prefix(8);
+    fixture.wait_for_logged_header(OTHER_NODE, 8);
+    fixture.restart_with_files(NODE, &Files::new());
+    assert_partition_refused(&mut fixture, 0);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    backup.assert_import_continues(LAYOUT);
+}
+
+#[test]
+fn cluster_restored_from_old_copies_is_detected_by_the_client_and_accepts_resubmission() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    let old_directories = copy_directories_at(&mut fixture, 3);
+    fixture.submit_prefix(8);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for (node, files) in [OTHER_NODE, NODE].into_iter().zip(&old_directories) {
+        fixture.stop_and_replace_files(node, files);
+    }
+    fixture.start_all_nodes();
+    let mut submit = fixture.create_submit(&encode_block_file(&fixture.vector.blocks[8..]));
+    let cause = "the cluster has committed height 3, but the client saw height 8";
+    assert_refused(submit.args(["--acknowledged-height", "8"]), cause);
+    fixture.submit_prefix(fixture.vector.blocks.len());
+}
+
+#[test]
+fn damage_in_the_middle_of_the_log_is_not_taken_for_a_torn_tail() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    let [_, intact_files] = copy_directories_at(&mut fixture, 8);
+    let offset = intact_files[FIRST_SEGMENT].len() / 2 / 4096 * 4096;
+    let flip_bit: fn(&mut [u8]) = |page| page[100] ^= 1;
+    for (damage_page, cause) in [
+        (flip_bit, "has a wrong checksum"),
+        (|page| page.fill(0), "is incomplete, but was synced"),
+    ] {
+        let mut files = intact_files.clone();
+        damage_page(&mut files.get_mut(FIRST_SEGMENT).unwrap()[offset..offset + 4096]);
+        fixture.stop_and_replace_files(NODE, &files);
+        fixture.assert_start_refused(NODE, cause);
+        fixture.assert_start_refused(NODE, "kiroa snapshot import");
+    }
+    fixture.wait_for_refusal("state-1-0 does not answer");
+}
