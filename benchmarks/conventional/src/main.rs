@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::DeclaredBlock;
-use kiroa_types::{Block, BlockReader, Cell, Hash, Value};
+use kiroa_types::{Block, BlockReader, Hash, Value};
 use nomt::SessionParams;
 use rayon::prelude::*;
 use serde_json::json;
@@ -74,36 +74,32 @@ fn execute_block(
     let session = database.begin_session(SessionParams::default());
     let read_state = || {
         let declared_block = DeclaredBlock::new(&Ledger, block);
-        let read_cell = |key: &Hash| {
+        let read_value = |key: &Hash| {
             if should_warm_up {
                 session.warm_up(key.0);
             }
-            let value = Value::new(&session.read(key.0)?.unwrap_or_default())
-                .context("a stored value is too long")?;
-            Ok(Cell {
-                value,
-                ..Cell::default()
-            })
+            Value::new(&session.read(key.0)?.unwrap_or_default())
+                .context("a stored value is too long")
         };
-        let cells: Result<Vec<_>> = declared_block
+        let values: Result<Vec<_>> = declared_block
             .keys()
             .par_iter()
             .with_min_len(256)
-            .map(read_cell)
+            .map(read_value)
             .collect();
         (
             declared_block,
-            cells,
+            values,
             block.compute_hash(),
             measure_ms(start),
         )
     };
-    let ((declared_block, cells, block_hash, read_ms), (verdicts, verified_ms)) =
+    let ((declared_block, values, block_hash, read_ms), (verdicts, verified_ms)) =
         rayon::join(read_state, || {
             (verifier.verify_block(block), measure_ms(start))
         });
     let inputs_ready_ms = measure_ms(start);
-    let (statuses, changes) = declared_block.execute(&verdicts, cells?);
+    let (statuses, changes) = declared_block.execute(&verdicts, values?.into_iter().collect());
     let finished_session = session.finish(convert_changes(changes))?;
     let (state_root, root_ms) = (
         Hash(finished_session.root().into_inner()),

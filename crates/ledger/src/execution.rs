@@ -20,11 +20,16 @@ fn require(condition: bool, failure: Status) -> Result<(), Status> {
 
 #[inline]
 fn read_counter(state: &mut TransactionState<'_>, slot: usize) -> u64 {
-    state.read_value(slot).to_counter().unwrap_or(0)
+    state.read_counter(slot).unwrap_or(0)
+}
+
+#[inline]
+fn is_absent(state: &mut TransactionState<'_>, slot: usize) -> bool {
+    state.read_counter(slot) == Some(0)
 }
 
 /// Subtracts `amount` from the balance in `slot`, or changes nothing and returns `failure`.
-#[inline]
+#[inline(always)]
 fn debit_balance(
     state: &mut TransactionState<'_>,
     slot: usize,
@@ -63,16 +68,10 @@ pub(crate) fn execute_body(
         read_counter(state, NONCE_SLOT) == body.nonce,
         Status::InvalidNonce,
     )?;
-    require(
-        state.read_value(SENDER_FROZEN_SLOT).is_absent(),
-        Status::Frozen,
-    )?;
+    require(is_absent(state, SENDER_FROZEN_SLOT), Status::Frozen)?;
     let mut payer_balance_slot = SENDER_BALANCE_SLOT;
     if body.fee_payer.is_some() {
-        require(
-            state.read_value(FEE_PAYER_FROZEN_SLOT).is_absent(),
-            Status::Frozen,
-        )?;
+        require(is_absent(state, FEE_PAYER_FROZEN_SLOT), Status::Frozen)?;
         payer_balance_slot = FEE_PAYER_BALANCE_SLOT;
     }
     debit_balance(state, payer_balance_slot, body.fee, Status::FeeUnpaid)?;
@@ -82,7 +81,7 @@ pub(crate) fn execute_body(
 }
 
 /// Applies the whole operation or none of it. Its own slots start at `first_slot`.
-#[inline]
+#[inline(always)]
 fn apply_operation(
     body: &TransactionBody<'_>,
     first_slot: usize,

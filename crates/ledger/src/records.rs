@@ -25,7 +25,7 @@ pub enum RecordId<'a> {
 
 impl RecordId<'_> {
     /// Returns the preimage of the key, for [`hash_many`].
-    #[inline]
+    #[inline(always)]
     pub fn to_hash_input(self) -> HashInput {
         match self {
             Self::Config => HashInput::from_parts(&[&[0]]),

@@ -25,7 +25,7 @@ struct AccessWriter<'a> {
 }
 
 impl AccessWriter<'_> {
-    #[inline]
+    #[inline(always)]
     fn push_record(&mut self, record: RecordId<'_>, mode: AccessMode) {
         self.pending_inputs.push(record.to_hash_input());
         self.pending_indexes.push(self.sets.accesses.len());

@@ -72,7 +72,7 @@ fn take_outputs<'a>(rest: &mut &'a [u8], output_count: usize) -> Option<&'a [Out
 }
 
 impl<'a> Operation<'a> {
-    #[inline]
+    #[inline(always)]
     fn take_payload(kind: u8, rest: &mut &'a [u8]) -> Option<Self> {
         match kind {
             0 => {
@@ -143,7 +143,7 @@ pub struct TransactionBody<'a> {
 }
 
 impl<'a> TransactionBody<'a> {
-    #[inline]
+    #[inline(always)]
     fn take_body(rest: &mut &'a [u8]) -> Option<Self> {
         let &[kind] = take_array(rest)?;
         let has_fee_payer = take_flag(rest)?;
@@ -199,7 +199,7 @@ pub struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     /// Returns `None` if `bytes` are malformed.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let mut rest = bytes;
         let body = TransactionBody::take_body(&mut rest)?;

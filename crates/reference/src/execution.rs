@@ -1,7 +1,7 @@
 //! Sequential execution of one block.
 
 use foldhash::{HashMap, HashMapExt};
-use kiroa_types::{AccessSets, Block, Cell, Key, Runtime, TransactionState, Value};
+use kiroa_types::{AccessSets, Block, Cells, Key, Runtime, TransactionState, Value};
 use rayon::prelude::*;
 
 /// The number of transactions in one parallel verification task.
@@ -87,18 +87,13 @@ impl<'a> DeclaredBlock<'a> {
             .par_chunks(LOOKUP_CHUNK_SIZE)
             .map(&get_values)
             .collect();
-        let mut cells = Vec::with_capacity(self.keys.len());
-        cells.extend(values.into_iter().flatten().map(|value| Cell {
-            value,
-            ..Cell::default()
-        }));
+        let cells = values.into_iter().flatten().collect();
         self.execute(&verdicts.concat(), cells)
     }
 
     /// Executes the transactions in order. `cells` holds the base value of each of [`Self::keys`].
     /// Returns the statuses and the final value of each key that was written or credited.
-    pub fn execute(&self, verdicts: &[bool], mut cells: Vec<Cell>) -> (Vec<u8>, Vec<(Key, Value)>) {
-        let mut undo_log = Vec::new();
+    pub fn execute(&self, verdicts: &[bool], mut cells: Cells) -> (Vec<u8>, Vec<(Key, Value)>) {
         let mut statuses = Vec::with_capacity(self.transactions.len());
         for (index, (transaction, &is_verified)) in
             self.transactions.iter().zip(verdicts).enumerate()
@@ -108,7 +103,6 @@ impl<'a> DeclaredBlock<'a> {
                 &self.sets.accesses[slots.clone()],
                 &self.key_indexes[slots],
                 &mut cells,
-                &mut undo_log,
             );
             statuses.push(state.execute(
                 self.runtime,
@@ -117,17 +111,10 @@ impl<'a> DeclaredBlock<'a> {
                 is_verified,
             ));
         }
-        let changes = self
-            .keys
-            .iter()
-            .zip(&cells)
-            .filter(|(_, cell)| cell.is_written || cell.credit != 0);
-        (
-            statuses,
-            changes
-                .map(|(key, cell)| (*key, cell.resolve_value()))
-                .collect(),
-        )
+        let changes = (self.keys.iter().enumerate())
+            .filter(|(index, _)| cells.get_change(*index).is_some())
+            .map(|(index, key)| (*key, cells.resolve_value(index)));
+        (statuses, changes.collect())
     }
 }
 

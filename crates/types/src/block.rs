@@ -94,6 +94,11 @@ fn append_framed(bytes: &mut Vec<u8>, items: &[impl AsRef<[u8]>]) {
     }
 }
 
+/// Appends `transactions` to `bytes` as one batch.
+pub fn append_batch(bytes: &mut Vec<u8>, transactions: &[impl AsRef<[u8]>]) {
+    append_framed(bytes, transactions);
+}
+
 /// Encodes `transactions` as one batch.
 pub fn encode_batch(transactions: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let mut bytes = Vec::new();

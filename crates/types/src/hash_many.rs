@@ -19,7 +19,7 @@ impl HashInput {
     ///
     /// # Panics
     /// If `parts` total more than 64 bytes.
-    #[inline]
+    #[inline(always)]
     pub fn from_parts(parts: &[&[u8]]) -> Self {
         let mut block = [0; 64];
         let mut length = 0;

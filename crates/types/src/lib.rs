@@ -2,6 +2,7 @@
 
 mod block;
 mod block_file;
+mod cells;
 mod hash;
 mod hash_many;
 mod ids;
@@ -11,10 +12,11 @@ mod runtime;
 mod value;
 
 pub use block::{
-    Block, BlockContext, BlockError, BlockParser, Transactions, compute_block_hash, encode_batch,
-    split_batch,
+    Block, BlockContext, BlockError, BlockParser, Transactions, append_batch, compute_block_hash,
+    encode_batch, split_batch,
 };
 pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
+pub use cells::{CellChange, Cells};
 pub use hash::{Hash, Key, ParseHashError};
 pub use hash_many::{
     HashInput, PairBatch, RecordBatch, hash_many, hash_pair_batch, hash_pairs, hash_record_batch,
@@ -27,7 +29,7 @@ pub use packed::{
     KeyList, PackedError, Update, UpdateList, UpdateListBuilder, ValueList, ValueListBuilder,
 };
 pub use runtime::{
-    Access, AccessMode, AccessSets, Cell, GenesisSource, RecordSink, Runtime,
-    STATUS_UNDECLARED_ACCESS, TransactionState,
+    Access, AccessMode, AccessSets, GenesisSource, RecordSink, Runtime, STATUS_UNDECLARED_ACCESS,
+    TransactionState,
 };
 pub use value::Value;

@@ -111,7 +111,12 @@ fn split_value(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 #[inline]
 fn append_value(bytes: &mut Vec<u8>, value: &Value) {
     bytes.push(value.as_bytes().len() as u8);
-    bytes.extend_from_slice(value.as_bytes());
+    // A copy of constant length needs no call.
+    match value.as_bytes().as_array::<8>() {
+        Some(counter) => bytes.extend_from_slice(counter),
+        None if value.is_absent() => {}
+        None => bytes.extend_from_slice(value.as_bytes()),
+    }
 }
 
 impl ValueList {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{BlockContext, Key, Partitioning, Value};
+use crate::{BlockContext, CellChange, Cells, Key, Partitioning, Value};
 
 /// Status of a transaction that used a key or mode it did not declare, or wrote an oversized
 /// value. Such a transaction changes nothing.
@@ -115,51 +115,25 @@ impl AccessSets {
     }
 }
 
-/// The working state of one key during execution.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cell {
-    /// The last written value, or the base value if `is_written` is false.
-    pub value: Value,
-    /// The sum of the credits that apply on top of `value`.
-    pub credit: u64,
-    /// Whether `value` replaces the base value.
-    pub is_written: bool,
-}
-
-impl Cell {
-    /// Returns `value` with `credit` applied.
-    #[inline]
-    pub fn resolve_value(&self) -> Value {
-        self.value.apply_credit(self.credit)
-    }
-}
-
 /// A transaction's access to its declared keys, by slot.
 #[derive(Debug)]
 pub struct TransactionState<'a> {
     accesses: &'a [Access],
     cell_indexes: &'a [u32],
-    cells: &'a mut [Cell],
-    undo_log: &'a mut Vec<(u32, Cell)>,
+    cells: &'a mut Cells,
     is_violated: bool,
 }
 
 impl<'a> TransactionState<'a> {
-    /// Binds slot `index` to `accesses[index]` and `cells[cell_indexes[index]]`. Equal keys must
-    /// share a cell. `undo_log` is scratch space.
+    /// Binds slot `index` to `accesses[index]` and cell `cell_indexes[index]`. Equal keys must
+    /// share a cell.
     #[inline]
-    pub fn new(
-        accesses: &'a [Access],
-        cell_indexes: &'a [u32],
-        cells: &'a mut [Cell],
-        undo_log: &'a mut Vec<(u32, Cell)>,
-    ) -> Self {
-        undo_log.clear();
+    pub fn new(accesses: &'a [Access], cell_indexes: &'a [u32], cells: &'a mut Cells) -> Self {
+        cells.begin_transaction();
         Self {
             accesses,
             cell_indexes,
             cells,
-            undo_log,
             is_violated: false,
         }
     }
@@ -178,9 +152,7 @@ impl<'a> TransactionState<'a> {
         if !self.is_violated {
             return status;
         }
-        for (index, cell) in self.undo_log.drain(..).rev() {
-            self.cells[index as usize] = cell;
-        }
+        self.cells.revert_transaction();
         STATUS_UNDECLARED_ACCESS
     }
 
@@ -200,50 +172,54 @@ impl<'a> TransactionState<'a> {
     #[inline]
     pub fn read_value(&mut self, slot: usize) -> Value {
         self.authorize_access(slot, AccessMode::Read)
-            .map_or(Value::ABSENT, |index| {
-                self.cells[index as usize].resolve_value()
-            })
+            .map_or(Value::ABSENT, |index| self.cells.resolve_value(index))
+    }
+
+    /// Returns the [counter](Value::to_counter) of [`Self::read_value`], without copying the value.
+    #[inline]
+    pub fn read_counter(&mut self, slot: usize) -> Option<u64> {
+        self.authorize_access(slot, AccessMode::Read)
+            .map_or(Some(0), |index| self.cells.resolve_counter(index))
     }
 
     /// Replaces the value of `slot`; empty `bytes` delete the record.
-    #[inline]
+    #[inline(always)]
     pub fn write_value(&mut self, slot: usize, bytes: &[u8]) {
-        let Some(value) = Value::new(bytes) else {
-            self.is_violated = true;
-            return;
-        };
-        if let Some(cell) = self.modify_cell(slot, AccessMode::Write) {
-            *cell = Cell {
-                value,
+        if let Some(index) = self.authorize_access(slot, AccessMode::Write) {
+            self.cells.save_cell(index);
+            self.cells.discard_change(index);
+            let change = CellChange {
+                value: Some(bytes),
                 credit: 0,
-                is_written: true,
             };
+            self.is_violated |= self.cells.merge_change(index, change).is_none();
         }
     }
 
     /// Adds `amount` to the counter in `slot`, as [`Value::apply_credit`] defines.
-    #[inline]
+    #[inline(always)]
     pub fn add_credit(&mut self, slot: usize, amount: u64) {
-        if let Some(cell) = self.modify_cell(slot, AccessMode::Credit) {
-            cell.credit = cell.credit.wrapping_add(amount);
+        if let Some(index) = self.authorize_access(slot, AccessMode::Credit) {
+            self.cells.save_cell(index);
+            let change = CellChange {
+                value: None,
+                credit: amount,
+            };
+            self.cells.merge_change(index, change);
         }
     }
 
+    /// Returns the cell of `slot` if the slot permits `mode`, or else records a violation.
     #[inline]
-    fn authorize_access(&mut self, slot: usize, mode: AccessMode) -> Option<u32> {
+    fn authorize_access(&mut self, slot: usize, mode: AccessMode) -> Option<usize> {
         let is_declared = self
             .accesses
             .get(slot)
             .is_some_and(|access| access.mode == mode || access.mode == AccessMode::Write);
-        self.is_violated |= !is_declared;
-        is_declared.then(|| self.cell_indexes[slot])
-    }
-
-    #[inline]
-    fn modify_cell(&mut self, slot: usize, mode: AccessMode) -> Option<&mut Cell> {
-        let index = self.authorize_access(slot, mode)?;
-        let cell = &mut self.cells[index as usize];
-        self.undo_log.push((index, *cell));
-        Some(cell)
+        if !is_declared {
+            self.is_violated = true;
+            return None;
+        }
+        Some(self.cell_indexes[slot] as usize)
     }
 }

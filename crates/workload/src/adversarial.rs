@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use foldhash::HashMap;
 use kiroa_ledger::{Genesis, Ledger, RecordId};
 use kiroa_types::{
-    AccessSets, BlockContext, Cell, GenesisSource, Key, Partitioning, Runtime, TransactionState,
+    AccessSets, BlockContext, Cells, GenesisSource, Key, Partitioning, Runtime, TransactionState,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +29,7 @@ pub(crate) struct Adversary {
     /// The number of leading accounts that send.
     active_count: u64,
     cell_indexes: HashMap<Key, u32>,
-    cells: Vec<Cell>,
+    cells: Cells,
 }
 
 impl Adversary {
@@ -58,28 +58,25 @@ impl Adversary {
             config,
             active_count,
             cell_indexes: HashMap::default(),
-            cells: Vec::new(),
+            cells: Cells::default(),
         };
         for (key, value) in records.into_inner().expect("no holder panics") {
             let index = adversary.find_cell(key);
-            adversary.cells[index as usize].value = value;
+            adversary.cells.load_value(index as usize, value.as_bytes());
         }
         adversary
     }
 
     fn find_cell(&mut self, key: Key) -> u32 {
-        *self.cell_indexes.entry(key).or_insert_with(|| {
-            self.cells.push(Cell::default());
-            self.cells.len() as u32 - 1
-        })
+        let next_index = self.cell_indexes.len() as u32;
+        let index = *self.cell_indexes.entry(key).or_insert(next_index);
+        self.cells.extend_to_count(self.cell_indexes.len());
+        index
     }
 
     fn read_counter(&mut self, record: RecordId<'_>) -> u64 {
         let index = self.find_cell(record.derive_key());
-        self.cells[index as usize]
-            .resolve_value()
-            .to_counter()
-            .unwrap_or(0)
+        self.cells.resolve_counter(index as usize).unwrap_or(0)
     }
 
     pub(crate) fn fill_block(
@@ -107,7 +104,7 @@ impl Adversary {
             .iter()
             .map(|access| self.find_cell(access.key))
             .collect();
-        TransactionState::new(&sets.accesses, &indexes, &mut self.cells, &mut Vec::new()).execute(
+        TransactionState::new(&sets.accesses, &indexes, &mut self.cells).execute(
             &Ledger,
             context,
             transaction,

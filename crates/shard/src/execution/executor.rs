@@ -208,7 +208,7 @@ impl SliceExecutor {
     }
 
     fn link_program(&mut self, progress: &mut Progress) -> Result<(), ExecutionError> {
-        let (declared, layout) = self.declared.as_ref().expect(STEP_INVARIANT);
+        let (declared, layout) = self.declared.as_mut().expect(STEP_INVARIANT);
         let program = self.program.as_ref().expect(STEP_INVARIANT);
         let linked = LinkedProgram::new(&self.context, self.slice, declared, layout, program)?;
         let first_transaction = self.context.placements[usize::from(self.slice)].first_transaction;
@@ -242,7 +242,7 @@ impl SliceExecutor {
             task.load_segment(
                 self.slice,
                 |offset| verdicts[offset],
-                |access| Some(values[layout.value_indexes[access] as usize]),
+                |access| Some(values[layout.get_value_index(access) as usize]),
             )?;
         }
         for relocation in &linked.relocations {

@@ -1,6 +1,6 @@
 //! Interning of keys, with lookup by class.
 
-use kiroa_types::Key;
+use kiroa_types::{Access, Key};
 
 /// Marks an empty slot. A fingerprint has only 30 bits.
 const EMPTY: u32 = u32::MAX;
@@ -41,7 +41,7 @@ impl KeyTable {
     }
 
     /// Returns the index of `key`, which is the previous number of keys if it is new.
-    #[inline]
+    #[inline(always)]
     pub(super) fn intern_key(&mut self, key: &Key, fingerprint: u32) -> u32 {
         let mask = self.slots.len() - 1;
         let mut position = fingerprint as usize & mask;
@@ -56,14 +56,33 @@ impl KeyTable {
         self.slots[position] = Slot { fingerprint, index };
         self.keys.push(*key);
         if self.keys.len() * 2 > mask {
-            self.grow_slots();
+            self.reserve_keys(0);
         }
         index
     }
 
+    /// Returns the index of each access's key. `fingerprints` has one element for each access.
+    pub(super) fn intern_accesses(
+        &mut self,
+        accesses: &[Access],
+        fingerprints: &[u32],
+    ) -> Vec<u32> {
+        let mut indexes = vec![0; accesses.len()];
+        for ((index, access), &fingerprint) in indexes.iter_mut().zip(accesses).zip(fingerprints) {
+            *index = self.intern_key(&access.key, fingerprint);
+        }
+        indexes
+    }
+
+    /// Reserves space for `added_count` more keys.
     #[cold]
-    fn grow_slots(&mut self) {
-        let previous = std::mem::replace(&mut self.slots, allocate_slots(self.keys.len()));
+    pub(super) fn reserve_keys(&mut self, added_count: usize) {
+        self.keys.reserve(added_count);
+        let key_count = self.keys.len() + added_count;
+        if key_count * 2 < self.slots.len() {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.slots, allocate_slots(key_count));
         let mask = self.slots.len() - 1;
         for slot in previous
             .into_iter()

@@ -9,10 +9,14 @@ use zerocopy::little_endian::U32;
 
 use super::{
     DependencyMessage, ExecutionError, SliceContext,
+    key_table::KeyTable,
     payload::{append_value, decode_relocation, encode_relocation, take_value},
     slice::{DeclaredTransactions, ReadLayout},
     task::Task,
 };
+
+/// Bound on the cells that are reserved on an estimate.
+const MAX_RESERVED_CELLS: usize = 1 << 20;
 
 /// Transactions of this slice that another slice executes.
 pub(super) struct Relocation {
@@ -36,7 +40,7 @@ impl Relocation {
             .iter()
             .flat_map(|&offset| declared.sets.get_range(offset as usize))
             .filter(|&access| declared.sets.accesses[access].mode != AccessMode::Credit)
-            .map(|access| layout.value_indexes[access])
+            .map(|access| layout.get_value_index(access))
             .filter(|&index| marks[index as usize].replace(destination) != Some(destination))
             .collect();
         Self {
@@ -99,7 +103,7 @@ impl LinkedProgram {
         context: &SliceContext,
         slice: u8,
         declared: &Arc<DeclaredTransactions>,
-        layout: &ReadLayout,
+        layout: &mut ReadLayout,
         program: &[u8],
     ) -> Result<Self, ExecutionError> {
         let count = declared.transactions.len();
@@ -129,11 +133,15 @@ impl LinkedProgram {
         for (id, offsets) in group_offsets(&program, slice, count) {
             if id.slice == slice {
                 let accesses = declared.fingerprints.len() * offsets.len() / count.max(1);
-                let mut task = Task::with_capacity(accesses);
+                // Round 0 usually has most of the slice, whose keys are interned already.
+                let slice_keys = layout.keys.take_if(|_| id.round == 0);
+                let known_cells = slice_keys.is_some().then_some(&layout.key_indexes[..]);
+                let mut task =
+                    Task::new(slice_keys.unwrap_or_else(|| KeyTable::with_capacity(accesses)));
                 let members = offsets
                     .iter()
                     .map(|&offset| (offset, first_transaction + offset));
-                task.link_segment(slice, declared.clone(), members.collect());
+                task.link_segment(slice, declared.clone(), members.collect(), known_cells);
                 linked.tasks.insert(id.round, task);
             } else {
                 let relocation = Relocation::new(id.slice, offsets, declared, layout, &mut marks);
@@ -141,7 +149,8 @@ impl LinkedProgram {
             }
         }
         if !relocated.is_empty() {
-            (linked.tasks.entry(program.last_round)).or_insert_with(|| Task::with_capacity(0));
+            (linked.tasks.entry(program.last_round))
+                .or_insert_with(|| Task::new(KeyTable::with_capacity(0)));
         }
         for export in program.exports {
             let task = linked.tasks.get_mut(&export.round);
@@ -164,7 +173,12 @@ impl LinkedProgram {
             decode_relocation(payload, first..first + placement.transaction_count)?;
         let declared = Arc::new(DeclaredTransactions::new(context, transactions.into()));
         let task = self.tasks.get_mut(&self.last_round)?;
-        task.link_segment(source, declared, (0..).zip(indexes).collect());
+        if self.unlinked_slices.len() == self.relocating_slices.len() {
+            // Sizing the table for relocations like this one avoids rehashing it as it grows.
+            let estimate = declared.fingerprints.len() * self.relocating_slices.len() * 2 / 3;
+            task.reserve_cells(estimate.min(MAX_RESERVED_CELLS));
+        }
+        task.link_segment(source, declared, (0..).zip(indexes).collect(), None);
         self.unlinked_slices.retain(|&slice| slice != source);
         Some(())
     }

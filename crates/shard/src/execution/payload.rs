@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kiroa_types::{Cell, Key, Value, encode_batch, split_batch};
+use kiroa_types::{CellChange, Key, append_batch, split_batch};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout,
     little_endian::{U32, U64},
@@ -21,9 +21,9 @@ const NOT_WRITTEN: u8 = u8::MAX;
 /// Encodes `transactions` with their block `indexes`.
 pub(super) fn encode_relocation(indexes: &[U32], transactions: &[&[u8]]) -> Bytes {
     let count = (indexes.len() as u32).to_le_bytes();
-    [&count, indexes.as_bytes(), &encode_batch(transactions)]
-        .concat()
-        .into()
+    let mut payload = [&count, indexes.as_bytes()].concat();
+    append_batch(&mut payload, transactions);
+    payload.into()
 }
 
 /// Returns the block indexes and the transactions, if the indexes increase within `source_range`.
@@ -76,21 +76,21 @@ pub(super) struct Transfer<'a> {
     value: &'a [u8],
 }
 
-/// Appends a transfer of `cell`.
+/// Appends a transfer of `change`.
 #[inline]
 pub(super) fn append_transfer(
     payload: &mut Vec<u8>,
     consumer: U32,
     round: u8,
     key: Key,
-    cell: &Cell,
+    change: CellChange<'_>,
 ) {
-    let value = cell.is_written.then(|| cell.value.as_bytes());
+    let CellChange { value, credit } = change;
     let header = TransferHeader {
         consumer,
         round,
         key,
-        credit: cell.credit.into(),
+        credit: credit.into(),
         length: value.map_or(NOT_WRITTEN, |value| value.len() as u8),
     };
     payload.extend_from_slice(header.as_bytes());
@@ -110,15 +110,13 @@ impl<'a> Transfer<'a> {
         Some(Self { header, value })
     }
 
-    /// Adds the changes to `cell`, or returns `None` if the value is oversized. Transfers to one
-    /// consumer commute: at most one has a value, and every outstanding credit follows that write.
+    /// Returns the change. Transfers to one consumer commute: at most one has a value, and every
+    /// outstanding credit follows that write.
     #[inline]
-    pub(super) fn merge_into(&self, cell: &mut Cell) -> Option<()> {
-        if self.header.length != NOT_WRITTEN {
-            cell.value = Value::new(self.value)?;
-            cell.is_written = true;
+    pub(super) fn get_change(&self) -> CellChange<'a> {
+        CellChange {
+            value: (self.header.length != NOT_WRITTEN).then_some(self.value),
+            credit: self.header.credit.get(),
         }
-        cell.credit = cell.credit.wrapping_add(self.header.credit.get());
-        Some(())
     }
 }

@@ -51,13 +51,20 @@ impl DeclaredTransactions {
     }
 }
 
-/// Locates each access's base value in the concatenation of a slice's read replies.
+/// A slice's distinct keys, and the position of their base values in the concatenation of its read
+/// replies.
 pub(super) struct ReadLayout {
-    /// For each access, the index of its base value. Unspecified for a credit, which needs none.
-    pub(super) value_indexes: Vec<u32>,
+    /// Every key of the slice, until round 0 takes it.
+    pub(super) keys: Option<KeyTable>,
+    /// For each access, the index of its key.
+    pub(super) key_indexes: Vec<u32>,
+    /// For each key, the index of its base value, or [`NOT_READ`] if it is only credited.
+    value_indexes: Vec<u32>,
     /// Number of keys read from each partition.
     pub(super) key_counts: Vec<usize>,
 }
+
+const NOT_READ: u32 = u32::MAX;
 
 impl ReadLayout {
     /// Returns the layout and the distinct keys to read from each partition.
@@ -67,44 +74,48 @@ impl ReadLayout {
     ) -> (Self, Vec<KeyList>) {
         let accesses = &declared.sets.accesses;
         let mut table = KeyTable::with_capacity(accesses.len());
-        let mut value_indexes: Vec<u32> = std::iter::zip(accesses, &declared.fingerprints)
-            .map(|(access, &fingerprint)| match access.mode {
-                AccessMode::Credit => 0,
-                _ => table.intern_key(&access.key, fingerprint),
-            })
-            .collect();
+        let key_indexes = table.intern_accesses(accesses, &declared.fingerprints);
+        let mut value_indexes = vec![NOT_READ; table.keys().len()];
         let mut key_counts = vec![0; partitioning.partition_count().into()];
-        for key in table.keys() {
-            key_counts[usize::from(partitioning.find_partition(key))] += 1;
+        // Each read key first gets its index within its partition.
+        for (access, &key_index) in std::iter::zip(accesses, &key_indexes) {
+            let value_index = &mut value_indexes[key_index as usize];
+            if access.mode != AccessMode::Credit && *value_index == NOT_READ {
+                let count = &mut key_counts[usize::from(partitioning.find_partition(&access.key))];
+                *value_index = std::mem::replace(count, *count + 1) as u32;
+            }
         }
-        let mut ends: Vec<usize> = key_counts
+        let starts: Vec<usize> = key_counts
             .iter()
             .scan(0, |total, count| {
                 Some(std::mem::replace(total, *total + count))
             })
             .collect();
-        let mut sorted_keys = vec![0; table.keys().len() * 32];
-        let (sorted_slots, _) = sorted_keys.as_chunks_mut();
-        let sorted_indexes: Vec<u32> = (table.keys().iter())
-            .map(|key| {
-                let end = &mut ends[usize::from(partitioning.find_partition(key))];
-                sorted_slots[*end] = key.0;
-                std::mem::replace(end, *end + 1) as u32
-            })
-            .collect();
-        for index in &mut value_indexes {
-            *index = sorted_indexes.get(*index as usize).copied().unwrap_or(0);
+        let mut sorted_keys = vec![[0; 32]; key_counts.iter().sum()];
+        for (key, value_index) in table.keys().iter().zip(&mut value_indexes) {
+            if *value_index != NOT_READ {
+                *value_index += starts[usize::from(partitioning.find_partition(key))] as u32;
+                sorted_keys[*value_index as usize] = key.0;
+            }
         }
-        let mut rest = Bytes::from(sorted_keys);
+        let mut rest = Bytes::from(sorted_keys.into_flattened());
         let key_lists = key_counts
             .iter()
             .map(|count| KeyList::try_from(rest.split_to(count * 32)).expect("keys are whole"))
             .collect();
         let layout = Self {
+            keys: Some(table),
+            key_indexes,
             value_indexes,
             key_counts,
         };
         (layout, key_lists)
+    }
+
+    /// Returns the index of the base value of `access`, which must not be a credit.
+    #[inline]
+    pub(super) fn get_value_index(&self, access: usize) -> u32 {
+        self.value_indexes[self.key_indexes[access] as usize]
     }
 
     /// Returns the total number of keys read.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kiroa_planner::Export;
-use kiroa_types::{AccessMode, Cell, TransactionState, UpdateListBuilder, Value};
+use kiroa_types::{AccessMode, CellChange, Cells, TransactionState, UpdateListBuilder};
 
 use super::{
     SliceContext,
@@ -29,7 +29,7 @@ pub(super) struct Segment {
 /// The cells of a task.
 struct CellTable {
     keys: KeyTable,
-    cells: Vec<Cell>,
+    cells: Cells,
 }
 
 impl CellTable {
@@ -39,10 +39,8 @@ impl CellTable {
         let key = &transfer.header.key;
         let fingerprint = context.fingerprinter.compute_fingerprint(key);
         let index = self.keys.intern_key(key, fingerprint) as usize;
-        if index == self.cells.len() {
-            self.cells.push(Cell::default());
-        }
-        transfer.merge_into(&mut self.cells[index])
+        self.cells.extend_to_count(index + 1);
+        self.cells.merge_change(index, transfer.get_change())
     }
 
     /// Moves the changes of a class to the payload for the destination slice.
@@ -50,12 +48,11 @@ impl CellTable {
     fn export_class(&mut self, export: &Export, payloads: &mut [Option<Vec<u8>>]) {
         let payload = payloads[usize::from(export.destination.slice)].get_or_insert_default();
         for index in self.keys.iter_class(export.fingerprint.get()) {
-            let cell = &mut self.cells[index];
-            if cell.is_written || cell.credit != 0 {
+            if let Some(change) = self.cells.get_change(index) {
                 let (round, key) = (export.destination.round, self.keys.keys()[index]);
-                append_transfer(payload, export.consumer, round, key, cell);
+                append_transfer(payload, export.consumer, round, key, change);
                 // The stale value is never read: later consumers are in higher rounds.
-                (cell.is_written, cell.credit) = (false, 0);
+                self.cells.discard_change(index);
             }
         }
     }
@@ -73,11 +70,12 @@ pub(super) struct Task {
 }
 
 impl Task {
-    pub(super) fn with_capacity(key_count: usize) -> Self {
+    /// Creates a task with one cell for each of `keys`.
+    pub(super) fn new(keys: KeyTable) -> Self {
         Self {
             table: CellTable {
-                keys: KeyTable::with_capacity(key_count),
-                cells: Vec::new(),
+                keys,
+                cells: Cells::default(),
             },
             segments: BTreeMap::new(),
             load_marks: Vec::new(),
@@ -85,33 +83,52 @@ impl Task {
         }
     }
 
+    /// Reserves space for `added_count` more cells.
+    pub(super) fn reserve_cells(&mut self, added_count: usize) {
+        self.table.keys.reserve_keys(added_count);
+        self.table.cells.reserve_cells(added_count);
+    }
+
     /// Adds `members` of `declared` (see [`Segment::members`]) and binds their accesses to cells.
+    /// `known_cells` has the cell of each access of `declared`, if the task has all its keys.
     pub(super) fn link_segment(
         &mut self,
         home_slice: u8,
         declared: Arc<DeclaredTransactions>,
         members: Vec<(u32, u32)>,
+        known_cells: Option<&[u32]>,
     ) {
-        let sets = &declared.sets;
-        let get_range = |&(member, _): &(u32, u32)| sets.get_range(member as usize);
-        let access_count = members.iter().map(|member| get_range(member).len()).sum();
+        let (sets, keys) = (&declared.sets, &mut self.table.keys);
+        let iter_ranges = || {
+            members
+                .iter()
+                .map(|&(member, _)| sets.get_range(member as usize))
+        };
+        let access_count = iter_ranges().map(|range| range.len()).sum();
         let mut cell_indexes = Vec::with_capacity(access_count);
-        let mut loads = Vec::with_capacity(access_count);
-        let (keys, mark) = (&mut self.table.keys, self.segments.len() as u16 + 1);
-        self.load_marks.resize(keys.keys().len() + access_count, 0);
-        for range in members.iter().map(get_range) {
+        for range in iter_ranges() {
+            if let Some(known_cells) = known_cells {
+                cell_indexes.extend_from_slice(&known_cells[range]);
+                continue;
+            }
             for index in range {
-                let access = &sets.accesses[index];
-                let cell = keys.intern_key(&access.key, declared.fingerprints[index]);
-                cell_indexes.push(cell);
-                if access.mode != AccessMode::Credit
-                    && std::mem::replace(&mut self.load_marks[cell as usize], mark) != mark
-                {
-                    loads.push((index as u32, cell));
-                }
+                cell_indexes
+                    .push(keys.intern_key(&sets.accesses[index].key, declared.fingerprints[index]));
             }
         }
-        self.table.cells.resize(keys.keys().len(), Cell::default());
+        self.table.cells.extend_to_count(keys.keys().len());
+        self.load_marks.resize(keys.keys().len(), 0);
+        let (mut loads, mark) = (
+            Vec::with_capacity(access_count),
+            self.segments.len() as u16 + 1,
+        );
+        for (index, &cell) in iter_ranges().flatten().zip(&cell_indexes) {
+            if sets.accesses[index].mode != AccessMode::Credit
+                && std::mem::replace(&mut self.load_marks[cell as usize], mark) != mark
+            {
+                loads.push((index as u32, cell));
+            }
+        }
         let segment = Segment {
             declared,
             members,
@@ -144,7 +161,7 @@ impl Task {
             .map(|&(member, _)| get_verdict(member as usize))
             .collect();
         for &(access, cell) in &segment.loads {
-            self.table.cells[cell as usize].value = Value::new(get_value(access as usize)?)?;
+            (self.table.cells).load_value(cell as usize, get_value(access as usize)?)?;
         }
         Some(())
     }
@@ -160,7 +177,7 @@ impl Task {
         statuses: &mut Vec<(u32, u8)>,
     ) -> Option<()> {
         let (table, mut exports) = (&mut self.table, &self.exports[..]);
-        let mut undo_log = Vec::new();
+
         for segment in self.segments.values() {
             let (declared, mut cell_indexes) = (&segment.declared, &segment.cell_indexes[..]);
             statuses.reserve(segment.members.len());
@@ -180,7 +197,7 @@ impl Task {
                 let accesses = &declared.sets.accesses[declared.sets.get_range(member as usize)];
                 let cells;
                 (cells, cell_indexes) = cell_indexes.split_at(accesses.len());
-                let state = TransactionState::new(accesses, cells, &mut table.cells, &mut undo_log);
+                let state = TransactionState::new(accesses, cells, &mut table.cells);
                 let transaction = &declared.transactions[member as usize];
                 let status =
                     state.execute(&*context.runtime, &context.block, transaction, is_verified);
@@ -195,7 +212,7 @@ impl Task {
 
     /// Returns the number of cells, which bounds the number of changed keys.
     pub(super) fn count_cells(&self) -> usize {
-        self.table.cells.len()
+        self.table.keys.keys().len()
     }
 
     /// Appends the changes that no consumer took to the builder of each key's partition.
@@ -204,12 +221,16 @@ impl Task {
         context: &SliceContext,
         builders: &mut [UpdateListBuilder],
     ) {
-        for (key, cell) in self.table.keys.keys().iter().zip(&self.table.cells) {
+        let CellTable { keys, cells } = &self.table;
+        for (index, key) in keys.keys().iter().enumerate() {
             let builder = &mut builders[usize::from(context.partitioning.find_partition(key))];
-            if cell.is_written {
-                builder.push_set(key, &cell.resolve_value());
-            } else if cell.credit != 0 {
-                builder.push_credit(key, cell.credit);
+            match cells.get_change(index) {
+                None => {}
+                Some(CellChange {
+                    value: None,
+                    credit,
+                }) => builder.push_credit(key, credit),
+                Some(_) => builder.push_set(key, &cells.resolve_value(index)),
             }
         }
     }
