@@ -2,7 +2,8 @@
 
 use anyhow::ensure;
 use kiroa_config::{ClusterSpec, DEFAULT_BASE_PORT, Hosts, Tuning, build_topology};
-use kiroa_types::{Hash, Header};
+use kiroa_ledger::Ledger;
+use kiroa_types::{Hash, Header, Runtime};
 
 use crate::text::read_text;
 
@@ -89,6 +90,7 @@ impl LayoutArguments {
         }
         kiroa_node::check_tuning(&tuning)?;
         Ok(ClusterSpec {
+            runtime: Ledger.name().to_owned(),
             topology,
             hosts,
             base_port: self.base_port,

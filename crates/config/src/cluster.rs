@@ -100,6 +100,8 @@ impl fmt::Display for NodeAddress {
 pub struct ClusterConfig {
     /// Random identifier, which binds data directories to the cluster.
     pub cluster_id: Hash,
+    /// The `Runtime::name` that every node must have.
+    pub runtime: String,
     /// Digest of the genesis, as the runtime defines it.
     pub genesis_digest: Hash,
     /// The header at which the cluster's history starts.
@@ -122,6 +124,8 @@ struct VersionProbe {
 struct ConfigFile {
     version: u32,
     cluster_id: Hash,
+    #[serde(default = "get_default_runtime")]
+    runtime: String,
     genesis_digest: Hash,
     coordinators: u16,
     shards: u16,
@@ -131,6 +135,10 @@ struct ConfigFile {
     #[serde(default, skip_serializing_if = "Tuning::is_empty")]
     tuning: Tuning,
     nodes: BTreeMap<String, NodeAddress>,
+}
+
+fn get_default_runtime() -> String {
+    "kiroa-ledger".to_owned()
 }
 
 impl ClusterConfig {
@@ -164,6 +172,7 @@ impl ClusterConfig {
         }
         Ok(Self {
             cluster_id: file.cluster_id,
+            runtime: file.runtime,
             genesis_digest: file.genesis_digest,
             base: file.base,
             topology,
@@ -178,6 +187,7 @@ impl ClusterConfig {
         let file = ConfigFile {
             version: CONFIG_VERSION,
             cluster_id: self.cluster_id,
+            runtime: self.runtime.clone(),
             genesis_digest: self.genesis_digest,
             coordinators: self.topology.coordinator_count,
             shards: self.topology.shard_count,

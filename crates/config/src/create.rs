@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use kiroa_types::{Hash, Header, NodeId, Topology};
+use kiroa_types::{Hash, Header, NodeId, Runtime, Topology};
 
 use crate::{
     Cluster, ClusterConfig, ConfigError, Hosts, Identity, Tuning,
@@ -23,6 +23,8 @@ const PRIVATE_MODE: u32 = 0o600;
 /// The parameters of a new cluster.
 #[derive(Clone, Debug)]
 pub struct ClusterSpec {
+    /// The `Runtime::name` that every node must have.
+    pub runtime: String,
     /// The node counts, from [`crate::build_topology`].
     pub topology: Topology,
     /// The hosts.
@@ -42,8 +44,14 @@ pub struct ClusterSpec {
 impl ClusterSpec {
     /// Describes a cluster on loopback, with default tuning and no genesis file, whose genesis has
     /// the state root `genesis_root`.
-    pub fn new(topology: Topology, base_port: u16, genesis_root: Hash) -> Self {
+    pub fn new(
+        runtime: &dyn Runtime,
+        topology: Topology,
+        base_port: u16,
+        genesis_root: Hash,
+    ) -> Self {
         Self {
+            runtime: runtime.name().to_owned(),
             topology,
             hosts: Hosts::default(),
             base_port,
@@ -91,6 +99,7 @@ pub fn write_cluster(
     spec.check_preconditions(directory)?;
     let config = ClusterConfig {
         cluster_id: Hash(rand::random()),
+        runtime: spec.runtime.clone(),
         genesis_digest: spec.genesis_digest,
         base: spec.base,
         topology: spec.topology,

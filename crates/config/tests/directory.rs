@@ -13,6 +13,7 @@ const FIXTURE: &str = include_str!("fixtures/cluster.toml");
 
 fn build_spec(hosts: &[&str]) -> ClusterSpec {
     ClusterSpec {
+        runtime: "test".to_owned(),
         topology: build_topology(2, 5, 4, 3).unwrap(),
         hosts: Hosts {
             shared: hosts.iter().map(|&host| host.into()).collect(),

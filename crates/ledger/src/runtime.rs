@@ -81,6 +81,10 @@ impl AccessWriter<'_> {
 }
 
 impl Runtime for Ledger {
+    fn name(&self) -> &str {
+        "kiroa-ledger"
+    }
+
     fn declare_accesses(
         &self,
         context: &BlockContext,

@@ -15,6 +15,14 @@ pub enum NodeError {
     /// The cluster directory is invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// The cluster was created for other transaction rules.
+    #[error("cluster.toml names the runtime {expected:?}, but this program contains {actual:?}")]
+    WrongRuntime {
+        /// The name in `cluster.toml`.
+        expected: String,
+        /// The name of this node's runtime.
+        actual: String,
+    },
     /// The data directory is in use or cannot be opened.
     #[error("{0}")]
     Storage(StorageError),

@@ -141,6 +141,12 @@ impl Node {
         options: NodeOptions,
     ) -> Result<Self, NodeError> {
         let (config, address) = (&cluster.config, cluster.get_address(node)?);
+        if config.runtime != runtime.name() {
+            return Err(NodeError::WrongRuntime {
+                expected: config.runtime.clone(),
+                actual: runtime.name().to_owned(),
+            });
+        }
         let settings = Settings::parse(&config.tuning)?;
         let credentials = cluster.load_credentials(Identity::Node(node))?;
         let core_count = thread::available_parallelism().map_or(1, usize::from);

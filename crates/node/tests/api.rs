@@ -48,6 +48,10 @@ fn derive_key(transaction: &[u8]) -> Hash {
 }
 
 impl Runtime for Counters {
+    fn name(&self) -> &str {
+        "counters"
+    }
+
     fn declare_accesses(&self, _: &BlockContext, transactions: &[&[u8]], sets: &mut AccessSets) {
         for transaction in transactions {
             sets.push_access(derive_key(transaction), AccessMode::Credit);
@@ -97,6 +101,7 @@ impl TestCluster {
         );
         let directory = TempDir::new().unwrap();
         let spec = ClusterSpec {
+            runtime: Counters.name().to_owned(),
             topology: build_topology(1, 2, 2, 1).unwrap(),
             hosts: Hosts {
                 shared: vec![host],

@@ -63,6 +63,10 @@ fn digest_inputs(slots: &[usize], is_verified: bool, state: &mut TransactionStat
 }
 
 impl Runtime for ObservedLedger {
+    fn name(&self) -> &str {
+        Ledger.name()
+    }
+
     fn declare_accesses(
         &self,
         context: &BlockContext,

@@ -53,6 +53,7 @@ impl TestCluster {
     fn create() -> Self {
         let directory = TempDir::new().unwrap();
         let spec = ClusterSpec {
+            runtime: "test".to_owned(),
             topology: build_topology(1, 1, 1, 1).unwrap(),
             hosts: Hosts::default(),
             base_port: 1,

@@ -10,6 +10,9 @@ pub const STATUS_UNDECLARED_ACCESS: u8 = 255;
 
 /// Deterministic transaction logic. No method may panic, whatever the transaction bytes.
 pub trait Runtime: Send + Sync + 'static {
+    /// Identifies the rules. A node refuses to start on a cluster that names another runtime.
+    fn name(&self) -> &str;
+
     /// Appends one access set to `sets` for each of `transactions`, in order.
     fn declare_accesses(
         &self,

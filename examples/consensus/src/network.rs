@@ -8,6 +8,7 @@ use std::{
 use anyhow::Result;
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use kiroa_config::{Cluster, ClusterSpec, PortReservation, build_topology};
+use kiroa_ledger::Ledger;
 use kiroa_reference::compute_genesis_root;
 use kiroa_types::NodeId;
 
@@ -38,7 +39,7 @@ pub(crate) fn create_clusters(directory: &Path) -> Result<Vec<PortReservation>> 
         let (shard_count, partition_count) = (1 + index % 2, 1 + index / 2);
         let topology = build_topology(1, shard_count, partition_count, 1)?;
         let ports = PortReservation::new(1 + topology.list_nodes().count())?;
-        let spec = ClusterSpec::new(topology, ports.base_port + 1, genesis_root);
+        let spec = ClusterSpec::new(&Ledger, topology, ports.base_port + 1, genesis_root);
         kiroa_node::create_cluster(&get_validator_directory(directory, index), &spec)?;
         Ok(ports)
     };

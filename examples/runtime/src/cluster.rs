@@ -10,7 +10,7 @@ use kiroa_reference::compute_genesis_root;
 use kiroa_types::Topology;
 use tempfile::TempDir;
 
-use crate::build_genesis;
+use crate::{KeyValueStore, build_genesis};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,7 +32,7 @@ impl LocalCluster {
         let genesis_root = compute_genesis_root(&build_genesis());
         create_cluster(
             directory.path(),
-            &ClusterSpec::new(topology, ports.base_port, genesis_root),
+            &ClusterSpec::new(&KeyValueStore, topology, ports.base_port, genesis_root),
         )?;
         let options = SupervisorOptions {
             program: Some(program),

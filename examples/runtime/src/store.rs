@@ -73,6 +73,10 @@ fn parse_command(transaction: &[u8]) -> Option<Command<'_>> {
 pub struct KeyValueStore;
 
 impl Runtime for KeyValueStore {
+    fn name(&self) -> &str {
+        "key-value-store"
+    }
+
     fn declare_accesses(&self, _: &BlockContext, transactions: &[&[u8]], sets: &mut AccessSets) {
         let counter = derive_key(COUNTER_NAME);
         for transaction in transactions {

@@ -5,9 +5,9 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_config::{ClusterSpec, Hosts, PortReservation, Tuning, build_topology};
-use kiroa_ledger::Genesis;
+use kiroa_ledger::{Genesis, Ledger};
 use kiroa_node::{Supervisor, SupervisorOptions};
-use kiroa_types::{Header, Topology};
+use kiroa_types::{Header, Runtime, Topology};
 use tempfile::TempDir;
 
 use crate::faults::FaultArguments;
@@ -99,6 +99,7 @@ impl TestCluster {
         }
         let ports = PortReservation::new(topology.list_nodes().count())?;
         let spec = ClusterSpec {
+            runtime: Ledger.name().to_owned(),
             topology,
             hosts: Hosts::default(),
             base_port: ports.base_port,

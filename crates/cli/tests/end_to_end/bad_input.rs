@@ -205,6 +205,18 @@ fn changed_partition_count_is_refused() {
 }
 
 #[test]
+fn cluster_of_another_runtime_is_refused() {
+    let fixture = Fixture::create("tiny", SMALL_CLUSTER);
+    let mut config = fixture.cluster.config.clone();
+    config.runtime = "key-value-store".to_owned();
+    let path = fixture.cluster.directory.join("cluster.toml");
+    fs::write(path, config.to_toml()).unwrap();
+    let cause = "names the runtime \"key-value-store\"";
+    assert_start_refused(&fixture, cause);
+    assert_refused(&mut fixture.create_command("node --name shard-0"), cause);
+}
+
+#[test]
 fn port_in_use_is_refused() {
     let fixture = Fixture::create("tiny", SMALL_CLUSTER);
     let address = fixture.cluster.get_address(STATE_NODE).unwrap().to_string();

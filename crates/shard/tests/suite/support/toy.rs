@@ -25,6 +25,10 @@ fn derive_key(index: u8) -> Key {
 }
 
 impl Runtime for Toy {
+    fn name(&self) -> &str {
+        "toy"
+    }
+
     fn declare_accesses(&self, _: &BlockContext, transactions: &[&[u8]], sets: &mut AccessSets) {
         for transaction in transactions {
             for &[opcode, key] in transaction.as_chunks().0 {
