@@ -37,6 +37,10 @@ pub(crate) struct RunArguments {
     /// Leave this many initial blocks out of the latency and throughput figures.
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub(crate) warmup_blocks: u32,
+    /// Once the cluster is up, wait for a line on standard input. Use it to attach a profiler, or to
+    /// start several runs together.
+    #[arg(long)]
+    pub(crate) wait_for_input: bool,
     #[command(flatten)]
     pub(crate) blocks: BlockSetArguments,
     #[command(flatten)]
@@ -218,6 +222,10 @@ impl Session {
         mut observe_record: impl FnMut(&BlockRecord),
     ) -> Result<Measurement> {
         let blocks = &self.block_set.blocks[self.initial_height..];
+        if self.arguments.wait_for_input {
+            eprintln!("waiting for a line on standard input");
+            run_blocking(|| Ok(std::io::stdin().read_line(&mut String::new())?)).await?;
+        }
         eprintln!("submitting {} blocks", blocks.len());
         let progress = create_progress_bar("committing blocks", blocks.len() as u64);
         let monitor = Monitor::start(&self.client).await;
