@@ -1,11 +1,14 @@
 //! Starting attempts, and planning them from the shards' summaries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kiroa_protocol::{
     Admitted, Assignment, Body, Envelope, ForwardedSliceId, JobClass, LiveAttempt, Outbox,
-    SliceFailure, SliceInput, SlicePlacement, SliceSource, Stage, Tag, View,
+    SliceFailure, SliceInput, SlicePlacement, SliceSource, Stage, Tag, Timestamp, View,
     api::{ApiError, BlockContent, ForwardedBlock},
 };
 use kiroa_types::{AttemptId, NodeId};
@@ -21,7 +24,32 @@ use crate::{
 /// The summaries that an attempt has received, by slice.
 pub(crate) type Summaries = BTreeMap<u16, Bytes>;
 
+/// A retry runs at least this long before an unusable shard replaces it, and each further one twice
+/// as long. Shards that fail together then move in one step, and shards that are slow because of
+/// overload cannot cause a retry storm.
+const MIN_RETRY_BACKOFF: Duration = Duration::from_millis(40);
+const MAX_RETRY_BACKOFF: Duration = Duration::from_millis(640);
+
+fn compute_backoff(retry_count: u32) -> Duration {
+    (retry_count.checked_sub(1)).map_or(Duration::ZERO, |exponent| {
+        (MIN_RETRY_BACKOFF * 2u32.saturating_pow(exponent)).min(MAX_RETRY_BACKOFF)
+    })
+}
+
 impl Coordinator {
+    /// Returns the next time at which an attempt's backoff ends.
+    pub(crate) fn find_backoff_end(&self) -> Option<Timestamp> {
+        let attempts = self
+            .sessions
+            .all
+            .iter()
+            .flat_map(|session| &session.attempt);
+        (attempts
+            .map(|attempt| attempt.backoff_end)
+            .filter(|&end| end > self.now))
+        .min()
+    }
+
     /// Installs the live attempts in this node's fence as a new revision of the view.
     pub(crate) fn publish_view(&mut self) {
         let attempts = self.sessions.all.iter().filter_map(|session| {
@@ -46,7 +74,9 @@ impl Coordinator {
             && match &session.attempt {
                 Some(attempt) => {
                     attempt.is_failed
-                        || !(attempt.is_executed || attempt.placements.iter().all(is_usable))
+                        || (self.now >= attempt.backoff_end
+                            && !attempt.is_executed
+                            && !attempt.placements.iter().all(is_usable))
                 }
                 None => {
                     // No commit ends the wait of a proposal, so only `MAX_PROPOSALS` limits those.
@@ -122,6 +152,8 @@ impl Coordinator {
         }
         let is_inline = matches!(session.block.content(), BlockContent::Full(_));
         let revision = self.fence.view().revision + 1;
+        let retry_count =
+            (session.attempt.as_ref()).map_or(0, |previous| previous.retry_count.saturating_add(1));
         session.attempt = Some(Attempt {
             live,
             placements,
@@ -131,6 +163,8 @@ impl Coordinator {
             runnable_since: None,
             is_executed: false,
             stall_count: self.stall_timer.stall_count,
+            retry_count,
+            backoff_end: self.now + compute_backoff(retry_count),
         });
         Ok(forwarded.map(|forwarded| *forwarded))
     }

@@ -180,6 +180,7 @@ impl Machine for Coordinator {
     fn poll_timeout(&self) -> Option<Timestamp> {
         let deadlines = [
             self.stall_timer.next_check,
+            self.find_backoff_end(),
             self.queries.poll_timeout(),
             self.waiters.first().map(|waiter| waiter.deadline),
         ];

@@ -27,6 +27,10 @@ pub(crate) struct Attempt {
     /// The number of consecutive stalls before the attempt started. Later ones do not extend its
     /// timeout, or the retries of a child could postpone the retry of its parent indefinitely.
     pub(crate) stall_count: u32,
+    /// The number of earlier attempts of the session.
+    pub(crate) retry_count: u32,
+    /// Until then, an unusable shard does not cause another retry.
+    pub(crate) backoff_end: Timestamp,
 }
 
 pub(crate) struct Session {
