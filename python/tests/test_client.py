@@ -190,6 +190,17 @@ def test_result_stream_resumes_across_a_coordinator_restart(start_cluster, dense
     dense.assert_results(take_results(writer.stream_results(1), 8), range(1, 9))
 
 
+def test_clients_reconnect_after_each_of_many_restarts(start_cluster, dense):
+    cluster = start_cluster()
+    writer, results = cluster.open_client(), cluster.open_client(role="query").stream_results(1)
+    with ThreadPoolExecutor() as executor:
+        for block in dense.blocks[:15]:
+            streamed = executor.submit(next, results)
+            cluster.kill_node("coordinator-0")
+            cluster.start_node("coordinator-0")
+            assert writer.submit_block(block) == streamed.result()
+
+
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 def test_submitter_and_stream_follow_a_standby_that_takes_over(start_cluster, dense, fault):
     cluster = start_cluster(REPLICATED)

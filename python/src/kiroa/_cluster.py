@@ -23,6 +23,8 @@ _CHANNEL_OPTIONS = (
     ("grpc.http2.max_pings_without_data", 0),
     # The client retries by itself, so gRPC need not retain each request.
     ("grpc.enable_retries", 0),
+    # Like the `kiroa` program, connect directly even if `https_proxy` is set.
+    ("grpc.enable_http_proxy", 0),
 )
 
 
