@@ -24,13 +24,17 @@ pub(crate) trait Kernel: Sync {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Backend, SignedMessage, derive_test_keys, kernel::MAX_BATCH_SIZE, sign_messages};
+    use crate::{
+        Backend, SignedMessage, derive_test_keys, kernel::MAX_BATCH_SIZE, search::GroupVerdict,
+        sign_messages,
+    };
 
     /// The search hides a group that fails wrongly, so the verdict tests cannot detect one.
     #[test]
     fn exactly_the_group_with_the_invalid_signature_fails() {
+        // Some keys repeat within a group.
         let seeds: Vec<_> = (0..MAX_BATCH_SIZE)
-            .map(|index| blake3::hash(&index.to_le_bytes()).into())
+            .map(|index| blake3::hash(&(index.pow(2) % 1009).to_le_bytes()).into())
             .collect();
         let keys = derive_test_keys(&seeds);
         let message: [&[u8]; 2] = [b"valid", b""];
@@ -51,18 +55,18 @@ mod tests {
             let mut batch = backend
                 .get_kernel()
                 .decode_batch(&items, &mut [false; MAX_BATCH_SIZE]);
-            for group_size in [8, 24, 56, 152, 320, 680, 2040] {
-                let mut groups: Vec<_> = (0..MAX_BATCH_SIZE)
+            for group_size in [8, 24, 56, 152, 320, 680, 2040, 2048] {
+                let groups: Vec<_> = (0..MAX_BATCH_SIZE)
                     .step_by(group_size)
                     .map(|start| start..MAX_BATCH_SIZE.min(start + group_size))
                     .collect();
-                let results = batch.test_groups(&groups);
-                assert_eq!(
-                    results.iter().position(|is_valid| !is_valid),
-                    Some(groups.len() - 1)
-                );
-                groups.pop();
-                assert!(!batch.test_groups(&groups).contains(&false));
+                let mut expected = vec![GroupVerdict::Valid; groups.len()];
+                expected[groups.len() - 1] = if backend == Backend::PORTABLE {
+                    GroupVerdict::Invalid
+                } else {
+                    GroupVerdict::OneInvalid(MAX_BATCH_SIZE - 1)
+                };
+                assert_eq!(batch.test_groups(&groups), expected, "{backend:?}");
             }
         }
     }

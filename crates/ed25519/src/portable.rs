@@ -11,8 +11,8 @@ use sha2::{Digest, Sha512};
 use crate::{
     SignedMessage,
     kernel::Kernel,
-    search::Batch,
-    weights::{derive_weights, has_canonical_response, sum_responses},
+    search::{Batch, GroupVerdict},
+    weights::{Weighting, derive_weights, has_canonical_response, sum_responses},
 };
 
 pub(crate) struct PortableKernel;
@@ -95,7 +95,11 @@ impl<'a> PortableBatch<'a> {
 
     fn test_group(&self, group: Range<usize>) -> bool {
         let weights = &self.weights[group.clone()];
-        let mut scalars = vec![-sum_responses(&self.items[group.clone()], weights)];
+        let mut scalars = vec![-sum_responses(
+            &self.items[group.clone()],
+            weights,
+            Weighting::Plain,
+        )];
         let mut points = vec![ED25519_BASEPOINT_POINT];
         for (equation, weight) in self.equations[group].iter().zip(weights) {
             if let Some(equation) = equation {
@@ -109,10 +113,16 @@ impl<'a> PortableBatch<'a> {
 }
 
 impl Batch for PortableBatch<'_> {
-    fn test_groups(&mut self, groups: &[Range<usize>]) -> Vec<bool> {
+    fn test_groups(&mut self, groups: &[Range<usize>]) -> Vec<GroupVerdict> {
         groups
             .iter()
-            .map(|group| self.test_group(group.clone()))
+            .map(|group| {
+                if self.test_group(group.clone()) {
+                    GroupVerdict::Valid
+                } else {
+                    GroupVerdict::Invalid
+                }
+            })
             .collect()
     }
 

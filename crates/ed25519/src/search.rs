@@ -11,10 +11,21 @@ const PART_COUNT: usize = 8;
 /// Below this size, a group test costs more than it saves.
 pub(crate) const MIN_GROUP_SIZE: usize = 2 * LANE_COUNT;
 
+/// What the test of a group proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum GroupVerdict {
+    Valid,
+    /// The signature with this index in the batch is invalid, and the others are valid.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    OneInvalid(usize),
+    /// At least one signature is invalid.
+    Invalid,
+}
+
 /// Decoded signatures. Those that do not decode have weight 0 and do not affect a group.
 pub(crate) trait Batch {
-    /// Returns, for each of `groups`, whether the weighted sum of its equations holds.
-    fn test_groups(&mut self, groups: &[Range<usize>]) -> Vec<bool>;
+    /// Tests the weighted sum of the equations of each of `groups`.
+    fn test_groups(&mut self, groups: &[Range<usize>]) -> Vec<GroupVerdict>;
 
     /// Clears the verdict of each signature in `range` whose own equation does not hold.
     fn test_signatures(&self, range: Range<usize>, verdicts: &mut [bool]);
@@ -45,18 +56,17 @@ pub(crate) fn find_invalid_signatures(
     while !groups.is_empty() {
         let results = batch.test_groups(&groups);
         let mut parts = Vec::new();
-        for (group, _) in groups
-            .into_iter()
-            .zip(results)
-            .filter(|(_, is_valid)| !is_valid)
-        {
-            if group.len() <= MAX_UNDIVIDED_SIZE {
-                batch.test_signatures(group, verdicts);
-            } else {
-                parts.extend(divide_range(
-                    group.clone(),
-                    group.len().div_ceil(PART_COUNT),
-                ));
+        for (group, result) in groups.into_iter().zip(results) {
+            match result {
+                GroupVerdict::Valid => {}
+                GroupVerdict::OneInvalid(index) => verdicts[index] = false,
+                GroupVerdict::Invalid if group.len() <= MAX_UNDIVIDED_SIZE => {
+                    batch.test_signatures(group, verdicts)
+                }
+                GroupVerdict::Invalid => {
+                    let part_size = group.len().div_ceil(PART_COUNT);
+                    parts.extend(divide_range(group, part_size));
+                }
             }
         }
         groups = parts;

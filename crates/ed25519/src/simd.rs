@@ -20,6 +20,7 @@ mod field;
 mod multiscalar;
 mod point;
 mod sha512;
+mod terms;
 mod vector;
 
 use std::marker::PhantomData;

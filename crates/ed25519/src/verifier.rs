@@ -5,9 +5,11 @@ use std::cell::RefCell;
 use crate::{Backend, kernel::MAX_BATCH_SIZE, search::find_invalid_signatures};
 
 /// Above this failure rate, group tests cost more than they save.
-const MAX_GROUP_TEST_RATE: f64 = 0.02;
+const MAX_GROUP_TEST_RATE: f64 = 0.04;
 /// The failure rate is estimated over about this many recent signatures.
-const RATE_WINDOW_SIZE: f64 = 4096.0;
+const RATE_WINDOW_SIZE: f64 = 8192.0;
+/// A batch with this many failures is evidence by itself for the rate of the next one.
+const BURST_FAILURE_COUNT: usize = 8;
 
 /// One signature to verify.
 #[derive(Clone, Copy, Debug)]
@@ -57,12 +59,13 @@ fn verify_batch(
     decoded_count - count_valid(verdicts)
 }
 
-/// Fits the best measured sizes: about 200 at a rate of 0.1%, and 32 at 1%.
+/// Fits the sizes at which the slowest chunk of a block was fastest: about 100 at a rate of 0.1%,
+/// and 32 at 1%.
 fn choose_group_size(failure_rate: f64) -> usize {
     if failure_rate > MAX_GROUP_TEST_RATE {
         1
     } else {
-        (12.0 + 0.2 / failure_rate) as usize
+        (3.4 / failure_rate.sqrt()) as usize
     }
 }
 
@@ -73,6 +76,8 @@ pub struct Verifier {
     backend: Backend,
     fixed_group_size: Option<usize>,
     failure_rate: f64,
+    /// The failure rate of the last batch if that was a burst, or else 0.
+    burst_rate: f64,
 }
 
 impl Verifier {
@@ -81,7 +86,8 @@ impl Verifier {
         Self {
             backend,
             fixed_group_size: None,
-            failure_rate: 0.001,
+            failure_rate: 0.0,
+            burst_rate: 0.0,
         }
     }
 
@@ -108,10 +114,12 @@ impl Verifier {
         {
             let group_size = self
                 .fixed_group_size
-                .unwrap_or(choose_group_size(self.failure_rate));
+                .unwrap_or(choose_group_size(self.failure_rate.max(self.burst_rate)));
             let failure_count = verify_batch(self.backend, items, group_size, verdicts);
             self.failure_rate = (self.failure_rate * RATE_WINDOW_SIZE + failure_count as f64)
                 / (RATE_WINDOW_SIZE + items.len() as f64);
+            let is_burst = failure_count >= BURST_FAILURE_COUNT;
+            self.burst_rate = f64::from(is_burst) * failure_count as f64 / items.len() as f64;
         }
         verdicts
     }

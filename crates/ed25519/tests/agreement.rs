@@ -251,6 +251,55 @@ fn errors_that_cancel_in_an_unweighted_sum_are_found() {
     assert_eq!(check_cases(&cases), 198);
 }
 
+/// Errors `e` and `-2e` at offsets 2 and 1 cancel in an unweighted sum by offset, and equal errors
+/// at offsets 10 and 12 imitate one at offset 11.
+#[test]
+fn errors_that_imitate_one_invalid_signature_are_found() {
+    for errors in [
+        [(2, Scalar::ONE), (1, -Scalar::from(2u8))],
+        [(10, Scalar::ONE), (12, Scalar::ONE)],
+    ] {
+        let mut cases = generate_valid_cases(&mut ChaCha8Rng::seed_from_u64(7), 100);
+        for (index, error) in errors {
+            cases[index].add_to_response(error);
+        }
+        assert_eq!(check_cases(&cases), 98);
+    }
+}
+
+#[test]
+fn repeated_keys_get_a_verdict_for_each_signature() {
+    let mut rng = ChaCha8Rng::seed_from_u64(8);
+    for (key_count, count, rate) in [
+        (1, 2048, 0.001),
+        (3, 500, 0.02),
+        (50, 700, 0.005),
+        (9, 90, 0.3),
+    ] {
+        let secrets: Vec<_> = (0..key_count)
+            .map(|_| {
+                (
+                    Scalar::from_bytes_mod_order(rng.random()),
+                    EIGHT_TORSION[rng.random_range(0..8)],
+                )
+            })
+            .collect();
+        let (mut cases, mut valid_count) = (Vec::new(), count);
+        for _ in 0..count {
+            let (scalar, torsion) = secrets[rng.random_range(0..key_count)];
+            let nonce = Scalar::from_bytes_mod_order(rng.random());
+            let public_key = (EdwardsPoint::mul_base(&scalar) + torsion).compress().0;
+            let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
+            let case = cases.push_mut(sign_encodings(scalar, public_key, nonce, commitment));
+            if rng.random_bool(rate) {
+                corrupt_case(&mut rng, case);
+                valid_count -= 1;
+            }
+        }
+        assert_eq!(check_cases(&cases), valid_count);
+    }
+}
+
 #[test]
 fn one_invalid_signature_is_found_at_every_index() {
     let cases = generate_valid_cases(&mut ChaCha8Rng::seed_from_u64(5), 333);

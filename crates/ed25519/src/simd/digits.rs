@@ -2,7 +2,7 @@
 
 use super::vector::{MAX_LANE_COUNT, Vector, extract_words};
 
-/// An upper bound on the bit length of a reduced scalar.
+/// The bit length of a reduced scalar. [`DigitCodec`] has room for 1.5 times its range.
 pub(super) const SCALAR_BITS: u32 = 253;
 
 /// Reads scalars as signed digits from -2^(window_bits - 1) to 2^(window_bits - 1) - 1.

@@ -5,72 +5,58 @@
 //! magnitude down, and saves the sum at the end of each list. The saved sums total the window's
 //! result. Buckets are never gathered or scattered, and each costs one addition instead of two.
 
-use std::ops::Range;
-
 use super::{
     digits::{BiasedScalar, DigitCodec, SCALAR_BITS},
     field::Field,
     point::{Addend, Point},
+    terms::{GroupTerms, Term},
     vector::MAX_LANE_COUNT,
 };
-use crate::{kernel::MAX_BATCH_SIZE, weights::WEIGHT_BITS};
+use crate::kernel::MAX_BATCH_SIZE;
 
 const MAX_WINDOW_BITS: u32 = 9;
 const MAX_LIST_COUNT: usize = (1 << (MAX_WINDOW_BITS - 1)) + 1;
 /// The cost of adding a saved sum, in tenths of the cost of adding a term.
 const SAVED_SUM_COST: usize = 17;
 
-/// A term's index times 2, plus 1 if its digit is negative.
+/// A term's point times 2, plus 1 if its digit is negative.
 type Link = u16;
 const END_OF_LIST: Link = Link::MAX;
 const _: () = assert!(4 * MAX_BATCH_SIZE < END_OF_LIST as usize);
-
-/// The terms of a batch. Signature `index` has term `2 * index`, its public key with a full scalar,
-/// and term `2 * index + 1`, its commitment with a weight.
-pub(super) struct Terms<F: Field> {
-    pub(super) points: Vec<F::AddendRow>,
-    pub(super) scalars: Vec<[u64; 4]>,
-}
 
 /// The lists of one task.
 #[derive(Clone)]
 struct TermLists {
     /// The first link for each magnitude.
     heads: [Link; MAX_LIST_COUNT],
-    /// The link that follows each term.
+    /// The link that follows each point.
     successors: Vec<Link>,
 }
 
 impl TermLists {
-    /// Links every `stride`-th of `terms` by its digit in `window`.
-    fn link_terms(
-        &mut self,
-        codec: DigitCodec,
-        scalars: &[BiasedScalar],
-        terms: Range<usize>,
-        stride: usize,
-        window: usize,
-    ) {
+    /// Links `terms` by their digits in `window`.
+    fn link_terms(&mut self, codec: DigitCodec, terms: &[Term<BiasedScalar>], window: usize) {
         self.heads[..=codec.get_max_magnitude()].fill(END_OF_LIST);
-        let entries = scalars[terms.clone()]
-            .iter()
-            .zip(&mut self.successors[terms.clone()])
-            .zip(terms);
-        for ((scalar, successor), term) in entries.step_by(stride) {
-            let digit = codec.get_digit(scalar, window);
-            let link = (2 * term) as Link | Link::from(digit < 0);
-            *successor = std::mem::replace(&mut self.heads[digit.unsigned_abs() as usize], link);
+        let successors = &mut self.successors[..];
+        for term in terms {
+            let digit = codec.get_digit(&term.scalar, window);
+            let link = (2 * term.point) | Link::from(digit < 0);
+            let head = &mut self.heads[digit.unsigned_abs() as usize];
+            successors[usize::from(term.point)] = std::mem::replace(head, link);
         }
     }
 }
 
-/// Returns the window width with the fewest additions for a group of `signature_count`.
-fn choose_window_bits(signature_count: usize) -> u32 {
-    let estimate_cost = |window_bits: &u32| {
+/// Returns the window width with the fewest additions for `groups`.
+fn choose_window_bits(groups: &[GroupTerms], weight_bits: u32) -> u32 {
+    let estimate_cost = |window_bits: &u32| -> usize {
         let codec = DigitCodec::new(*window_bits);
-        let window_count = codec.count_windows(SCALAR_BITS);
-        10 * signature_count * (window_count + codec.count_windows(WEIGHT_BITS))
-            + SAVED_SUM_COST * window_count * codec.get_max_magnitude()
+        let saved_sums_cost = SAVED_SUM_COST * codec.get_max_magnitude();
+        let estimate_group_cost = |group: &GroupTerms| {
+            (10 * group.keys.len() + saved_sums_cost) * codec.count_windows(SCALAR_BITS)
+                + 10 * group.commitments.len() * codec.count_windows(weight_bits)
+        };
+        groups.iter().map(estimate_group_cost).sum()
     };
     (3..=MAX_WINDOW_BITS)
         .min_by_key(estimate_cost)
@@ -86,7 +72,7 @@ fn run_tasks<F: Field>(
     F::call_with_features(
         #[inline(always)]
         || {
-            // A finished or unused lane keeps adding term 0, and its sum is no longer saved.
+            // A finished or unused lane keeps adding point 0, and its sum is no longer saved.
             let (mut links, mut magnitudes) =
                 ([0; MAX_LANE_COUNT], [saved_sums.len(); MAX_LANE_COUNT]);
             let (mut active_mask, mut ended_mask) = (0u8, 0u8);
@@ -136,34 +122,36 @@ fn run_tasks<F: Field>(
     )
 }
 
-/// Returns the results of the tasks from `first_task` on; `results` has one task in each lane.
+/// Returns the sum of each of `groups`, one group in each lane. They are of about equal size, and
+/// there is at least one. The scalars of their commitments have at most `weight_bits`.
 #[inline(always)]
-fn load_results<F: Field>(results: &[Point<F>], first_task: usize) -> Point<F> {
-    let low = &results[first_task / F::LANE_COUNT];
-    let high = results.get(first_task / F::LANE_COUNT + 1).unwrap_or(low);
-    Point::extract_lanes(low, high, first_task % F::LANE_COUNT)
-}
-
-/// Returns the sum of the terms of each of `groups`, one group in each lane. `groups` are
-/// ranges of signatures, of about equal size, and there is at least one.
-#[inline(always)]
-pub(super) fn sum_groups<F: Field>(terms: &Terms<F>, groups: &[Range<usize>]) -> Vec<Point<F>> {
-    let window_bits =
-        choose_window_bits(groups.iter().map(Range::len).sum::<usize>() / groups.len());
+pub(super) fn sum_groups<F: Field>(
+    points: &[F::AddendRow],
+    groups: &[GroupTerms],
+    weight_bits: u32,
+) -> Vec<Point<F>> {
+    let window_bits = choose_window_bits(groups, weight_bits);
     let codec = DigitCodec::new(window_bits);
-    let mut scalars = vec![[0; 40]; terms.scalars.len()];
-    for term in groups
-        .iter()
-        .flat_map(|group| 2 * group.start..2 * group.end)
-    {
-        scalars[term] = codec.add_bias(&terms.scalars[term]);
-    }
+    let bias_term = |term: &Term| Term {
+        point: term.point,
+        scalar: codec.add_bias(&term.scalar),
+    };
+    let biased_terms: Vec<Vec<_>> = (groups.iter())
+        .map(|group| {
+            group
+                .keys
+                .iter()
+                .chain(&group.commitments)
+                .map(bias_term)
+                .collect()
+        })
+        .collect();
     let window_count = codec.count_windows(SCALAR_BITS);
     let task_count = window_count * groups.len();
     let mut lists = vec![
         TermLists {
             heads: [END_OF_LIST; MAX_LIST_COUNT],
-            successors: vec![END_OF_LIST; scalars.len()]
+            successors: vec![END_OF_LIST; points.len()]
         };
         F::LANE_COUNT
     ];
@@ -172,30 +160,26 @@ pub(super) fn sum_groups<F: Field>(terms: &Terms<F>, groups: &[Range<usize>]) ->
     for first_task in (0..task_count).step_by(F::LANE_COUNT) {
         let lists = &mut lists[..(task_count - first_task).min(F::LANE_COUNT)];
         for (task, lists) in (first_task..).zip(lists.iter_mut()) {
-            let (window, group) = (task / groups.len(), &groups[task % groups.len()]);
-            // The weights have no digit in the upper windows.
-            let stride = if window < codec.count_windows(WEIGHT_BITS) {
-                1
-            } else {
-                2
-            };
-            lists.link_terms(
-                codec,
-                &scalars,
-                2 * group.start..2 * group.end,
-                stride,
-                window,
-            );
+            let (window, group) = (task / groups.len(), task % groups.len());
+            let mut terms = &biased_terms[group][..];
+            if window >= codec.count_windows(weight_bits) {
+                terms = &terms[..groups[group].keys.len()];
+            }
+            lists.link_terms(codec, terms, window);
         }
-        results.push(run_tasks(&terms.points, lists, &mut saved_sums));
+        results.push(run_tasks(points, lists, &mut saved_sums));
     }
     let mut sums = Vec::with_capacity(groups.len().div_ceil(F::LANE_COUNT));
     for first_group in (0..groups.len()).step_by(F::LANE_COUNT) {
-        let get_first_task = |window: usize| window * groups.len() + first_group;
-        let mut sum = load_results(&results, get_first_task(window_count - 1));
+        let get_task = |window: usize, lane: usize| {
+            window * groups.len() + (first_group + lane).min(groups.len() - 1)
+        };
+        let mut sum = Point::gather_lanes(&results, |lane| get_task(window_count - 1, lane));
         for window in (0..window_count - 1).rev() {
             sum.multiply_by_power_of_two(window_bits);
-            sum.add(&load_results(&results, get_first_task(window)));
+            sum.add(&Point::gather_lanes(&results, |lane| {
+                get_task(window, lane)
+            }));
         }
         sums.push(sum);
     }

@@ -269,23 +269,19 @@ impl<F: Field> Point<F> {
         }
     }
 
-    /// Returns the lanes from `offset` on of the concatenation of `low` and `high`.
+    /// Returns the point whose lane `lane` is entry `get_index(lane)` of all lanes of `points`.
     #[inline(always)]
-    pub(super) fn extract_lanes(low: &Self, high: &Self, offset: usize) -> Self {
-        let mut point = *low;
-        let (targets, sources) = (point.get_coordinates_mut(), high.get_coordinates());
-        for coordinate in 0..4 {
-            for index in 0..F::Limbs::LENGTH {
-                let target = &mut targets[coordinate][index];
-                let (low, high) = (*target, &sources[coordinate][index]);
-                *target = F::Vector::from_lanes(|lane| {
-                    let source = if offset + lane < F::LANE_COUNT {
-                        &low
-                    } else {
-                        high
-                    };
-                    source.get_lanes()[(offset + lane) % F::LANE_COUNT]
-                });
+    pub(super) fn gather_lanes(points: &[Self], get_index: impl Fn(usize) -> usize) -> Self {
+        let mut point = points[0];
+        let targets = point.get_coordinates_mut();
+        for lane in 0..F::LANE_COUNT {
+            let source_index = get_index(lane);
+            let sources = points[source_index / F::LANE_COUNT].get_coordinates();
+            for coordinate in 0..4 {
+                for index in 0..F::Limbs::LENGTH {
+                    targets[coordinate][index].get_lanes_mut()[lane] =
+                        sources[coordinate][index].get_lanes()[source_index % F::LANE_COUNT];
+                }
             }
         }
         point
