@@ -19,6 +19,8 @@ RestartSec=200ms
 # Status 78 is a start-up error that a restart cannot fix.
 RestartPreventExitStatus=78
 LimitNOFILE=65536
+# Permits threads.realtime_priority up to 9.
+LimitRTPRIO=10
 NoNewPrivileges=yes
 ProtectSystem=strict
 ReadWritePaths=/var/lib/kiroa/data

@@ -37,6 +37,16 @@ pub enum NodeError {
     /// The operating system refused a thread or file descriptor.
     #[error("cannot allocate a thread or file descriptor: {0}")]
     Resource(io::Error),
+    /// The operating system refused the priority that `threads.realtime_priority` implies.
+    #[error(
+        "threads.realtime_priority needs CAP_SYS_NICE or an RLIMIT_RTPRIO of {priority}: {cause}"
+    )]
+    Realtime {
+        /// The priority of the I/O threads.
+        priority: u8,
+        /// The operating system's error.
+        cause: io::Error,
+    },
     /// The state machine stopped the node.
     #[error("{0}")]
     Stopped(Box<dyn Error + Send + Sync>),

@@ -11,6 +11,7 @@ mod error;
 mod node;
 mod pool;
 mod pools;
+mod priority;
 mod settings;
 mod supervisor;
 mod telemetry;

@@ -28,6 +28,7 @@ use crate::{
     driver::{Driver, Resources, StopCause},
     get_storage_identity,
     pools::Pools,
+    priority::Priority,
     settings::Settings,
     telemetry::Telemetry,
 };
@@ -96,11 +97,12 @@ struct Executor {
 }
 
 impl Executor {
-    fn start(name: &str, thread_count: usize) -> Result<Self, NodeError> {
+    fn start(name: &str, thread_count: usize, priority: Priority) -> Result<Self, NodeError> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder
             .worker_threads(thread_count)
             .thread_name(name)
+            .on_thread_start(move || priority.apply_to_thread())
             .enable_all();
         let runtime = builder.build().map_err(NodeError::Resource)?;
         Ok(Self {
@@ -155,18 +157,27 @@ impl Node {
             &config.list_host_nodes(&address.host),
             core_count,
         );
+        let io_priority = threads.get_io_priority();
+        if let Priority::Realtime(priority) = io_priority {
+            (io_priority.check_permission())
+                .map_err(|cause| NodeError::Realtime { priority, cause })?;
+        }
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
-        let io_runtime = Executor::start("io", threads.io_count)?;
+        let io_runtime = Executor::start("io", threads.io_count, io_priority)?;
         let io_handle = io_runtime.handle.clone();
         let _context = io_handle.enter();
         let listener = bind_listener(address.get_listen_address())?;
         let incarnation = rand::random();
         let (stop_sender, stop_receiver) = mpsc::channel();
         let is_coordinator = matches!(node, NodeId::Coordinator(_));
-        let api_runtime =
-            Executor::start("api", if is_coordinator { core_count.min(3) } else { 1 })?;
-        let upload_runtime =
-            (is_coordinator.then(|| Executor::start("upload", core_count.min(2)))).transpose()?;
+        let api_runtime = Executor::start(
+            "api",
+            if is_coordinator { core_count.min(3) } else { 1 },
+            Priority::Urgent,
+        )?;
+        let upload_runtime = (is_coordinator
+            .then(|| Executor::start("upload", core_count.min(2), io_priority)))
+        .transpose()?;
         let resources = Resources {
             transport: Transport::new(config.topology, node, options.faults)
                 .map_err(NodeError::Resource)?,

@@ -4,18 +4,19 @@
 //! that waits in `join` steals other work, so a whole job there could block on a lock that its own
 //! thread holds, or delay a short job behind a long one.
 
-use std::{io, time::Duration};
+use std::io;
 
 use kiroa_protocol::{JobClass, Metrics};
 use kiroa_types::NodeId;
 
-use crate::pool::{Pool, Task, Worker};
+use crate::{
+    pool::{Pool, Task},
+    priority::Priority,
+};
 
 /// Lets a query or a transfer proceed beside a checkpoint step or a load.
 const STATE_BACKGROUND_JOB_COUNT: usize = 3;
 const LOG_THREAD_COUNT: usize = 2;
-/// Linux 6.12 and later let a waking thread preempt one that has a longer time slice.
-const LOW_PRIORITY_SLICE: Duration = Duration::from_millis(20);
 
 /// The `[tuning.threads]` table. A count of 0 is derived from the cores and the host's nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +27,12 @@ pub(crate) struct ThreadOptions {
     pub(crate) background_count: usize,
     pub(crate) bulk_nice: u8,
     pub(crate) background_nice: u8,
+    /// If not 0, critical jobs run under `SCHED_FIFO` at this priority, and I/O threads one above.
+    /// On a host whose cores are busy it takes a quarter off the commit latency, because the kernel
+    /// then always finds them a core. It is off because it needs `RLIMIT_RTPRIO` or `CAP_SYS_NICE`
+    /// and lets a node starve other programs. Turn it on where the node outranks everything else on
+    /// its host. See journal/scheduling.md.
+    pub(crate) realtime_priority: u8,
 }
 
 impl Default for ThreadOptions {
@@ -37,11 +44,27 @@ impl Default for ThreadOptions {
             background_count: 0,
             bulk_nice: 5,
             background_nice: 10,
+            realtime_priority: 0,
         }
     }
 }
 
 impl ThreadOptions {
+    fn get_critical_priority(self) -> Priority {
+        match self.realtime_priority {
+            0 => Priority::Urgent,
+            priority => Priority::Realtime(priority),
+        }
+    }
+
+    /// Returns the priority of the threads that serve sockets.
+    pub(crate) fn get_io_priority(self) -> Priority {
+        match self.get_critical_priority() {
+            Priority::Realtime(priority) => Priority::Realtime(priority + 1),
+            priority => priority,
+        }
+    }
+
     /// Replaces each count of 0. The roles peak at different times in a block, so each role
     /// divides all `core_count` cores among its own nodes in `host_nodes`.
     pub(crate) fn resolve_counts(
@@ -74,26 +97,13 @@ impl ThreadOptions {
     }
 }
 
-/// Lowers the priority of the calling thread.
-fn lower_priority(nice: u8) {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + i32::from(nice),
-        sched_priority: 0,
-        sched_runtime: LOW_PRIORITY_SLICE.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads `attributes`, whose size is stated in its first field.
-    if nice > 0 && unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) } != 0 {
-        tracing::warn!(error = %io::Error::last_os_error(), "cannot lower a thread's priority");
-    }
-}
-
-fn run_tasks(worker: Worker) {
-    worker.for_each(|task| task());
+fn add_threads(pool: &Pool, name: &str, count: usize, priority: Priority) -> io::Result<()> {
+    (0..count).try_for_each(|index| {
+        pool.add_thread(format!("{name}-{index}"), move |worker| {
+            priority.apply_to_thread();
+            worker.for_each(|task| task());
+        })
+    })
 }
 
 #[derive(Default)]
@@ -106,37 +116,38 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub(crate) fn start(node: NodeId, options: ThreadOptions) -> io::Result<Self> {
+        let critical = options.get_critical_priority();
         // The call fails only if the embedding program has configured the global pool itself.
         let _ = rayon::ThreadPoolBuilder::new()
             .num_threads(options.critical_count)
             .thread_name(|index| format!("rayon-{index}"))
+            .start_handler(move |_| critical.apply_to_thread())
             .build_global();
         let pools = Self::default();
-        for index in 0..options.critical_count.max(2) {
-            pools
-                .critical
-                .add_thread(format!("critical-{index}"), run_tasks)?;
-        }
-        for index in 0..options.bulk_count {
-            pools
-                .bulk
-                .add_thread(format!("bulk-{index}"), move |worker| {
-                    lower_priority(options.bulk_nice);
-                    run_tasks(worker);
-                })?;
-        }
+        add_threads(
+            &pools.critical,
+            "critical",
+            options.critical_count.max(2),
+            critical,
+        )?;
+        add_threads(
+            &pools.bulk,
+            "bulk",
+            options.bulk_count,
+            Priority::Deferrable(options.bulk_nice),
+        )?;
         let (log_count, background_count) = match node {
             NodeId::State { .. } => (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT),
             _ => (1, 1),
         };
-        for index in 0..log_count {
-            pools.log.add_thread(format!("log-{index}"), run_tasks)?;
-        }
+        add_threads(&pools.log, "log", log_count, critical)?;
         for index in 0..background_count {
             let rayon_pool = rayon::ThreadPoolBuilder::new()
                 .num_threads(options.background_count)
                 .thread_name(move |_| format!("background-{index}"))
-                .start_handler(move |_| lower_priority(options.background_nice))
+                .start_handler(move |_| {
+                    Priority::Deferrable(options.background_nice).apply_to_thread()
+                })
                 .build()
                 .map_err(io::Error::other)?;
             pools

@@ -1,0 +1,80 @@
+//! The scheduling policy of each kind of thread (journal/scheduling.md).
+
+use std::{io, thread, time::Duration};
+
+/// Linux 6.12 and later let a waking thread preempt one that has a longer time slice. I/O threads
+/// and critical jobs have the same slice, so neither delays the other for longer than this.
+const URGENT_SLICE: Duration = Duration::from_millis(1);
+const DEFERRABLE_SLICE: Duration = Duration::from_millis(20);
+
+/// How a thread competes for a core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Preempts `Deferrable` threads when it wakes.
+    Urgent,
+    /// `SCHED_FIFO` at this priority.
+    Realtime(u8),
+    /// Runs with this added niceness.
+    Deferrable(u8),
+}
+
+impl Priority {
+    fn set_attributes(self) -> io::Result<()> {
+        let nice = rustix::process::getpriority_process(None)?;
+        let (policy, added_nice, realtime_priority, slice) = match self {
+            Self::Urgent => (libc::SCHED_OTHER, 0, 0, URGENT_SLICE),
+            Self::Realtime(priority) => (libc::SCHED_FIFO, 0, priority, Duration::ZERO),
+            Self::Deferrable(added_nice) => (libc::SCHED_OTHER, added_nice, 0, DEFERRABLE_SLICE),
+        };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: policy as u32,
+            sched_flags: 0,
+            sched_nice: nice + i32::from(added_nice),
+            sched_priority: realtime_priority.into(),
+            sched_runtime: slice.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads `attributes`, whose size is stated in its first field.
+        match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    /// Applies the priority to the calling thread and to the threads that it later creates.
+    pub(crate) fn apply_to_thread(self) {
+        if let Err(error) = self.set_attributes() {
+            tracing::debug!(priority = ?self, %error, "cannot set a thread's priority");
+        }
+    }
+
+    /// Fails if this process may not give a thread the priority.
+    pub(crate) fn check_permission(self) -> io::Result<()> {
+        let probe = thread::Builder::new().spawn(move || self.set_attributes())?;
+        probe.join().expect("`set_attributes` does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferrable_priority_affects_only_its_thread() {
+        let get_nice = || rustix::process::getpriority_process(None).unwrap();
+        let initial = get_nice();
+        let lower_priority = move || {
+            Priority::Deferrable(3).set_attributes().unwrap();
+            get_nice()
+        };
+        let lowered = thread::spawn(lower_priority).join().unwrap();
+        assert_eq!((lowered, get_nice()), ((initial + 3).min(19), initial));
+    }
+
+    #[test]
+    fn priority_that_the_kernel_refuses_fails_the_check() {
+        assert!(Priority::Realtime(u8::MAX).check_permission().is_err());
+    }
+}
