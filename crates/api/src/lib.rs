@@ -25,5 +25,5 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 pub const MAX_MESSAGE_BYTES: usize = kiroa_types::limits::MAX_BLOCK_BYTES + (1 << 20);
 /// HTTP/2 stream and connection window, large enough that a usual block never waits for credit.
 pub const HTTP2_WINDOW_BYTES: u32 = 32 << 20;
-/// Maximum HTTP/2 frame size.
-pub const HTTP2_FRAME_BYTES: u32 = 1 << 20;
+/// Maximum HTTP/2 frame size. A coordinator sees an arriving block in steps of this size.
+pub const HTTP2_FRAME_BYTES: u32 = 128 << 10;

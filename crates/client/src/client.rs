@@ -27,6 +27,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Pings detect a peer that vanished without a TCP reset.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Ciphertext that rustls accumulates for one `writev`: a whole HTTP/2 frame.
+const WRITE_BUFFER_BYTES: usize = 2 * HTTP2_FRAME_BYTES as usize;
 
 /// Settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +129,9 @@ fn create_channel(node: NodeId, address: NodeAddress, connector: TlsConnector) -
             let handshake = async {
                 let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
                 socket.set_nodelay(true)?;
-                connector.connect(get_server_name(node), socket).await
+                let mut stream = connector.connect(get_server_name(node), socket).await?;
+                (stream.get_mut().1).set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+                io::Result::Ok(stream)
             };
             let result = timeout(CONNECT_TIMEOUT, handshake).await;
             (result.map_err(io::Error::from).flatten())

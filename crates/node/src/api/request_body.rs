@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use axum::{body::Body, extract::Request};
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tonic::Status;
@@ -45,6 +45,9 @@ pub(super) struct MessageReader {
     chunks: axum::body::BodyDataStream,
     /// The unread part of the last chunk.
     chunk: Bytes,
+    /// The received part of the current message. Once the previous message is dropped, its memory
+    /// is reused, which saves a page fault for each 4 KiB.
+    buffer: BytesMut,
     max_message_bytes: usize,
 }
 
@@ -53,6 +56,7 @@ impl MessageReader {
         Self {
             chunks: body.into_data_stream(),
             chunk: Bytes::new(),
+            buffer: BytesMut::new(),
             max_message_bytes,
         }
     }
@@ -75,19 +79,20 @@ impl MessageReader {
         Ok(true)
     }
 
-    /// Appends at least one byte to `buffer`, without growing it beyond `byte_count`.
-    pub(super) async fn extend_buffer(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        byte_count: usize,
-    ) -> Result<(), Status> {
+    /// Waits for more of a message of `byte_count` bytes, and returns all that has arrived.
+    pub(super) async fn extend_message(&mut self, byte_count: usize) -> Result<&[u8], Status> {
         if !self.fill_chunk().await? {
             return Err(Status::internal("the request ends inside a message"));
         }
-        let length = self.chunk.len().min(byte_count - buffer.len());
-        buffer.extend_from_slice(&self.chunk[..length]);
+        let length = self.chunk.len().min(byte_count - self.buffer.len());
+        self.buffer.extend_from_slice(&self.chunk[..length]);
         self.chunk.advance(length);
-        Ok(())
+        Ok(&self.buffer)
+    }
+
+    /// Removes and returns the message if all its `byte_count` bytes have arrived.
+    pub(super) fn take_message(&mut self, byte_count: usize) -> Option<Bytes> {
+        (self.buffer.len() == byte_count).then(|| self.buffer.split().freeze())
     }
 
     /// Returns the size of the next message, or `None` at the end of the body.
@@ -95,18 +100,21 @@ impl MessageReader {
         if !self.fill_chunk().await? {
             return Ok(None);
         }
-        let mut header = Vec::with_capacity(HEADER_BYTES);
-        while header.len() < HEADER_BYTES {
-            self.extend_buffer(&mut header, HEADER_BYTES).await?;
-        }
-        let mut header = &header[..];
+        while self.extend_message(HEADER_BYTES).await?.len() < HEADER_BYTES {}
+        let header = &mut self.buffer;
         let limit = self.max_message_bytes;
         match (header.get_u8(), header.get_u32() as usize) {
             (1.., _) => Err(Status::unimplemented("compression is not supported")),
             (_, byte_count) if byte_count > limit => Err(Status::out_of_range(format!(
                 "the message is too large: {byte_count} bytes, above the limit of {limit}"
             ))),
-            (_, byte_count) => Ok(Some(byte_count)),
+            (_, byte_count) => {
+                // The margin lets the next header and a slightly larger message use this memory.
+                if !self.buffer.try_reclaim(byte_count) {
+                    self.buffer = BytesMut::with_capacity(byte_count + byte_count / 8);
+                }
+                Ok(Some(byte_count))
+            }
         }
     }
 }

@@ -218,18 +218,19 @@ impl Service<Coordinator> {
         let Some(byte_count) = reader.read_header().await? else {
             return Ok(None);
         };
-        let mut buffer = Vec::with_capacity(byte_count);
         let (mut upload, mut is_located) = (None, false);
-        while buffer.len() < byte_count {
-            reader.extend_buffer(&mut buffer, byte_count).await?;
-            if !is_located && let Some(range) = locate_block(&buffer) {
+        let bytes = loop {
+            if let Some(bytes) = reader.take_message(byte_count) {
+                break bytes;
+            }
+            let prefix = reader.extend_message(byte_count).await?;
+            if !is_located && let Some(range) = locate_block(prefix) {
                 (upload, is_located) = (Upload::new(range), true);
             }
             if let Some(current) = upload {
-                upload = current.process_prefix(&buffer, self).await;
+                upload = current.process_prefix(prefix, self).await;
             }
-        }
-        let bytes = Bytes::from(buffer);
+        };
         let mut message = T::decode(bytes.clone())
             .map_err(|error| encode_status(ApiError::InvalidRequest(error.to_string())))?;
         let decoded = message.take_block();
