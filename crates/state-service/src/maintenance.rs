@@ -60,7 +60,9 @@ impl LoadedState {
         let oldest = self.chain.find_committed_version(height);
         let oldest = oldest.filter(|_| height > maintenance.loaded_height);
         let store = self.chain.store.clone();
-        context.run_state_job(JobClass::Background, self.generation, move || {
+        // The job is short and takes locks that staging and hashing need, so it must not be preempted
+        // for long.
+        context.run_state_job(JobClass::Critical, self.generation, move || {
             store.prefault_growth();
             StateEvent::Pruned(oldest.map_or(Ok(()), |version| store.prune(version)))
         });

@@ -48,7 +48,11 @@ fn stalled_checkpoint_does_not_stall_commits() {
     cluster.nodes[0].deferred_classes = vec![JobClass::Background];
     cluster.commit_blocks(100);
     cluster.assert_current(0);
-    assert_eq!(cluster.nodes[0].deferred_jobs.len(), 2, "prune, checkpoint");
+    assert_eq!(
+        cluster.nodes[0].deferred_jobs.len(),
+        1,
+        "the checkpoint step"
+    );
 }
 
 #[test]
