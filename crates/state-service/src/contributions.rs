@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kiroa_protocol::{Contribution, RECEIPT_PARTITION, Stage, Tag, Timestamp};
-use kiroa_types::{AttemptId, StateVersion, UpdateList};
+use kiroa_trie::GroupedUpdates;
+use kiroa_types::{AttemptId, Partitioning, StateVersion};
 
 use crate::{Replica, jobs::Context};
 
@@ -13,10 +14,16 @@ const MAX_OUTPUT_BYTES: usize = 1 << 30;
 /// Bound on the number of complete outputs that wait for their base version.
 const MAX_COLLECTED_OUTPUTS: usize = 96;
 
+/// A contribution, prepared on arrival so that the last one leaves little to do.
+struct SliceOutput {
+    updates: GroupedUpdates,
+    receipts: Vec<(u32, Bytes)>,
+}
+
 /// The contributions of one attempt so far.
 #[derive(Default)]
 pub(crate) struct Contributions {
-    by_slice: BTreeMap<u16, Contribution>,
+    by_slice: BTreeMap<u16, SliceOutput>,
     byte_count: usize,
     is_complete: bool,
     /// When the other replicas were known to have committed the block.
@@ -37,7 +44,8 @@ impl Contributions {
         &mut self,
         contribution: Contribution,
         slice_count: u16,
-    ) -> Option<Vec<Contribution>> {
+        partitioning: Partitioning,
+    ) -> Option<Vec<SliceOutput>> {
         let receipt_bytes =
             (contribution.receipts.iter()).map(|run| size_of_val(run) + run.1.len());
         let byte_count = contribution.updates.as_bytes().len() + receipt_bytes.sum::<usize>();
@@ -48,7 +56,11 @@ impl Contributions {
             return None;
         }
         self.byte_count += byte_count;
-        self.by_slice.insert(contribution.slice, contribution);
+        let output = SliceOutput {
+            updates: GroupedUpdates::new(partitioning, &contribution.updates),
+            receipts: contribution.receipts,
+        };
+        self.by_slice.insert(contribution.slice, output);
         self.is_complete = self.by_slice.len() == usize::from(slice_count);
         self.is_complete
             .then(|| std::mem::take(&mut self.by_slice).into_values().collect())
@@ -56,7 +68,7 @@ impl Contributions {
 }
 
 /// Joins the receipt runs, or returns `None` unless they cover `receipt_count` bytes exactly once.
-fn assemble_receipts(contributions: &[Contribution], receipt_count: usize) -> Option<Bytes> {
+fn assemble_receipts(contributions: &[SliceOutput], receipt_count: usize) -> Option<Bytes> {
     let runs = contributions.iter().flat_map(|output| &output.receipts);
     let mut runs: Vec<_> = runs.filter(|(_, run)| !run.is_empty()).collect();
     runs.sort_unstable_by_key(|(first_index, _)| *first_index);
@@ -74,7 +86,7 @@ fn assemble_receipts(contributions: &[Contribution], receipt_count: usize) -> Op
 pub(crate) struct CollectedOutput {
     pub(crate) tag: Tag,
     /// `None` while a job resolves them.
-    pub(crate) updates: Option<Vec<UpdateList>>,
+    pub(crate) updates: Option<Vec<GroupedUpdates>>,
     pub(crate) receipts: Bytes,
     byte_count: usize,
 }
@@ -117,7 +129,8 @@ impl Replica {
             return;
         };
         let pending = &mut attempt_state.contributions;
-        let Some(contributions) = pending.insert_contribution(contribution, live.slice_count)
+        let Some(contributions) =
+            pending.insert_contribution(contribution, live.slice_count, self.topology.partitioning)
         else {
             return;
         };

@@ -5,7 +5,7 @@
 //! cache misses and locks off the path from one block to the next. See `journal/parked-reads.md`.
 
 use kiroa_protocol::{Body, Envelope, JobClass, ReadId, ReadRefusal, Tag};
-use kiroa_trie::{Store, StoreError};
+use kiroa_trie::{PrefetchedValues, Store, StoreError};
 use kiroa_types::{KeyList, NodeId, StateVersion, ValueList, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
@@ -21,6 +21,8 @@ const MAX_PENDING_READ_BYTES: usize = 512 << 20;
 const MAX_PARKED_DEPTH: u64 = MAX_LIVE_SESSIONS as u64 + 8;
 /// A prefetch has a whole block's time, so few threads suffice.
 const READS_PER_PREFETCH_JOB: usize = 8;
+/// The thread that updates prefetched values also sends them, which takes longer.
+const READS_PER_UPDATE_JOB: usize = 4;
 
 pub(crate) struct Read {
     shard: NodeId,
@@ -32,7 +34,7 @@ pub(crate) struct Read {
 enum Prefetch {
     NotStarted,
     /// The values at another version than the read's.
-    Finished(StateVersion, ValueList),
+    Finished(Box<PrefetchedValues>),
     Failed,
 }
 
@@ -55,22 +57,27 @@ impl Read {
     }
 
     fn prefetch_values(&mut self, store: &Store, version: StateVersion) {
-        let values = store.read(version, self.keys.as_keys());
-        self.prefetch = values.map_or(Prefetch::Failed, |values| {
-            Prefetch::Finished(version, values)
-        });
+        let values = store.prefetch_values(version, &self.keys);
+        self.prefetch = values.map_or(Prefetch::Failed, |values| Prefetch::Finished(values.into()));
     }
 
     fn read_values(&self, store: &Store, version: StateVersion) -> Result<ValueList, StoreError> {
         let keys = self.keys.as_keys();
         match &self.prefetch {
             // The prefetched version may have been discarded.
-            Prefetch::Finished(old_version, old_values) => store
-                .update_values(version, keys, *old_version, old_values)
+            Prefetch::Finished(values) => store
+                .update_values(version, values)
                 .or_else(|_| store.read(version, keys)),
             Prefetch::NotStarted | Prefetch::Failed => store.read(version, keys),
         }
     }
+}
+
+/// Divides `reads` into groups of at most `max_count`.
+fn divide_reads(reads: Vec<Read>, max_count: usize) -> impl Iterator<Item = Vec<Read>> {
+    let mut reads = reads.into_iter();
+    let take_group = move || reads.by_ref().take(max_count).collect::<Vec<_>>();
+    std::iter::repeat_with(take_group).take_while(|group| !group.is_empty())
 }
 
 /// Maps the failure of a read or proof to the reason given to its sender.
@@ -120,7 +127,9 @@ impl Replica {
                 let is_prefetched =
                     |read: &mut Read| matches!(read.prefetch, Prefetch::Finished(..));
                 let prefetched_reads = reads.extract_if(.., is_prefetched).collect();
-                self.start_reads(context, tag, prefetched_reads);
+                for job_reads in divide_reads(prefetched_reads, READS_PER_UPDATE_JOB) {
+                    self.start_reads(context, tag, job_reads);
+                }
                 for read in reads {
                     self.start_reads(context, tag, vec![read]);
                 }
@@ -138,14 +147,14 @@ impl Replica {
         }
     }
 
-    /// Runs `job` on `reads`, if there are any, and counts them as running.
+    /// Runs `job` on `reads` and counts them as running.
     fn run_read_job(
         &mut self,
         context: &mut Context,
         reads: Vec<Read>,
         job: impl FnOnce(&Store, Vec<Read>) -> Event + Send + 'static,
     ) {
-        if let Some(state) = self.state.get_loaded().filter(|_| !reads.is_empty()) {
+        if let Some(state) = self.state.get_loaded() {
             self.running_jobs.read_count += reads.len();
             self.running_jobs.read_bytes += reads.iter().map(Read::count_bytes).sum::<usize>();
             let store = state.chain.store.clone();
@@ -199,9 +208,8 @@ impl Replica {
             self.dispatch_reads(context, tag, reads);
         }
         for (tag, version) in prefetches {
-            let mut reads = self.take_parked_reads(tag, Read::needs_prefetch);
-            while !reads.is_empty() {
-                let job_reads = reads.split_off(reads.len().saturating_sub(READS_PER_PREFETCH_JOB));
+            let reads = self.take_parked_reads(tag, Read::needs_prefetch);
+            for job_reads in divide_reads(reads, READS_PER_PREFETCH_JOB) {
                 self.run_read_job(context, job_reads, move |store, mut reads| {
                     (reads.iter_mut()).for_each(|read| read.prefetch_values(store, version));
                     Event::Prefetched(tag, reads)

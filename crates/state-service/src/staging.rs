@@ -51,7 +51,7 @@ impl LoadedState {
             if let Some(updates) = output.updates.take_if(|_| self.chain.can_stage_on(base)) {
                 let store = self.chain.store.clone();
                 context.run_state_job(JobClass::Critical, self.generation, move || {
-                    StateEvent::Resolved(tag, store.resolve(base, &updates))
+                    StateEvent::Resolved(tag, store.resolve_grouped(base, &updates))
                 });
             }
         }

@@ -131,6 +131,13 @@ impl StripeChanges {
         }
     }
 
+    /// Returns false for most prefixes that no change has, and true for all others.
+    #[inline(always)]
+    pub(crate) fn may_contain(&self, prefix: u64) -> bool {
+        let (part, bit) = self.locate_prefix(prefix);
+        (self.index.get(part)).is_some_and(|entry| entry.occupancy & bit != 0)
+    }
+
     /// Returns the changes that may share `REFERENCE_BITS` with `prefix`: usually none.
     #[inline(always)]
     pub(crate) fn find_candidates(&self, prefix: u64) -> &[Change] {

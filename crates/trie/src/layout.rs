@@ -8,7 +8,7 @@ use crate::{StoreError, shape::PrefixRange};
 pub const MAX_SEGMENTS: usize = 1 << 16;
 
 /// A partition has at most `2^MAX_STRIPE_BITS` stripes. See `journal/trie-layout.md`.
-const MAX_STRIPE_BITS: u32 = 5;
+pub(crate) const MAX_STRIPE_BITS: u32 = 5;
 
 const RECORDS_PER_SEGMENT: u64 = 1 << 16;
 

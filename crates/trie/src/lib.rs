@@ -19,6 +19,7 @@ mod error;
 mod hash_tree;
 mod layout;
 mod node;
+mod prefetch;
 mod proof;
 mod prove;
 mod read;
@@ -29,6 +30,7 @@ mod store;
 mod stripe;
 mod subtree_hasher;
 mod table;
+mod updates;
 mod version;
 mod view;
 mod workers;
@@ -37,9 +39,11 @@ mod write_set;
 pub use builder::StoreBuilder;
 pub use error::StoreError;
 pub use layout::{Layout, MAX_SEGMENTS};
+pub use prefetch::PrefetchedValues;
 pub use proof::{
     PartialProof, Proof, ProofError, ProofLeaf, assemble_proof, fold_roots, verify_proof,
 };
 pub use record::decode_records;
 pub use store::Store;
+pub use updates::GroupedUpdates;
 pub use write_set::WriteSet;

@@ -7,8 +7,6 @@ use crate::{
     Store, StoreError,
     record::{Slot, ValuePool, append_record, append_value},
     stripe::Reader,
-    table::BURST_SIZE,
-    version::Path,
     view::View,
     workers::run_tasks,
 };
@@ -19,22 +17,8 @@ const KEYS_PER_TASK: usize = 2048;
 /// An export releases its stripe's lock after about this many buckets.
 const BUCKETS_PER_LOCK: usize = 256;
 
-fn create_value_list(bytes: Vec<u8>) -> ValueList {
+pub(crate) fn create_value_list(bytes: Vec<u8>) -> ValueList {
     ValueList::try_from(Bytes::from(bytes)).expect("stored values are valid")
-}
-
-/// Returns `values` with the entries at the ascending indexes of `changes` replaced.
-fn replace_values(values: &ValueList, changes: Vec<(usize, &[u8])>) -> ValueList {
-    if changes.is_empty() {
-        return values.clone();
-    }
-    let mut bytes = Vec::with_capacity(values.as_bytes().len() + 9 * changes.len());
-    let mut changes = changes.into_iter().peekable();
-    for (index, old_value) in values.iter().enumerate() {
-        let change = changes.next_if(|&(changed_index, _)| changed_index == index);
-        append_value(&mut bytes, change.map_or(old_value, |(_, value)| value));
-    }
-    create_value_list(bytes)
 }
 
 impl Store {
@@ -51,42 +35,6 @@ impl Store {
             Err(parts) => parts.concat(),
         };
         Ok(create_value_list(bytes))
-    }
-
-    /// Returns the values of `keys` at exactly `version`, given the result of reading them at
-    /// `old_version`. It consults only the write sets in between, so it takes no stripe's lock and
-    /// is several times faster than a read if the versions are adjacent.
-    pub fn update_values(
-        &self,
-        version: StateVersion,
-        keys: &[Key],
-        old_version: StateVersion,
-        old_values: &ValueList,
-    ) -> Result<ValueList, StoreError> {
-        let path = Path::find(
-            &self.find_version(old_version)?,
-            &self.find_version(version)?,
-        )?;
-        let mut values = old_values.clone();
-        for step in path.list_steps() {
-            let find_delta = |key: &Key| step[self.layout.find_stripe(key.get_prefix())];
-            let mut changes = Vec::new();
-            for (burst_index, burst) in keys.chunks(BURST_SIZE).enumerate() {
-                for key in burst {
-                    find_delta(key).changes.prefetch_index(key.get_prefix());
-                }
-                for key in burst {
-                    find_delta(key)
-                        .changes
-                        .prefetch_candidates(key.get_prefix());
-                }
-                for (index, key) in (burst_index * BURST_SIZE..).zip(burst) {
-                    changes.extend(find_delta(key).find_value(key).map(|value| (index, value)));
-                }
-            }
-            values = replace_values(&values, changes);
-        }
-        Ok(values)
     }
 
     fn read_packed_values(

@@ -3,24 +3,17 @@
 use kiroa_types::{Key, StateVersion, Update, UpdateList};
 
 use crate::{
-    Store, StoreError, WriteSet,
-    buffer::prefetch_line,
+    GroupedUpdates, Store, StoreError, WriteSet,
     changes::{REFERENCE_BITS, StripeChanges},
     encoding::{parse_entries, resolve_entries},
     layout::extract_bits,
     record::{Record, RecordRef, add_to_counter, compare_keys},
     shape::PrefixRange,
     stripe::Reader,
+    updates::{KeyUpdate, collect_updates},
     view::View,
     workers::run_tasks,
 };
-
-#[derive(Clone, Copy)]
-struct KeyUpdate<'a> {
-    prefix: u64,
-    key: &'a Key,
-    update: Update<'a>,
-}
 
 /// Finds the base records that share their first [`REFERENCE_BITS`] with ascending prefixes. Each
 /// such set is collected once, however many keys fall into it.
@@ -81,24 +74,23 @@ impl Store {
         base: StateVersion,
         updates: &[UpdateList],
     ) -> Result<WriteSet, StoreError> {
-        let update_count = updates.iter().map(UpdateList::len).sum();
-        let updates = updates
-            .iter()
-            .flat_map(UpdateList::iter)
-            .map(|(key, update)| {
-                self.layout.check_key(key)?;
-                let prefix = key.get_prefix();
-                Ok((
-                    prefix,
-                    KeyUpdate {
-                        prefix,
-                        key,
-                        update,
-                    },
-                ))
-            });
-        let groups = self.layout.group_by_stripe(update_count, updates)?;
-        self.build_write_set(base, groups, resolve_updates)
+        let group_list = |list| GroupedUpdates::new(self.layout.partitioning(), list);
+        self.resolve_grouped(base, &updates.iter().map(group_list).collect::<Vec<_>>())
+    }
+
+    /// Like [`Self::resolve`], for lists that were grouped as they arrived.
+    ///
+    /// # Panics
+    /// If a list was grouped for another partitioning than the store's.
+    pub fn resolve_grouped(
+        &self,
+        base: StateVersion,
+        lists: &[GroupedUpdates],
+    ) -> Result<WriteSet, StoreError> {
+        let update_count = lists.iter().map(GroupedUpdates::count_updates).sum();
+        let collect_group = |index, ()| collect_updates(lists, &self.layout, index);
+        let inputs = vec![(); self.stripes.len()];
+        self.build_write_set(base, inputs, update_count, collect_group, resolve_updates)
     }
 
     /// Validates and decodes the result of [`WriteSet::encode`] against its `base`.
@@ -107,22 +99,29 @@ impl Store {
         base: StateVersion,
         encoded: &[u8],
     ) -> Result<WriteSet, StoreError> {
+        let groups = parse_entries(&self.layout, encoded, |_| true)?;
+        let entry_count = groups.iter().map(Vec::len).sum();
         self.build_write_set(
             base,
-            parse_entries(&self.layout, encoded, |_| true)?,
+            groups,
+            entry_count,
+            |_, group| Ok(group),
             resolve_entries,
         )
     }
 
-    fn build_write_set<T: Send>(
+    /// Each of `inputs` yields the items of one stripe. There are `item_count` in all.
+    fn build_write_set<I: Send, T>(
         &self,
         base: StateVersion,
-        groups: Vec<Vec<T>>,
+        inputs: Vec<I>,
+        item_count: usize,
+        collect_group: impl Fn(usize, I) -> Result<Vec<T>, StoreError> + Sync,
         resolve_group: impl Fn(&View<'_>, Vec<T>) -> Result<StripeChanges, StoreError> + Sync,
     ) -> Result<WriteSet, StoreError> {
         let version = self.find_version(base)?;
-        let item_count = groups.iter().map(Vec::len).sum();
-        let stripes = run_tasks(groups, item_count, |index, group| {
+        let stripes = run_tasks(inputs, item_count, |index, input| {
+            let group = collect_group(index, input)?;
             if group.is_empty() {
                 return Ok(StripeChanges::default());
             }
@@ -147,9 +146,6 @@ fn sort_updates<'a>(updates: &[KeyUpdate<'a>], depth: u32) -> Vec<KeyUpdate<'a>>
         .fold(0, |start, count| start + std::mem::replace(count, start));
     let mut sorted = updates.to_vec();
     for update in updates {
-        // Another thread parsed the update, so its key is not in this core's cache yet.
-        prefetch_line(update.key);
-        prefetch_line(update.key.0.as_ptr().wrapping_add(40));
         let start = &mut starts[find_bin(update)];
         sorted[*start as usize] = *update;
         *start += 1;
@@ -161,7 +157,7 @@ fn sort_updates<'a>(updates: &[KeyUpdate<'a>], depth: u32) -> Vec<KeyUpdate<'a>>
         bin.sort_unstable_by(|left, right| {
             left.prefix
                 .cmp(&right.prefix)
-                .then_with(|| compare_keys(left.key, right.key))
+                .then_with(|| compare_keys(left.get_key(), right.get_key()))
         });
     }
     sorted
@@ -175,7 +171,9 @@ fn resolve_updates(
     let updates = sort_updates(&updates, range.depth);
     let mut keys = Vec::with_capacity(updates.len());
     keys.extend(
-        updates.chunk_by(|left, right| left.prefix == right.prefix && left.key == right.key),
+        updates.chunk_by(|left, right| {
+            left.prefix == right.prefix && left.get_key() == right.get_key()
+        }),
     );
     let mut changes = StripeChanges::with_capacity(keys.len());
     let mut neighbors = NeighborCache::new(view);
@@ -183,7 +181,7 @@ fn resolve_updates(
         &keys,
         |key_updates| key_updates[0].prefix,
         |key_updates, bucket| {
-            let key = key_updates[0].key;
+            let key = key_updates[0].get_key();
             let (old_value, rank) = neighbors.find_record(bucket, key);
             let (set_value, credit) = fold_updates(key_updates)?;
             let value = set_value.unwrap_or(old_value);
@@ -204,11 +202,11 @@ fn resolve_updates(
 #[inline(always)]
 fn fold_updates<'a>(updates: &[KeyUpdate<'a>]) -> Result<(Option<&'a [u8]>, u64), StoreError> {
     let (mut set_value, mut credit) = (None, 0u64);
-    for KeyUpdate { key, update, .. } in updates {
-        match *update {
+    for update in updates {
+        match update.get_update() {
             Update::Credit(amount) => credit = credit.wrapping_add(amount),
             Update::Set(value) if set_value.is_none() => set_value = Some(value),
-            Update::Set(_) => return Err(StoreError::DuplicateKey(**key)),
+            Update::Set(_) => return Err(StoreError::DuplicateKey(*update.get_key())),
         }
     }
     Ok((set_value, credit))

@@ -148,7 +148,7 @@ impl Store {
     }
 
     /// Allocates the pages that the next few blocks may grow into, so that hashing does not wait
-    /// for them. It is optional, and belongs on a background thread.
+    /// for them. It is optional, and belongs between blocks.
     pub fn prefault_growth(&self) {
         self.stripes.iter().for_each(Stripe::prefault_growth);
     }

@@ -128,7 +128,7 @@ impl Path {
     }
 
     /// Lists, for each write set in the order in which they apply, the delta of every stripe.
-    pub(crate) fn list_steps(&self) -> impl Iterator<Item = Vec<Delta<'_>>> {
+    pub(crate) fn list_steps(&self) -> impl DoubleEndedIterator<Item = Vec<Delta<'_>>> {
         self.steps.iter().map(|(write_set, is_undo)| {
             let stripes = write_set.stripes().iter();
             stripes.map(|stripe| stripe.to_delta(*is_undo)).collect()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_trie::{Store, StoreError};
-use kiroa_types::{Hash, Key, StateVersion, Value};
+use kiroa_types::{Hash, Key, KeyList, StateVersion, Value};
 use proptest::prelude::{ProptestConfig, proptest};
 use proptest::sample::select;
 use rand::{
@@ -88,8 +88,8 @@ impl History {
         for store in &self.stores {
             let is_owned = |key: &Key| store.layout().find_segment(key).is_ok();
             let keys: Vec<_> = self.keys.iter().copied().filter(is_owned).collect();
-            let old_values = store.read(old_version, &keys).unwrap();
-            let values = store.update_values(version, &keys, old_version, &old_values);
+            let prefetched = store.prefetch_values(old_version, &KeyList::from_keys(&keys));
+            let values = store.update_values(version, &prefetched.unwrap());
             let expected =
                 (keys.iter()).map(|key| records.get(key).map_or(&[][..], Value::as_bytes));
             assert!(values.unwrap().iter().eq(expected));
