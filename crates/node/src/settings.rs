@@ -109,6 +109,7 @@ define_settings! {
     replica.peer_timeout: parse_duration(),
     replica.catch_up_reply_bytes: parse_number(1..=MAX_STEP_BYTES),
     storage.log_segment_bytes: parse_number(4096..=1 << 30),
+    storage.log_fill_bytes: parse_number(0..=16 << 20),
     storage.retained_block_count: parse_number(0..=1 << 32),
     storage.max_retained_bytes: parse_number(0..=1 << 50),
     storage.min_checkpoint_log_bytes: parse_number(1..=1 << 50),

@@ -5,6 +5,9 @@
 pub struct Options {
     /// A log segment that has reached this size is followed by a new one.
     pub log_segment_bytes: u64,
+    /// A frame of up to an eighth of this size that reaches unwritten space is followed by this many
+    /// zeros, so that the next frames overwrite. See `journal/log-format.md`.
+    pub log_fill_bytes: usize,
     /// Number of committed blocks, with their receipts, that log truncation retains.
     pub retained_block_count: u64,
     /// Overrides `retained_block_count`: at most this much log is retained only for its sake.
@@ -28,6 +31,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             log_segment_bytes: 32 << 20,
+            log_fill_bytes: 256 << 10,
             retained_block_count: 1024,
             max_retained_bytes: 1 << 30,
             min_checkpoint_log_bytes: 64 << 20,
@@ -45,6 +49,7 @@ impl Options {
     pub fn for_tests() -> Self {
         Self {
             log_segment_bytes: 16 << 10,
+            log_fill_bytes: 0,
             retained_block_count: 4,
             max_retained_bytes: 64 << 10,
             min_checkpoint_log_bytes: 32 << 10,

@@ -56,6 +56,7 @@ impl NodeOptions {
         replica.catch_up_reply_bytes = random.choose_item(&[1, 512, 2 << 20]);
         let storage = &mut replica.storage;
         storage.log_segment_bytes = random.choose_item(&[4 << 10, 16 << 10, 64 << 10]);
+        storage.log_fill_bytes = 2 * storage.log_segment_bytes as usize;
         storage.retained_block_count = random.choose_item(&[0, 1, 4, 1024]);
         storage.min_checkpoint_log_bytes = random.choose_item(&[4 << 10, 32 << 10, 128 << 10]);
         storage.step_bytes = random.choose_item(&[1, 512, 2 << 20]);

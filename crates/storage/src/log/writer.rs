@@ -2,7 +2,7 @@
 
 use super::{
     format_segment_name,
-    frame::{FRAME_HEADER_BYTES, encode_frame},
+    frame::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, encode_frame},
     index::IndexEntry,
 };
 use crate::{
@@ -25,6 +25,8 @@ pub(crate) struct LogWriter {
     file: NamedFile,
     end: u64,
     synced_end: u64,
+    /// The current segment's file has been written up to this position.
+    written_end: u64,
 }
 
 impl LogWriter {
@@ -54,6 +56,7 @@ impl LogWriter {
             file: directory.open_file(&format_segment_name(segment))?,
             end,
             synced_end: end,
+            written_end: end,
         })
     }
 
@@ -80,10 +83,24 @@ impl LogWriter {
             IndexEntry::new(entry, self.segment, self.end, start..contents.len())
         };
         let index_entries = entries.iter().map(encode_entry).collect();
-        let frame = encode_frame(&mut contents, self.end, self.synced_end);
+        let mut frame = encode_frame(&mut contents, self.end, self.synced_end);
+        let frame_end = self.end + frame.len() as u64;
+        frame.resize(frame.len() + self.count_fill_bytes(frame.len()), 0);
         self.file.write_at(self.end - self.segment, &frame)?;
-        self.end += frame.len() as u64;
+        self.written_end = self.written_end.max(self.end + frame.len() as u64);
+        self.end = frame_end;
         Ok(index_entries)
+    }
+
+    /// Returns the number of zeros to write after the next frame, which has `frame_bytes`.
+    fn count_fill_bytes(&self, frame_bytes: usize) -> usize {
+        let frame_end = self.end + frame_bytes as u64;
+        if frame_end <= self.written_end || frame_bytes > self.options.log_fill_bytes / 8 {
+            return 0;
+        }
+        let free_bytes = (self.options.log_segment_bytes).saturating_sub(frame_end - self.segment);
+        let fill_bytes = free_bytes.min(self.options.log_fill_bytes as u64) as usize;
+        fill_bytes - fill_bytes % FRAME_ALIGNMENT
     }
 
     pub(crate) fn sync_frames(&mut self) -> Result<()> {
@@ -102,9 +119,11 @@ impl LogWriter {
             self.directory
                 .rename_file(&format_segment_name(spare), &name)?;
             self.file = self.directory.open_file(&name)?;
+            self.written_end = self.end + self.file.get_length()?;
         } else {
             self.file = self.directory.create_file(&name)?;
             self.file.allocate_space(self.options.log_segment_bytes)?;
+            self.written_end = self.end;
         }
         self.directory.sync_entries()?;
         self.sealed_segments.push(self.segment);

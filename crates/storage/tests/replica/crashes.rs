@@ -106,6 +106,37 @@ fn power_loss_at_every_operation_loses_nothing_confirmed() {
 }
 
 #[test]
+fn power_loss_in_a_log_that_is_filled_with_zeros_loses_nothing_confirmed() {
+    let options = Options {
+        log_segment_bytes: 80 << 10,
+        log_fill_bytes: 32 << 10,
+        ..Options::for_tests()
+    };
+    for seed in 0..400 {
+        let (disk, _) = create_replica(0);
+        disk.crash_process();
+        let storage = Replica::open_with(share_disk(&disk), &options)
+            .unwrap()
+            .0
+            .storage;
+        let append_epoch = |epoch| storage.append(&[LogEntry::PromisedEpoch(epoch)], true);
+        append_epoch(1).unwrap();
+        let is_filled = |(name, bytes): (&String, &Vec<u8>)| {
+            name.starts_with("log-") && bytes.len() as u64 == storage.count_log_bytes() + (32 << 10)
+        };
+        assert!(disk.export_files().iter().any(is_filled));
+        disk.fail_after(seed / 4);
+        let failed_epoch = (2..).find(|&epoch| append_epoch(epoch).is_err()).unwrap();
+        disk.lose_power(seed);
+        let epoch = Replica::open(&disk).unwrap().0.promised_epoch;
+        assert!(
+            (failed_epoch - 1..=failed_epoch).contains(&epoch),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn second_crash_during_or_after_recovery_loses_nothing_confirmed() {
     for operation_index in 0..count_workload_operations() {
         for second_index in 0..10 {

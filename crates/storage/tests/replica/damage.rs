@@ -50,8 +50,9 @@ fn zeroed_sector_is_damage_if_a_later_frame_proves_that_it_was_synced() {
     let files = disk.export_files();
     let name = find_last_segment(&files);
     // The last frame holds the unsynced header of block 5.
-    let last_frame = files[&name].len() - 4096;
-    for offset in (0..files[&name].len()).step_by(512) {
+    let log_bytes = replica.0.storage.count_log_bytes() as usize;
+    let last_frame = log_bytes - 4096;
+    for offset in (0..log_bytes).step_by(512) {
         let mut files = files.clone();
         files.get_mut(&name).unwrap()[offset..offset + 512].fill(0);
         disk.replace_files(files);
