@@ -33,7 +33,7 @@ const NANOSECONDS_PER_BYTE: u64 = 40;
 pub struct LinkOptions {
     /// Added to 1.5 round trips to give the delay before the first probe.
     pub probe_delay: Duration,
-    /// Added to 6 round trips to give the silence after which frames move to the other lane.
+    /// Added to 4 round trips to give the silence after which frames move to the other lane.
     pub lane_timeout: Duration,
     /// Added to 12 round trips to give the silence after which the peer is unreachable.
     pub peer_timeout: Duration,
@@ -43,7 +43,7 @@ impl Default for LinkOptions {
     fn default() -> Self {
         Self {
             probe_delay: Duration::from_millis(1),
-            lane_timeout: Duration::from_millis(15),
+            lane_timeout: Duration::from_millis(4),
             peer_timeout: Duration::from_millis(60),
         }
     }
@@ -210,6 +210,11 @@ impl Link {
         {
             self.acknowledgements.0 = frame.lane % LANE_COUNT;
             self.acknowledgements.1.push(sequence);
+            // A probe on the other lane shows that the peer has given up on this one. Following it
+            // spares the answer a second timeout.
+            if frame.message.is_none() {
+                self.lane = self.acknowledgements.0;
+            }
         }
         self.blocked
             .take_if(|blocked| frame.acknowledgements.contains(&blocked.pending.sequence));
@@ -306,11 +311,27 @@ impl Link {
         let interval = (self.options.probe_delay + self.round_trip * 3 / 2)
             * (1 << self.probe_count.saturating_sub(1).min(8));
         let limit = if self.is_responsive {
-            self.options.lane_timeout + self.round_trip * 2
+            self.options.peer_timeout / 4 + self.round_trip * 2
         } else {
             MAX_PROBE_INTERVAL
         };
         self.next_probe_at = now + interval.min(limit);
+        if self.probe_count > 0 {
+            let (lane_deadline, _) = self.compute_deadlines();
+            if lane_deadline > now {
+                self.next_probe_at = self.next_probe_at.min(lane_deadline);
+            }
+        }
+    }
+
+    /// Returns when continued silence changes the lane, and when it makes the peer unreachable.
+    fn compute_deadlines(&self) -> (Timestamp, Timestamp) {
+        let sizes = self.pending.iter().map(|pending| pending.byte_count);
+        let start = self.silent_since + estimate_transfer_time(sizes.max().unwrap_or(0));
+        (
+            start + self.options.lane_timeout + self.round_trip * 4,
+            start + self.options.peer_timeout + self.round_trip * 12,
+        )
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
@@ -328,18 +349,12 @@ impl Link {
         }
         // Time for which this node itself did not run is no evidence against the peer.
         self.silent_since += now - self.next_probe_at;
-        let largest_bytes = self
-            .pending
-            .iter()
-            .map(|pending| pending.byte_count)
-            .max()
-            .unwrap_or(0);
-        let silence = now.saturating_sub(self.silent_since + estimate_transfer_time(largest_bytes));
-        if silence >= self.options.lane_timeout + self.round_trip * 6 {
+        let (lane_deadline, peer_deadline) = self.compute_deadlines();
+        if now >= lane_deadline {
             self.lane = (self.lane + 1) % LANE_COUNT;
             counters.lane_switches += u64::from(self.is_responsive);
         }
-        if silence >= self.options.peer_timeout + self.round_trip * 12 {
+        if now >= peer_deadline {
             self.is_responsive = false;
         }
         while !self.is_responsive

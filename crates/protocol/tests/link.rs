@@ -12,9 +12,10 @@ const NODES: [NodeId; 2] = [NodeId::Shard(0), NodeId::Shard(1)];
 const LATENCY: Duration = Duration::from_micros(500);
 const TAIL: Duration = Duration::from_secs(2);
 
-/// Sends each request to the second node and records what arrives.
+/// Sends each request to the other node and records what arrives.
 #[derive(Default)]
 struct Relay {
+    peer_index: usize,
     arrivals: Vec<Timestamp>,
     reachability: Vec<(Timestamp, bool)>,
 }
@@ -27,7 +28,7 @@ impl Machine for Relay {
     fn handle_input(&mut self, now: Timestamp, input: Input<Self>, outbox: &mut Outbox<Self>) {
         match input {
             Input::Request { request, .. } => {
-                outbox.send_message(NODES[1], Message::CatchUp(request))
+                outbox.send_message(NODES[self.peer_index], Message::CatchUp(request))
             }
             Input::Message { .. } => self.arrivals.push(now),
             Input::Reachability { is_reachable, .. } => self.reachability.push((now, is_reachable)),
@@ -51,8 +52,13 @@ struct Network {
 
 impl Network {
     fn new() -> Self {
-        let endpoints = NODES
-            .map(|node| Endpoint::new(node, Relay::default(), LinkOptions::default(), 1 << 40));
+        let endpoints = [0, 1].map(|index| {
+            let relay = Relay {
+                peer_index: 1 - index,
+                ..Relay::default()
+            };
+            Endpoint::new(NODES[index], relay, LinkOptions::default(), 1 << 40)
+        });
         Self {
             endpoints,
             now: Timestamp::ZERO,
@@ -136,8 +142,22 @@ fn any_three_late_frames_delay_a_message_by_milliseconds() {
 #[test]
 fn stalled_connection_is_bypassed_without_suspecting_the_peer() {
     let network = run_one_message(|_, frame| Some(if frame.lane == 0 { TAIL } else { LATENCY }));
-    assert!(network.get_first_arrival() < Duration::from_millis(50));
+    assert!(network.get_first_arrival() < Duration::from_millis(12));
     assert_eq!(network.endpoints[0].machine().reachability, []);
+}
+
+#[test]
+fn answer_avoids_the_connection_that_the_request_found_stalled() {
+    let get_delay = |_, frame: &Frame| Some(if frame.lane == 0 { TAIL } else { LATENCY });
+    let mut network = Network::new();
+    network.send_message(Bytes::new());
+    network.run_until(TAIL / 2, get_delay);
+    network.endpoints[1].handle_request(network.now, 0, Bytes::new());
+    network.run_until(TAIL, get_delay);
+    assert_eq!(
+        network.endpoints[0].machine().arrivals,
+        [TAIL / 2 + LATENCY]
+    );
 }
 
 #[test]

@@ -12,7 +12,7 @@ use kiroa_simulator::{
 use kiroa_types::{Block, BlockContext, Hash, NodeId, encode_batch};
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
 };
 
 const ACCOUNT_COUNT: usize = 4;
@@ -405,4 +405,21 @@ fn work_moves_to_the_one_shard_whose_jobs_still_run() {
         scenario.phases[1].required_block_count = 10;
         assert_scenario_passes(scenario, &["check.progress_under_faults"]);
     }
+}
+
+/// P4: the links to 15 dead shards time out at different moments.
+#[test]
+fn shards_that_fail_together_cause_few_retries() {
+    let crash_shard = |index: u16| {
+        let kind = FaultKind::Crash(DiskOutcome::Intact);
+        Fault::new(millis(0), Fault::WHOLE_PHASE, NodeId::Shard(index), kind)
+    };
+    let faults = (1..16).map(crash_shard).collect();
+    let mut scenario = build_scenario(build_topology(1, 16, 1, 1), millis(300), faults);
+    scenario.client.window = 1;
+    scenario.options.coordinator.min_slice_transactions = 1;
+    scenario.phases[1].required_block_count = 10;
+    let coverage = assert_scenario_passes(scenario, &["node.attempt_retries"]);
+    let retry_count = coverage.get_count("node.attempt_retries");
+    assert!(retry_count <= 4 * SEED_COUNT, "{retry_count} retries");
 }
