@@ -10,7 +10,7 @@ use kiroa_workload::{Workload, WorkloadConfig};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::harness::{
-    WorkloadArguments, create_progress_bar, find_feeder_shard, run_blocking, run_interruptible,
+    WorkloadArguments, create_progress_bar, iter_feeder_shards, run_blocking, run_interruptible,
 };
 
 /// Time between two requests for the committed height.
@@ -62,19 +62,15 @@ impl Arguments {
         let progress = create_progress_bar("generating batches", last_height);
         let (mut workload, mut batches) = (Workload::new(config)?, VecDeque::new());
         for height in (1..=last_height).progress_with(progress) {
-            let find_shard = |index| find_feeder_shard(index, shard_count);
-            let indexes: Vec<_> = (0..config.batch_count)
-                .filter(|&index| find_shard(index) % self.feeder_count == self.feeder_index)
-                .filter(|_| height > committed_height)
-                .collect();
-            for (bytes, &index) in workload
-                .generate_batches(&indexes)
-                .into_iter()
-                .zip(&indexes)
-            {
+            let (indexes, shards): (Vec<_>, Vec<_>) =
+                (iter_feeder_shards(height, config.batch_count, shard_count).enumerate())
+                    .filter(|(_, shard)| shard % self.feeder_count == self.feeder_index)
+                    .filter(|_| height > committed_height)
+                    .unzip();
+            for (bytes, shard) in workload.generate_batches(&indexes).into_iter().zip(shards) {
                 batches.push_back(Batch {
                     height,
-                    shard: find_shard(index),
+                    shard,
                     bytes: bytes.into(),
                 });
             }

@@ -77,22 +77,30 @@ async fn sleep_precisely(deadline: Instant) {
     }
 }
 
-/// Returns the shard to which `kiroa feed` sends batch `batch_index` of every block.
-pub(crate) fn find_feeder_shard(batch_index: usize, shard_count: u16) -> u16 {
-    (batch_index % usize::from(shard_count)) as u16
+/// Returns the shards to which `kiroa feed` sends the batches of the block at `height`. Consecutive
+/// blocks continue the rotation, so blocks of few batches still use every shard.
+pub(crate) fn iter_feeder_shards(
+    height: u64,
+    batch_count: usize,
+    shard_count: u16,
+) -> impl Iterator<Item = u16> {
+    let first_index = (height as usize).wrapping_mul(batch_count) % usize::from(shard_count);
+    (0..shard_count).cycle().skip(first_index).take(batch_count)
 }
 
 /// Refers to the batches of `block` where `kiroa feed` has put them.
 fn refer_to_fed_batches(block: Block, shard_count: u16) -> Result<Submission> {
-    let create_reference = |(index, batch): (usize, Bytes)| {
+    let create_reference = |(batch, shard): (Bytes, u16)| {
         let count = batch.first_chunk().context("a batch has no count")?;
         Ok(BatchReference {
             digest: Hash::digest(&batch),
             transaction_count: u32::from_le_bytes(*count),
-            shard: find_feeder_shard(index, shard_count),
+            shard,
         })
     };
-    let references = block.iter_batches().enumerate().map(create_reference);
+    let batches = block.iter_batches();
+    let shards = iter_feeder_shards(block.context().height, batches.len(), shard_count);
+    let references = batches.zip(shards).map(create_reference);
     Ok(Submission {
         references: Some(references.collect::<Result<_>>()?),
         block,

@@ -18,7 +18,7 @@ pub(crate) use block_file::write_blocks;
 pub(crate) use block_line::{BlockLine, read_json_lines};
 pub(crate) use block_set::{BlockSet, BlockSetArguments, WorkloadArguments};
 pub(crate) use interrupt::{run_blocking, run_interruptible};
-pub(crate) use load::{BlockRecord, LoadArguments, drive_load, find_feeder_shard};
+pub(crate) use load::{BlockRecord, LoadArguments, drive_load, iter_feeder_shards};
 pub(crate) use monitor::NodeHistory;
 pub(crate) use output_file::OutputFile;
 pub(crate) use report::{Distribution, Report};
