@@ -39,7 +39,7 @@ pub(crate) struct ChaosArguments {
     /// more block has committed.
     #[arg(long, default_value = "500ms", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub(super) fault_duration: Duration,
-    /// Minimum time between two faults. Each also waits for the recovery from the previous one.
+    /// Minimum time between the starts of two faults. Each also waits for the recovery from the previous one.
     #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub(super) fault_interval: Duration,
     /// Seed of the faults' order, targets and times within a block.
