@@ -53,6 +53,8 @@ pub(crate) trait Field: Copy + Sync + 'static {
     const LANE_COUNT: usize = Self::Vector::LANE_COUNT;
     /// The bit offset of each limb, then 255.
     const LIMB_OFFSETS: &[usize];
+    /// Whether a point operation with its products unrolled fits the decoded-instruction cache.
+    const HAS_SHORT_PRODUCTS: bool;
 
     /// Calls `function` in a function that has this field's target features.
     fn call_with_features<T>(function: impl FnOnce() -> T) -> T;
@@ -245,7 +247,44 @@ impl<F: Field> Unreduced<F> {
     }
 }
 
-/// Returns `bases[index]^(2^square_count) * factors[index]`. The independent chains are interleaved
+/// Evaluates `$body` for each `$index` below `$count`, at most 4: unrolled if `$field` has short
+/// products, and otherwise in a loop.
+macro_rules! for_each_product {
+    ($field:ident, $index:ident < $count:expr => $body:expr) => {
+        if $field::HAS_SHORT_PRODUCTS {
+            for_each_product!($index < $count, [0, 1, 2, 3] => $body);
+        } else {
+            for $index in 0..$count {
+                $body;
+            }
+        }
+    };
+    ($index:ident < $count:expr, [$($value:literal),*] => $body:expr) => {
+        $(let $index = $value;
+        if $index < $count {
+            $body;
+        })*
+    };
+}
+
+/// Returns the product of each of at most four `pairs`.
+#[inline(always)]
+pub(super) fn multiply_pairs<F: Field, const COUNT: usize>(
+    pairs: [(&Element<F>, &Element<F>); COUNT],
+) -> [Unreduced<F>; COUNT] {
+    let mut products = [Element::zero().widen(); COUNT];
+    for_each_product!(F, index < COUNT => products[index] = pairs[index].0.multiply(pairs[index].1));
+    products
+}
+
+/// Returns the square of each of `elements`.
+#[inline(always)]
+pub(super) fn square_elements<F: Field>(mut elements: [Element<F>; 4]) -> [Unreduced<F>; 4] {
+    for_each_product!(F, index < 4 => elements[index].0 = elements[index].square().0);
+    elements.map(Element::widen)
+}
+
+/// Returns `bases[index]^(2^/// Returns `bases[index]^(2^square_count) * factors[index]`. The independent chains are interleaved
 /// because one alone is bound by latency.
 fn square_and_multiply<F: Field, const COUNT: usize>(
     bases: &[Element<F>; COUNT],

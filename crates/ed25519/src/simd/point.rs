@@ -2,7 +2,7 @@
 //! and Dawson (2008).
 
 use super::{
-    field::{Element, Field, TWO_D, Unreduced, VectorArray},
+    field::{Element, Field, TWO_D, Unreduced, VectorArray, multiply_pairs, square_elements},
     vector::{MAX_LANE_COUNT, Vector},
 };
 
@@ -155,17 +155,17 @@ impl<F: Field> Point<F> {
     /// Adds `other` in place. `self.z` must hold the product of the two points' z coordinates.
     #[inline(always)]
     fn add_numerators(&mut self, other: &Addend<F>, negative_mask: u8) {
-        let sums = self
-            .y
-            .add(&self.x)
-            .reduce()
-            .multiply(&other.sum.blend(negative_mask, &other.difference));
-        let differences = self
-            .y
-            .subtract(&self.x)
-            .reduce()
-            .multiply(&other.difference.blend(negative_mask, &other.sum));
-        let products = self.t.reduce().multiply(&other.product);
+        let [sums, differences, products] = multiply_pairs([
+            (
+                &self.y.add(&self.x).reduce(),
+                &other.sum.blend(negative_mask, &other.difference),
+            ),
+            (
+                &self.y.subtract(&self.x).reduce(),
+                &other.difference.blend(negative_mask, &other.sum),
+            ),
+            (&self.t.reduce(), &other.product),
+        ]);
         let doubled_z = self.z.add(&self.z);
         let (e, h) = (
             sums.subtract(&differences).reduce(),
@@ -179,12 +179,7 @@ impl<F: Field> Point<F> {
             minus.blend(negative_mask, &plus),
             plus.blend(negative_mask, &minus),
         );
-        *self = Self {
-            t: e.multiply(&h),
-            x: e.multiply(&f),
-            y: g.multiply(&h),
-            z: f.multiply(&g),
-        }
+        [self.x, self.y, self.z, self.t] = multiply_pairs([(&e, &f), (&g, &h), (&f, &g), (&e, &h)]);
     }
 
     /// Adds `other`, or subtracts it in the lanes of `negative_mask`.
@@ -211,17 +206,18 @@ impl<F: Field> Point<F> {
             #[inline(always)]
             || {
                 for remaining_count in (0..exponent).rev() {
-                    let (xx, yy) = (self.x.reduce().square(), self.y.reduce().square());
-                    let (sum_squared, zz) = (
-                        self.x.add(&self.y).reduce().square(),
-                        self.z.reduce().square(),
-                    );
+                    let [xx, yy, zz, sum_squared] = square_elements([
+                        self.x.reduce(),
+                        self.y.reduce(),
+                        self.z.reduce(),
+                        self.x.add(&self.y).reduce(),
+                    ]);
                     let (g, h) = (yy.subtract(&xx).reduce(), yy.add(&xx).reduce());
                     let (e, f) = (
                         sum_squared.subtract(&yy.add(&xx)).reduce(),
                         zz.add(&zz).add(&xx).subtract(&yy).reduce(),
                     );
-                    (self.y, self.x, self.z) = (g.multiply(&h), e.multiply(&f), f.multiply(&g));
+                    [self.x, self.y, self.z] = multiply_pairs([(&e, &f), (&g, &h), (&f, &g)]);
                     if remaining_count == 0 {
                         self.t = e.multiply(&h);
                     }

@@ -195,6 +195,7 @@ impl<V: DoubleVector> Field for DoubleField<V> {
     type AddendRow = V::AddendRow;
 
     const LIMB_OFFSETS: &[usize] = &LIMB_OFFSETS;
+    const HAS_SHORT_PRODUCTS: bool = false;
 
     #[inline(always)]
     fn call_with_features<T>(function: impl FnOnce() -> T) -> T {

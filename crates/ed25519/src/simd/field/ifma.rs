@@ -31,6 +31,7 @@ impl Field for IfmaField {
     type AddendRow = [Vector; 2];
 
     const LIMB_OFFSETS: &[usize] = &[0, 51, 102, 153, 204, 255];
+    const HAS_SHORT_PRODUCTS: bool = true;
 
     #[inline(always)]
     fn call_with_features<T>(function: impl FnOnce() -> T) -> T {
