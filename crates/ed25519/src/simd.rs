@@ -19,6 +19,7 @@ mod digits;
 mod field;
 mod multiscalar;
 mod point;
+mod scalar;
 mod sha512;
 mod terms;
 mod vector;
@@ -69,7 +70,7 @@ impl<F: Field> Kernel for SimdKernel<F> {
         let digests = self.hash_messages(&inputs);
         Box::new(F::call_with_features(
             #[inline(always)]
-            || batch::SimdBatch::<F>::decode(items, digests, verdicts),
+            || batch::SimdBatch::<F>::decode(items, &digests, verdicts),
         ))
     }
 

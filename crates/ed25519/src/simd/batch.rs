@@ -11,8 +11,9 @@ use super::{
     field::Field,
     multiscalar::sum_groups,
     point::{Addend, Point, ProjectiveAddend},
+    scalar::{multiply_by_weight, reduce_digest},
     terms::BatchScalars,
-    vector::{Vector, extract_words, gather_words},
+    vector::{Vector, gather_words},
 };
 use crate::{
     SignedMessage,
@@ -33,8 +34,7 @@ const INTERLEAVE_COUNT: usize = 4;
 pub(super) struct SimdBatch<'a, F: Field> {
     items: &'a [SignedMessage<'a>],
 
-    /// The SHA-512 challenges.
-    digests: Vec<[u8; 64]>,
+    challenges: Vec<[u64; 4]>,
     scalars: BatchScalars,
     /// The distinct public keys, then the commitments, then padding.
     points: Vec<F::AddendRow>,
@@ -126,29 +126,24 @@ impl<'a, F: Field> SimdBatch<'a, F> {
     #[inline(always)]
     pub(super) fn decode(
         items: &'a [SignedMessage<'a>],
-        digests: Vec<[u8; 64]>,
+        digests: &[[u8; 64]],
         verdicts: &mut [bool],
     ) -> Self {
         let (mut encodings, key_indexes) = intern_keys(items);
         let key_count = encodings.len();
         encodings.extend(items.iter().map(SignedMessage::get_commitment));
         let (points, validities) = decode_points::<F>(&encodings, key_count);
-        let mut weights = derive_weights(items, &digests);
+        let mut weights = derive_weights(items, digests);
         for (index, item) in items.iter().enumerate() {
             verdicts[index] = validities[usize::from(key_indexes[index])]
                 && validities[key_count + index]
                 && has_canonical_response(item);
             weights[index] *= u128::from(verdicts[index]);
         }
-        let mut products = Vec::with_capacity(items.len().next_multiple_of(F::LANE_COUNT));
-        for (digests, weights) in digests
-            .chunks(F::LANE_COUNT)
-            .zip(weights.chunks(F::LANE_COUNT))
-        {
-            let words =
-                F::multiply_challenges(|lane| (get_lane(digests, lane), *get_lane(weights, lane)));
-            products.extend((0..F::LANE_COUNT).map(|lane| extract_words(&words, lane)));
-        }
+        let challenges: Vec<_> = digests.iter().map(reduce_digest).collect();
+        let products = std::iter::zip(&challenges, &weights)
+            .map(|(challenge, &weight)| multiply_by_weight(challenge, weight))
+            .collect();
         let scalars = BatchScalars {
             key_count,
             key_indexes,
@@ -157,7 +152,7 @@ impl<'a, F: Field> SimdBatch<'a, F> {
         };
         Self {
             items,
-            digests,
+            challenges,
             scalars,
             points,
         }
@@ -231,7 +226,8 @@ impl<'a, F: Field> SimdBatch<'a, F> {
             point.add_affine(&key, 0);
             *multiple = point.to_addend();
         }
-        let challenges = F::multiply_challenges(|lane| (get_lane(&self.digests[first..], lane), 1));
+        let challenges =
+            gather_words::<F::Vector, 4>(|lane| *get_lane(&self.challenges[first..], lane));
         let challenges = CODEC.bias_lanes(&challenges);
         let mut sum = Point::identity();
         for window in (0..CODEC.count_windows(SCALAR_BITS)).rev() {

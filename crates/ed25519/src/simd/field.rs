@@ -5,13 +5,11 @@
 
 mod doubles;
 mod ifma;
-mod ifma_scalar;
+
 #[cfg(test)]
 mod tests;
 
 use std::sync::OnceLock;
-
-use curve25519_dalek::Scalar;
 
 pub(crate) use self::{
     doubles::{Avx2Field, Avx512Field},
@@ -19,9 +17,8 @@ pub(crate) use self::{
 };
 use super::{
     base_point::BaseTable,
-    vector::{Vector, WORD_OFFSETS, convert_radix, gather_words},
+    vector::{Vector, WORD_OFFSETS, convert_radix},
 };
-use crate::weights::decode_words;
 
 /// An array of vectors whose length depends on the [`Field`].
 pub(crate) trait VectorArray<V>: Copy + AsRef<[V]> + AsMut<[V]> + Send + Sync {
@@ -70,19 +67,6 @@ pub(crate) trait Field: Copy + Sync + 'static {
     fn reduce(limbs: &Self::Limbs) -> Self::Limbs;
     fn multiply(left: &Self::Limbs, right: &Self::Limbs) -> Self::Limbs;
     fn square(limbs: &Self::Limbs) -> Self::Limbs;
-
-    /// Returns the product of each lane's 512-bit digest and factor modulo the group order, as four
-    /// words. It is below 2^253.
-    #[inline(always)]
-    fn multiply_challenges<'a>(
-        get_operands: impl Fn(usize) -> (&'a [u8; 64], u128),
-    ) -> [Self::Vector; 4] {
-        gather_words(|lane| {
-            let (digest, factor) = get_operands(lane);
-            let product = Scalar::from_bytes_mod_order_wide(digest) * Scalar::from(factor);
-            decode_words(product.as_bytes())
-        })
-    }
 
     #[inline(always)]
     fn get_limb_bits(index: usize) -> usize {

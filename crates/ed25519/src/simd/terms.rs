@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::weights::{GROUP_ORDER, Weighting, split_weight};
+use super::scalar::{add_product, reduce_scalar};
+use crate::weights::{Weighting, split_weight};
 
 /// A point, as an index of the batch's rows, and its scalar.
 #[derive(Clone, Copy)]
@@ -17,36 +18,6 @@ pub(super) struct GroupTerms {
     pub(super) keys: Vec<Term>,
     /// One for each signature, with a weight.
     pub(super) commitments: Vec<Term>,
-}
-
-/// Adds `factor * scalar` to `sum`, which must stay below 2^320.
-#[inline]
-fn add_product(sum: &mut [u64; 5], scalar: &[u64; 4], factor: u64) {
-    let mut carry = 0;
-    for index in 0..4 {
-        (sum[index], carry) = scalar[index].carrying_mul_add(factor, sum[index], carry);
-    }
-    sum[4] += carry;
-}
-
-/// Returns a scalar below 2^253 + 2^125 that equals `value`, below 2^316, modulo the group order.
-#[inline]
-fn reduce_scalar(value: &[u64; 5]) -> [u64; 4] {
-    // The order is 2^252 + c, with c below 2^125, so 2^252 = -c.
-    let quotient = value[3] >> 60 | value[4] << 4;
-    let mut excess = [0; 5];
-    add_product(
-        &mut excess,
-        &[GROUP_ORDER[0], GROUP_ORDER[1], 0, 0],
-        quotient,
-    );
-    let mut words = [value[0], value[1], value[2], value[3] & (u64::MAX >> 4)];
-    let (mut carry, mut borrow) = (false, false);
-    for index in 0..4 {
-        (words[index], carry) = words[index].carrying_add(GROUP_ORDER[index], carry);
-        (words[index], borrow) = words[index].borrowing_sub(excess[index], borrow);
-    }
-    words
 }
 
 /// The scalars of a batch. The rows of its points hold the distinct keys, then the commitments.

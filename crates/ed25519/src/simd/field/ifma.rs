@@ -5,19 +5,19 @@
 
 use std::{arch::x86_64::*, sync::OnceLock};
 
-use super::{Field, ifma_scalar::MontgomeryScalar};
+use super::Field;
 use crate::simd::{
     base_point::BaseTable,
     call_with_target_features,
-    vector::{Avx512Vector, Vector as _, gather_words},
+    vector::{Avx512Vector, Vector as _},
 };
 
 type Vector = Avx512Vector;
 type Limbs = [Vector; 5];
 
-pub(super) const ZERO: Vector = splat(0);
+const ZERO: Vector = splat(0);
 
-pub(super) const fn splat(value: u64) -> Vector {
+const fn splat(value: u64) -> Vector {
     // SAFETY: both types are 64 bytes of plain integers.
     unsafe { std::mem::transmute([value; 8]) }
 }
@@ -100,22 +100,6 @@ impl Field for IfmaField {
     fn square(limbs: &Limbs) -> Limbs {
         // SAFETY: the callers have the target features; see the `simd` module.
         unsafe { square_limbs(limbs) }
-    }
-
-    #[inline(always)]
-    fn multiply_challenges<'a>(
-        get_operands: impl Fn(usize) -> (&'a [u8; 64], u128),
-    ) -> [Vector; 4] {
-        let digests = gather_words(|lane| {
-            let words = get_operands(lane).0.as_chunks().0;
-            std::array::from_fn(|index| u64::from_le_bytes(words[index]))
-        });
-        let factors = gather_words(|lane| {
-            let factor = get_operands(lane).1;
-            [factor as u64, (factor >> 64) as u64]
-        });
-        // SAFETY: the callers have the target features; see the `simd` module.
-        unsafe { MontgomeryScalar::from_wide_words(&digests).multiply_to_words(factors) }
     }
 }
 
