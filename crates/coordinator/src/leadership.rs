@@ -179,13 +179,35 @@ impl Coordinator {
         !replica.is_excluded && self.get_promise(replica).is_some_and(has_state)
     }
 
+    /// Returns the first sequence of the round that follows every promise, and starts that round.
+    ///
+    /// Between two promises, the replica that gave the first can lose it with its disk, and the
+    /// deposed leader can admit it again. So a promise counts only once the same incarnation has
+    /// repeated it in this round, which shows that the whole quorum held the epoch at one time (P3).
+    fn request_confirmation(&mut self) -> u64 {
+        let promisers =
+            (self.replicas.all.iter()).filter(|replica| self.get_promise(replica).is_some());
+        let sequence = promisers.map(|replica| replica.promise_sequence).max();
+        if sequence == Some(self.get_next_sequence()) {
+            self.advance_heartbeat();
+        }
+        sequence.unwrap_or(0)
+    }
+
     fn count_promises(&mut self) {
         let Role::Electing { quorum_since, .. } = self.role else {
             return;
         };
+        let (now, epoch, sequence) = (self.now, self.epoch, self.request_confirmation());
+        let is_confirmed = |replica: &Replica| {
+            replica.get_recent_status(now).is_some_and(|status| {
+                status.promised_epoch == epoch && status.directive.sequence >= sequence
+            })
+        };
         if !self.replicas.iter_partitions().all(|partition| {
-            self.replicas
-                .has_quorum(partition, |replica| self.get_promise(replica))
+            self.replicas.has_quorum(partition, |replica| {
+                replica.status.as_ref().filter(|_| is_confirmed(replica))
+            })
         }) {
             self.role = Role::Electing {
                 quorum_since: None,
@@ -194,9 +216,8 @@ impl Coordinator {
             return;
         }
         let quorum_since = quorum_since.unwrap_or(self.now);
-        let is_awaited = |replica: &Replica| {
-            replica.get_recent_status(self.now).is_some() && self.get_promise(replica).is_none()
-        };
+        let is_awaited =
+            |replica: &Replica| replica.get_recent_status(now).is_some() && !is_confirmed(replica);
         if self.now < quorum_since + ELECTION_GRACE && self.replicas.all.iter().any(is_awaited) {
             self.role = Role::Electing {
                 quorum_since: Some(quorum_since),
@@ -205,15 +226,8 @@ impl Coordinator {
             self.next_heartbeat = self.next_heartbeat.min(quorum_since + ELECTION_GRACE);
             return;
         }
-        let (now, epoch) = (self.now, self.epoch);
-        self.replicas.exclude_replicas(
-            |replica| replica.is_excluded,
-            |replica| {
-                replica
-                    .get_recent_status(now)
-                    .is_some_and(|status| status.promised_epoch == epoch)
-            },
-        );
+        self.replicas
+            .exclude_replicas(|replica| replica.is_excluded, is_confirmed);
         let quorums: Vec<Vec<_>> = self
             .replicas
             .iter_partitions()

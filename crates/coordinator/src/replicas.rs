@@ -14,6 +14,8 @@ pub(crate) struct Replica {
     pub(crate) is_reachable: bool,
     /// The first directive sequence issued after the current incarnation became known.
     pub(crate) first_sequence: u64,
+    /// The first directive sequence issued after that incarnation's promise became known.
+    pub(crate) promise_sequence: u64,
     /// Whether the current incarnation may vote in the current epoch.
     pub(crate) is_admitted: bool,
     /// Whether elections leave its log out, because its peers could not fetch the end of it.
@@ -96,6 +98,7 @@ impl Replicas {
             status: None,
             is_reachable: true,
             first_sequence: 0,
+            promise_sequence: 0,
             is_admitted: false,
             is_excluded: false,
         };
@@ -138,6 +141,10 @@ impl Replicas {
             }
             Some(known) if status.directive.sequence <= known.directive.sequence => return,
             _ => (replica.first_sequence, replica.is_admitted) = (next_sequence, false),
+        }
+        let get_promise = |status: &ReplicaStatus| (status.incarnation, status.promised_epoch);
+        if replica.status.as_ref().map(get_promise) != Some(get_promise(&status)) {
+            replica.promise_sequence = next_sequence;
         }
         replica.status = Some(status);
     }

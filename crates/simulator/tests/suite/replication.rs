@@ -354,3 +354,43 @@ fn imported_cluster_survives_a_power_loss_during_its_first_load_and_a_wiped_disk
         ],
     );
 }
+
+/// P3: while a standby waits for a second promise, the replica that gave the first one restarts
+/// without it and lets the deposed leader commit again. The standby must not count that promise.
+#[test]
+fn promise_that_a_replica_forgets_during_an_election_does_not_count() {
+    let [forgetful, slow, loyal] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let [leader, standby] = [0, 1].map(NodeId::Coordinator);
+    let affect_links = |start, end, node: NodeId, peer: NodeId, action| {
+        let kind = FaultKind::affect_links(peer.into(), FrameFilter::All, action);
+        Fault::new(millis(start), millis(end - start), node, kind)
+    };
+    let outcomes = [DiskOutcome::Old, DiskOutcome::Wiped, DiskOutcome::Corrupt];
+    let list_cases = |restart| outcomes.map(|outcome| (restart, outcome));
+    for (restart, outcome) in [1000, 1030, 1060].into_iter().flat_map(list_cases) {
+        let (second_promise, end) = (restart + 40, restart + 600);
+        let faults = vec![
+            affect_links(0, end, standby, loyal, FrameAction::Drop),
+            affect_links(200, restart + 5, leader, forgetful, FrameAction::Stall),
+            affect_links(200, restart + 5, leader, slow, FrameAction::Stall),
+            Fault::new(millis(300), millis(0), forgetful, FaultKind::CopyDisk),
+            Fault::new(
+                millis(500),
+                millis(second_promise - 500),
+                slow,
+                FaultKind::StallJobs(Some(JobClass::Log)),
+            ),
+            Fault::new(
+                millis(restart),
+                millis(1),
+                forgetful,
+                FaultKind::Crash(outcome),
+            ),
+            affect_links(restart, end, standby, forgetful, FrameAction::Drop),
+            affect_links(second_promise - 5, end, leader, slow, FrameAction::Drop),
+        ];
+        let mut scenario = build_scenario(build_topology(2, 2, 1, 3), millis(end), faults);
+        scenario.client.replacement_probability = 0.5;
+        assert_scenario_passes(scenario, &["check.lost_disk_recovered", "run.recovered"]);
+    }
+}
