@@ -108,6 +108,7 @@ define_settings! {
     replica.checkpoint_bytes_per_log_byte: parse_number(1..=1024),
     replica.peer_timeout: parse_duration(),
     replica.catch_up_reply_bytes: parse_number(1..=MAX_STEP_BYTES),
+    replica.min_replay_block_count: parse_number(1..=1 << 20),
     storage.log_segment_bytes: parse_number(4096..=1 << 30),
     storage.log_fill_bytes: parse_number(0..=16 << 20),
     storage.retained_block_count: parse_number(0..=1 << 32),

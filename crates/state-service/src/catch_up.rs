@@ -6,6 +6,7 @@
 mod fetch;
 mod message;
 mod peers;
+mod replay;
 mod serve;
 mod snapshot;
 
@@ -14,6 +15,7 @@ use kiroa_types::NodeId;
 pub(crate) use fetch::FetchQueue;
 use message::{CatchUpMessage, Refusal, Reply};
 pub(crate) use peers::Peers;
+pub(crate) use replay::ReplayedBlocks;
 pub(crate) use snapshot::{Snapshot, SnapshotStep};
 
 use crate::{Replica, error::Result, jobs::Context};

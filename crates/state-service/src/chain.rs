@@ -295,8 +295,33 @@ impl Chain {
         watermark_height + consecutive.count() as u64
     }
 
+    /// Returns the header of the committed `version` above the watermark, if a peer supplied it.
+    pub(crate) fn find_peer_header(&self, version: StateVersion) -> Option<CommittedHeader> {
+        let &(header, peer_root) = self.pending_headers.get(&version.height)?;
+        Some(CommittedHeader {
+            header,
+            subtree_root: peer_root.filter(|_| header.version == version)?,
+        })
+    }
+
+    /// Moves the watermark to `header`, and keeps `retained_count` committed blocks in memory.
+    pub(crate) fn push_committed(
+        &mut self,
+        header: CommittedHeader,
+        receipts: Bytes,
+        retained_count: usize,
+    ) {
+        let receipts = Some(receipts);
+        self.committed
+            .push_back(CommittedBlock { header, receipts });
+        if self.committed.len() > retained_count {
+            self.committed.pop_front();
+        }
+        self.pending_headers.remove(&header.get_height());
+    }
+
     /// Moves the watermark to the next version if that is committed, durable and hashed, and
-    /// returns its header. Keeps `retained_count` committed blocks in memory.
+    /// returns its header.
     pub(crate) fn commit_next(&mut self, retained_count: usize) -> Result<Option<CommittedHeader>> {
         let Some(&version) = self.logged.front() else {
             return Ok(None);
@@ -320,15 +345,9 @@ impl Chain {
             header,
             subtree_root: outcome.root,
         };
-        let receipts = Some(outcome.receipts.clone());
-        self.committed
-            .push_back(CommittedBlock { header, receipts });
-        if self.committed.len() > retained_count {
-            self.committed.pop_front();
-        }
+        self.push_committed(header, outcome.receipts.clone(), retained_count);
         self.logged.pop_front();
         self.versions.remove(&version);
-        self.pending_headers.remove(&version.height);
         self.retain_versions(|_, _| true);
         Ok(Some(header))
     }

@@ -6,7 +6,10 @@ use kiroa_trie::{StoreError, WriteSet};
 use kiroa_types::{Hash, NodeId, StateVersion, SubtreeRoot, ValueList};
 
 use crate::{
-    Replica, ReplicaError, ReplicaResponse, catch_up::SnapshotStep, reads::Read, startup::Loaded,
+    Replica, ReplicaError, ReplicaResponse,
+    catch_up::{ReplayedBlocks, SnapshotStep},
+    reads::Read,
+    startup::Loaded,
 };
 
 /// The result of one of a [`Replica`]'s jobs.
@@ -37,6 +40,7 @@ pub(crate) enum StateEvent {
         root: Result<SubtreeRoot, StoreError>,
         write_set_digest: Hash,
     },
+    Replayed(Result<ReplayedBlocks, ReplicaError>),
     Compared(Result<(), ReplicaError>),
     Appended(Result<(), StorageError>),
     Pruned(Result<(), StoreError>),

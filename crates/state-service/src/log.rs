@@ -1,7 +1,7 @@
 //! What goes into the log, and when (P3). One batch is in flight at a time, so all that becomes
 //! ready during an fsync shares the next one, and a crash keeps a batch wholly or not at all.
 
-use kiroa_protocol::{JobClass, RECENT_HEADER_COUNT, Stage, Timestamp, View};
+use kiroa_protocol::{JobClass, Stage, Timestamp, View};
 use kiroa_storage::{CommittedHeader, LogEntry};
 use kiroa_types::{SessionId, StateVersion, limits::MAX_LIVE_SESSIONS};
 
@@ -54,6 +54,16 @@ impl LogState {
     pub(crate) fn is_appending(&self) -> bool {
         self.in_flight.is_some()
     }
+
+    /// Reserves the log for another job's appends until `finish_append`. Returns the headers that
+    /// the job must append first.
+    pub(crate) fn begin_external_append(&mut self, epochs: &Epochs) -> Vec<CommittedHeader> {
+        self.in_flight = Some(InFlightBatch {
+            promised_epoch: epochs.durable_promise,
+            sessions: Vec::new(),
+        });
+        std::mem::take(&mut self.unlogged_headers)
+    }
 }
 
 impl LoadedState {
@@ -64,8 +74,7 @@ impl LoadedState {
         now: Timestamp,
         options: &ReplicaOptions,
     ) -> Result<Option<u64>> {
-        let retained_count =
-            RECENT_HEADER_COUNT.max(options.retained_version_count.saturating_add(1));
+        let retained_count = options.count_retained_headers();
         let mut unreported_height = None;
         while let Some(&version) = self.chain.logged.front() {
             let progress = self.chain.versions[&version].reported_progress;

@@ -12,8 +12,8 @@ use crate::{
 };
 
 pub(crate) struct Maintenance {
-    /// Height of the version that the state was loaded at. No older one was ever in memory.
-    loaded_height: u64,
+    /// Height of the version that the state was loaded or replayed to. No older one is in memory.
+    pub(crate) loaded_height: u64,
     /// The watermark's height when the last prune job started.
     pruned_at_height: u64,
     is_pruning: bool,
@@ -38,6 +38,15 @@ impl Maintenance {
             is_pruning: false,
             checkpoint: None,
         }
+    }
+
+    /// Returns whether a job is using the store.
+    pub(crate) fn is_running(&self) -> bool {
+        self.is_pruning
+            || self
+                .checkpoint
+                .as_ref()
+                .is_some_and(|pace| pace.is_stepping)
     }
 
     pub(crate) fn finish_pruning(&mut self, result: Result<(), StoreError>) -> Result {

@@ -30,6 +30,7 @@ define_counters! {
     loaded_states: "States loaded from the disk or from a snapshot.",
     catch_up_requests: "Requests sent to other replicas.",
     catch_up_records: "Log records received from other replicas.",
+    catch_up_replays: "Runs of fetched log records that were applied together.",
     catch_up_bytes: "Bytes of replies received from other replicas.",
     catch_up_snapshots: "Snapshots received and verified.",
     catch_up_served_requests: "Requests of other replicas that were served.",

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kiroa_protocol::RECENT_HEADER_COUNT;
+
 /// The settings of a [`Replica`](crate::Replica). They may change between runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaOptions {
@@ -22,6 +24,9 @@ pub struct ReplicaOptions {
     pub peer_timeout: Duration,
     /// A reply to a lagging peer ends with the log record that reaches this size.
     pub catch_up_reply_bytes: usize,
+    /// This many fetched blocks, or more, are applied together and hashed once. At least 1.
+    /// See `journal/catch-up.md`.
+    pub min_replay_block_count: usize,
     /// Log and checkpoint sizes.
     pub storage: kiroa_storage::Options,
 }
@@ -36,12 +41,18 @@ impl Default for ReplicaOptions {
             checkpoint_bytes_per_log_byte: 2,
             peer_timeout: Duration::from_millis(250),
             catch_up_reply_bytes: 2 << 20,
+            min_replay_block_count: 16,
             storage: kiroa_storage::Options::default(),
         }
     }
 }
 
 impl ReplicaOptions {
+    /// Returns the number of committed headers that stay in memory.
+    pub(crate) fn count_retained_headers(&self) -> usize {
+        RECENT_HEADER_COUNT.max(self.retained_version_count.saturating_add(1))
+    }
+
     /// Returns sizes with which a few small blocks cause pruning, checkpoints and transfers in
     /// several pieces.
     pub fn for_tests() -> Self {

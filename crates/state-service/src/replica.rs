@@ -53,6 +53,10 @@ pub(crate) struct LoadedState {
     /// Distinguishes this state's jobs from those of a state that a snapshot replaced.
     pub(crate) generation: u64,
     pub(crate) is_voting: bool,
+    /// Whether a job is moving the store and the log past the chain's watermark.
+    pub(crate) is_replaying: bool,
+    /// Includes the jobs of discarded versions, which may still move the store's cursors.
+    pub(crate) hashing_job_count: usize,
     pub(crate) storage: Arc<Storage>,
     pub(crate) chain: Chain,
     pub(crate) collected: CollectedOutputs,
@@ -94,7 +98,9 @@ impl State {
 
     /// Returns the state if the replica may answer reads and queries.
     pub(crate) fn get_voting(&self) -> Result<&LoadedState, ReadRefusal> {
-        let state = self.get_loaded().filter(|state| state.is_voting);
+        let state = self
+            .get_loaded()
+            .filter(|state| state.is_voting && !state.is_replaying);
         state.ok_or(ReadRefusal::NotCaughtUp)
     }
 }
@@ -241,6 +247,11 @@ impl Replica {
                 root,
                 write_set_digest,
             } => state.finish_hashing(context, version, staging_id, root, write_set_digest)?,
+            StateEvent::Replayed(result) => {
+                state.finish_replay(context, &mut self.epochs, &self.options, result?);
+                self.counters.catch_up_replays += 1;
+                self.request_leader_status();
+            }
             StateEvent::Compared(result) => {
                 result?;
                 self.request_leader_status();
@@ -265,16 +276,21 @@ impl Replica {
         if let Some(state) = self.state.get_loaded_mut() {
             state.drop_deposed_leader(&mut self.epochs);
             let unreported_height = state.advance_watermark(context.now, &self.options)?;
-            state.start_decoding(context, &self.epochs);
+            let is_replay_pending = state.start_replay(context, &self.epochs, &self.options);
+            if !is_replay_pending {
+                state.start_decoding(context, &self.epochs);
+            }
             let missing = state.trace_target(&self.epochs)?;
             state.start_append(context, &self.epochs, self.fence.view());
-            if state.log.aligned_epoch == self.epochs.promise {
+            if state.log.aligned_epoch == self.epochs.promise && !is_replay_pending {
                 state.start_resolving(context);
             }
             state.start_hashing(context, &self.epochs);
             state.grant_vote(&self.epochs);
-            state.start_pruning(context, &self.options);
-            state.start_checkpoint_step(context, self.fence.view(), &self.options);
+            if !is_replay_pending {
+                state.start_pruning(context, &self.options);
+                state.start_checkpoint_step(context, self.fence.view(), &self.options);
+            }
             self.fetch_records(context, missing);
             if let Some(height) = unreported_height {
                 self.report_late_commit(height);

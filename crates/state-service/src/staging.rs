@@ -99,7 +99,7 @@ impl LoadedState {
             context.run_state_job(JobClass::Background, self.generation, move || {
                 StateEvent::Compared(compare_outputs(&first, &output))
             });
-        } else if self.chain.contains_version(session.base_version) {
+        } else if self.chain.contains_version(session.base_version) && !self.is_replaying {
             self.chain.stage_version(output, write_set)?;
             context.outbox.record_stage(session, Stage::Staged);
         }
@@ -108,8 +108,6 @@ impl LoadedState {
 
     /// Decodes the first fetched record. Records are relative to their base, so one job runs at a time.
     pub(crate) fn start_decoding(&mut self, context: &mut Context, epochs: &Epochs) {
-        let watermark_height = self.chain.get_watermark().height;
-        self.fetched.remove_records_through(watermark_height);
         let first_record = self.fetched.get_first_record();
         let Some(record) = first_record.filter(|_| !self.fetched.is_decoding) else {
             return;
@@ -177,6 +175,7 @@ impl LoadedState {
                 continue;
             };
             staged.is_hashing = true;
+            self.hashing_job_count += 1;
             let (staging_id, changes) = (staged.staging_id, staged.output.changes.clone());
             let (store, class) = (self.chain.store.clone(), select_job_class(epochs, version));
             context.run_state_job(class, self.generation, move || StateEvent::Hashed {
@@ -196,6 +195,7 @@ impl LoadedState {
         root: Result<SubtreeRoot, StoreError>,
         write_set_digest: Hash,
     ) -> Result {
+        self.hashing_job_count -= 1;
         let staged = self.chain.versions.get_mut(&version);
         if let Some(staged) = staged.filter(|staged| staged.staging_id == staging_id) {
             staged.outcome = Some(Outcome {

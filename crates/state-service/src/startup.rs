@@ -93,6 +93,8 @@ impl Replica {
                 let state = LoadedState {
                     generation: self.counters.loaded_states,
                     is_voting,
+                    is_replaying: false,
+                    hashing_job_count: 0,
                     chain: Chain::new(&recovered, headers),
                     collected: CollectedOutputs::default(),
                     fetched: FetchQueue::default(),

@@ -9,8 +9,9 @@ use crate::{
     Layout, Store, StoreError,
     changes::StripeChanges,
     decode_records,
-    encoding::{parse_entries, resolve_entries},
+    encoding::resolve_entries,
     record::{RecordRef, compare_keys},
+    replay::apply_by_stripe,
     shape::PrefixRange,
     table::{Table, UnsortedRecords},
     view::View,
@@ -194,21 +195,7 @@ impl StoreBuilder {
         write_sets: &[&[u8]],
         is_selected: impl Fn(usize, usize) -> bool + Sync,
     ) -> Result<(), StoreError> {
-        // An entry for an existing counter has about 8 bytes.
-        let entry_count = write_sets.iter().map(|encoded| encoded.len() / 8).sum();
-        let parsed_sets = run_tasks(write_sets.to_vec(), entry_count, |index, encoded| {
-            parse_entries(&self.layout, encoded, |segment| is_selected(index, segment))
-        })?;
-        let mut stripe_groups: Vec<_> = self.stripes.iter().map(|_| Vec::new()).collect();
-        for (index, entries) in parsed_sets
-            .into_iter()
-            .flat_map(|groups| groups.into_iter().enumerate())
-        {
-            if !entries.is_empty() {
-                stripe_groups[index].push(entries);
-            }
-        }
-        run_tasks(stripe_groups, entry_count, |index, groups| {
+        apply_by_stripe(&self.layout, write_sets, is_selected, |index, groups| {
             let range = self.layout.get_stripe_range(index);
             groups.into_iter().try_for_each(|entries| {
                 let mut stripe = self.stripes[index].lock();

@@ -24,6 +24,7 @@ mod proof;
 mod prove;
 mod read;
 mod record;
+mod replay;
 mod resolve;
 mod shape;
 mod store;

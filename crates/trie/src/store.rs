@@ -85,6 +85,12 @@ impl Store {
         Ok(versions[find_position(&versions, id)?].clone())
     }
 
+    /// Makes `version` the only retained one.
+    pub(crate) fn replace_versions(&self, version: Arc<Version>) {
+        let removed = std::mem::replace(&mut *self.versions.write(), vec![version]);
+        removed.iter().for_each(|version| version.mark_removed());
+    }
+
     /// Adds `version` as a child of `base`, in constant time. It serves reads at once.
     pub fn stage(
         &self,

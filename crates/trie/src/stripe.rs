@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use crate::{
     StoreError,
     buffer::Growth,
+    encoding::{Entry, resolve_entries},
     hash_tree::HashTree,
     node::is_leaf,
     table::Table,
@@ -136,6 +137,38 @@ impl Stripe {
     /// Moves the cursor to `version`, even if that is already hashed.
     pub(crate) fn reset_cursor(&self, version: &Arc<Version>) -> Result<(), StoreError> {
         self.move_cursor(&mut self.tree.lock(), version)
+    }
+
+    /// Sets the cursor without changing the table.
+    pub(crate) fn replace_cursor(&self, cursor: &Arc<Version>) {
+        let _tree = self.tree.lock();
+        self.contents.write().cursor = cursor.clone();
+    }
+
+    pub(crate) fn count_records(&self) -> u64 {
+        self.contents.read().table.record_count() as u64
+    }
+
+    /// Applies consecutive groups of entries to the table of a replay. Returns the dirty prefixes.
+    pub(crate) fn apply_entries(
+        &self,
+        groups: Vec<Vec<Entry<'_>>>,
+    ) -> Result<Vec<u64>, StoreError> {
+        let (table, mut dirty_prefixes) = (&mut self.contents.write().table, Vec::new());
+        for entries in groups {
+            let deltas = Vec::new();
+            let changes = resolve_entries(&View { table, deltas }, entries)?;
+            table.apply_delta(changes.to_delta(false), &mut dirty_prefixes);
+        }
+        Ok(dirty_prefixes)
+    }
+
+    /// Hashes the table of a replay, which holds `version`.
+    pub(crate) fn finish_replay(&self, version: &Arc<Version>, dirty_prefixes: &[u64]) {
+        let (mut tree, mut contents) = (self.tree.lock(), self.contents.write());
+        tree.update_prefixes(&contents.table, dirty_prefixes);
+        version.summaries[self.index].get_or_init(|| summarize_stripe(&contents.table, &tree));
+        contents.cursor = version.clone();
     }
 
     fn move_cursor(&self, tree: &mut HashTree, version: &Arc<Version>) -> Result<(), StoreError> {

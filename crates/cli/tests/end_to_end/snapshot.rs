@@ -34,7 +34,9 @@ impl ExportedFile {
             summary: parse_lines(&run_successfully(&mut create_export_command(fixture))).remove(0),
         };
         let expected = &fixture.vector.expected[exported.get_height()];
-        for field in ["state_root", "block_hash", "receipts_root"] {
+        // The genesis has only a state root.
+        let field_count = if exported.get_height() == 0 { 1 } else { 3 };
+        for field in &["state_root", "block_hash", "receipts_root"][..field_count] {
             assert_eq!(exported.summary[field], expected[field]);
         }
         exported

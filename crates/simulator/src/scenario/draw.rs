@@ -17,6 +17,7 @@ impl Scenario {
         if random.draw_bool(0.25) {
             scenario.focus_on_elections(random);
         }
+        scenario.options.replica.min_replay_block_count = random.choose_item(&[1, 1, 3, 16]);
         scenario.base_height = random.choose_item(&[0, 0, 0, 0, 1, 5]);
         scenario.trust_probability = random.choose_item(&[0.0, 0.0, 0.0, 0.0, 0.3, 1.0]);
         scenario

@@ -18,8 +18,9 @@ use crate::{
     replica::LoadedState,
 };
 
-/// No request is sent while this many bytes of records wait to be staged.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// No request is sent while this many records, or this many of their bytes, wait to be staged.
+pub(super) const MAX_QUEUED_RECORDS: usize = 1024;
+pub(super) const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Bounds of the time for which a replica waits for the late contributions of a committed block.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(2);
 const MAX_FETCH_DELAY: Duration = Duration::from_millis(20);
@@ -33,7 +34,15 @@ pub(crate) struct FetchQueue {
     lateness: Duration,
 }
 
+pub(super) fn count_record_bytes(record: &BlockRecord) -> usize {
+    record.write_set.len() + record.receipts.len()
+}
+
 impl FetchQueue {
+    pub(super) fn iter_records(&self) -> impl Iterator<Item = &BlockRecord> {
+        self.records.iter()
+    }
+
     pub(crate) fn get_first_record(&self) -> Option<&BlockRecord> {
         self.records.front()
     }
@@ -56,9 +65,8 @@ impl FetchQueue {
     }
 
     fn is_full(&self) -> bool {
-        let count_bytes = |record: &BlockRecord| record.write_set.len() + record.receipts.len();
-        self.records.len() >= MAX_REPLY_RECORDS
-            || self.records.iter().map(count_bytes).sum::<usize>() >= MAX_QUEUED_BYTES
+        self.records.len() >= MAX_QUEUED_RECORDS
+            || self.records.iter().map(count_record_bytes).sum::<usize>() >= MAX_QUEUED_BYTES
     }
 }
 

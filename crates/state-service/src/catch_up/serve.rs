@@ -151,7 +151,8 @@ impl Replica {
         request: Request,
     ) {
         let has_capacity = self.running_jobs.peer_request_count < MAX_PEER_REQUESTS;
-        let Some(state) = self.state.get_loaded().filter(|_| has_capacity) else {
+        let state = self.state.get_loaded();
+        let Some(state) = state.filter(|state| has_capacity && !state.is_replaying) else {
             let reply = Err(Refusal::Unavailable);
             let message = CatchUpMessage::Reply { id, reply };
             return context.outbox.send_message(peer, message);

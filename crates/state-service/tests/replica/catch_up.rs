@@ -70,6 +70,57 @@ fn replica_200_blocks_behind_catches_up_from_a_log_and_rejoins_the_stream() {
     assert_eq!(cluster.get_metric(0, "committed_height"), 205);
 }
 
+/// Returns a cluster whose replica 0 restarted 40 blocks behind and will fetch them in one reply.
+fn create_replaying_cluster() -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.storage.min_checkpoint_log_bytes = u64::MAX / 2;
+    cluster.options.catch_up_reply_bytes = 1 << 20;
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.start_epoch(2, cluster.leader.get_committed());
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(40);
+    cluster.advance_time(2000);
+    cluster.nodes[0].is_isolated = false;
+    cluster.restart_node(0);
+    cluster
+}
+
+#[test]
+fn p3_replay_of_fetched_blocks_survives_a_power_loss_at_every_disk_operation() {
+    for operation_count in 0.. {
+        let mut cluster = create_replaying_cluster();
+        cluster.nodes[0].disk.fail_after(operation_count);
+        cluster.run_heartbeats(600);
+        if cluster.nodes[0].error.is_none() {
+            assert!(operation_count >= 10);
+            assert_eq!(cluster.get_metric(0, "catch_up_replays"), 1);
+            cluster.nodes[0].disk.fail_after(1 << 20);
+            cluster.commit_blocks(10);
+            return cluster.assert_current(0);
+        }
+        cluster.restart_node(0);
+        cluster.run_heartbeats(600);
+        cluster.assert_current(0);
+    }
+}
+
+#[test]
+fn p1_replay_that_misses_the_peers_root_stops_the_node_and_logs_nothing() {
+    let mut cluster = create_replaying_cluster();
+    cluster.peer_filter = Box::new(|sender, message| {
+        if let (1 | 2, Some(Message::CatchUp(bytes))) = (sender, message) {
+            // A reply ends with the root of its last block.
+            let mut altered = bytes.to_vec();
+            *altered.last_mut().unwrap() ^= 1;
+            *bytes = altered.into();
+        }
+    });
+    cluster.run_heartbeats(600);
+    cluster.assert_stopped(0, "but a peer has");
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_metric(0, "durable_height"), 0);
+}
+
 #[test]
 fn voting_replica_behind_every_log_copies_a_snapshot_and_keeps_its_promise() {
     let mut cluster = create_lagging_cluster(300, true);

@@ -120,3 +120,37 @@ fn the_write_set_and_segment_formats_match_their_fixtures() {
         );
     }
 }
+
+/// P1, P2: a replay gives the root and records of its last block, and keeps no other version.
+#[test]
+fn replay_hashes_only_the_last_of_many_write_sets() {
+    for (seed, block_count) in [(0, 1), (1, 5), (2, 70)] {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let keys = draw_keys(&mut rng, 1500, 0.3);
+        let mut records = draw_records(&mut rng, &keys[..800]);
+        let [source, store] =
+            [32, 4].map(|count| create_store(create_layout(1, 0, count), &records));
+        let (rival, _) = stage_block(&store, GENESIS, &draw_block(&mut rng, &keys));
+        store.compute_root(rival).unwrap();
+        store.discard(rival).unwrap();
+        let (mut version, mut log) = (GENESIS, Vec::new());
+        for _ in 0..block_count {
+            let block = draw_block(&mut rng, &keys);
+            let encoded;
+            (version, encoded) = stage_block(&source, version, &block);
+            records = apply_block(&records, &block);
+            log.push(encoded);
+        }
+        let write_sets: Vec<_> = log.iter().map(|encoded| &encoded[..]).collect();
+        let root = store.replay_write_sets(GENESIS, version, &write_sets);
+        assert_eq!(root, source.compute_root(version));
+        assert_eq!(store.count_records(version), Ok(records.len() as u64));
+        assert!(store.read(GENESIS, &keys).is_err());
+
+        let block = draw_block(&mut rng, &keys);
+        let (child, _) = stage_block(&store, version, &block);
+        let stores = [store];
+        check_proofs(&stores, child, &apply_block(&records, &block), &keys[..50]);
+        check_proofs(&stores, version, &records, &keys[..50]);
+    }
+}

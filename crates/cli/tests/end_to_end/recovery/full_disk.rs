@@ -49,7 +49,7 @@ fn full_disk_or_failed_fsync_stops_one_replica_which_rejoins_after_the_repair() 
         ("/dev/null", "sync", "Invalid argument"),
     ] {
         let tuning =
-            "--set storage.min_checkpoint_log_bytes=32768 --set storage.checkpoint_log_percent=0";
+            "--set storage.min_checkpoint_log_bytes=20480 --set storage.checkpoint_log_percent=0";
         let mut fixture = Fixture::create("dense", &format!("{REPLICATED} {tuning}"));
         fixture.start_all_nodes();
         let path = fixture.get_data_path(NODE, "checkpoint-1");
