@@ -9,12 +9,11 @@ use crate::{
     Layout, Store, StoreError,
     changes::StripeChanges,
     decode_records,
-    encoding::resolve_entries,
+    encoding::apply_entries,
     record::{RecordRef, compare_keys},
     replay::apply_by_stripe,
     shape::PrefixRange,
     table::{Table, UnsortedRecords},
-    view::View,
     workers::run_tasks,
 };
 
@@ -44,21 +43,16 @@ impl Loader {
         }
     }
 
-    /// Applies the changes that `resolve` derives from the current records.
-    fn apply_changes(
+    /// Sorts the records if necessary, and calls `update` with them.
+    fn update_table(
         &mut self,
         range: PrefixRange,
-        resolve: impl FnOnce(&View<'_>) -> Result<StripeChanges, StoreError>,
+        update: impl FnOnce(&mut Table) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let loader = std::mem::replace(self, Self::Unsorted(UnsortedRecords::default()));
-        let result = loader.into_table(range).and_then(|mut table| {
-            let changes = resolve(&View {
-                table: &table,
-                deltas: Vec::new(),
-            })?;
-            table.apply_delta(changes.to_delta(false), &mut Vec::new());
-            Ok(table)
-        });
+        let result = loader
+            .into_table(range)
+            .and_then(|mut table| update(&mut table).map(|()| table));
         *self = Self::Sorted(result.inspect_err(|error| *self = Self::Failed(error.clone()))?);
         Ok(())
     }
@@ -73,16 +67,17 @@ impl Loader {
             return Ok(());
         }
         records.sort_unstable_by(|left, right| compare_keys(left.0, right.0));
-        self.apply_changes(range, |view| {
+        self.update_table(range, |table| {
             let (mut changes, mut previous_key) =
                 (StripeChanges::with_capacity(records.len()), None);
             for &(key, value) in &records {
-                if previous_key.replace(key) == Some(key) || !view.table.get_value(key).is_empty() {
+                if previous_key.replace(key) == Some(key) || !table.get_value(key).is_empty() {
                     return Err(StoreError::DuplicateKey(*key));
                 }
                 changes.push_change(key, &[], value, None);
             }
-            Ok(changes.finish(range))
+            table.apply_delta(changes.finish(range).to_delta(false), &mut Vec::new());
+            Ok(())
         })
     }
 }
@@ -197,9 +192,12 @@ impl StoreBuilder {
     ) -> Result<(), StoreError> {
         apply_by_stripe(&self.layout, write_sets, is_selected, |index, groups| {
             let range = self.layout.get_stripe_range(index);
+            let mut dirty_prefixes = Vec::new();
             groups.into_iter().try_for_each(|entries| {
-                let mut stripe = self.stripes[index].lock();
-                stripe.apply_changes(range, |view| resolve_entries(view, entries))
+                dirty_prefixes.clear();
+                let update =
+                    |table: &mut Table| apply_entries(table, &entries, &mut dirty_prefixes);
+                self.stripes[index].lock().update_table(range, update)
             })
         })?;
         Ok(())

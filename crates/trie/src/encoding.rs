@@ -24,6 +24,7 @@ use crate::{
     changes::{NO_RANK, REFERENCE_BITS, StripeChanges},
     record::{add_to_counter, append_value, compare_keys, decode_counter, take_key, take_value},
     resolve::NeighborCache,
+    table::Table,
     view::View,
 };
 
@@ -49,6 +50,7 @@ enum ValuePart<'a> {
 }
 
 /// One parsed entry, not yet compared with the base version.
+#[derive(Clone, Copy)]
 pub(crate) struct Entry<'a> {
     offset: usize,
     /// The key's first `REFERENCE_BITS`, followed by zeros.
@@ -180,6 +182,40 @@ pub(crate) fn parse_entries<'a>(
         }
     }
     Ok(groups)
+}
+
+/// Applies one stripe's `entries` to `table`, which holds their base version, and appends a prefix
+/// in each changed bucket to `dirty_prefixes`. A key that is repeated may go undetected, so the
+/// caller must verify the resulting root.
+pub(crate) fn apply_entries(
+    table: &mut Table,
+    entries: &[Entry<'_>],
+    dirty_prefixes: &mut Vec<u64>,
+) -> Result<(), StoreError> {
+    // Most entries add to a counter. That changes no rank, so it can precede the other entries.
+    let mut other_entries = Vec::new();
+    table.visit_candidates_mut(
+        entries,
+        |entry| entry.prefix,
+        |entry, candidates| {
+            if let (KeyPart::Rank(rank), ValuePart::Difference(amount)) = (entry.key, entry.value)
+                && let Some(record) = (candidates.iter_mut())
+                    .filter(|record| (record.key.get_prefix() ^ entry.prefix) >> PREFIX_SHIFT == 0)
+                    .nth(rank.into())
+                && record.slot.try_add(amount)
+            {
+                dirty_prefixes.push(record.key.get_prefix());
+            } else {
+                other_entries.push(*entry);
+            }
+        },
+    );
+    if !other_entries.is_empty() {
+        let deltas = Vec::new();
+        let changes = resolve_entries(&View { table, deltas }, other_entries)?;
+        table.apply_delta(changes.to_delta(false), dirty_prefixes);
+    }
+    Ok(())
 }
 
 /// Resolves one stripe's `entries` against the base version in `view`.

@@ -33,6 +33,17 @@ impl Slot {
         self.length > 8
     }
 
+    /// Adds `amount` to a counter, and returns true, unless it is no counter or would become absent.
+    #[inline(always)]
+    pub(crate) fn try_add(&mut self, amount: u64) -> bool {
+        let counter = u64::from_le_bytes(self.payload).wrapping_add(amount);
+        let is_valid = self.length == 8 && counter != 0;
+        if is_valid {
+            self.payload = counter.to_le_bytes();
+        }
+        is_valid
+    }
+
     #[inline]
     fn get_pool_index(&self) -> Option<usize> {
         self.is_pooled()

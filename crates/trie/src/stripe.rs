@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use crate::{
     StoreError,
     buffer::Growth,
-    encoding::{Entry, resolve_entries},
+    encoding::{Entry, apply_entries},
     hash_tree::HashTree,
     node::is_leaf,
     table::Table,
@@ -156,9 +156,7 @@ impl Stripe {
     ) -> Result<Vec<u64>, StoreError> {
         let (table, mut dirty_prefixes) = (&mut self.contents.write().table, Vec::new());
         for entries in groups {
-            let deltas = Vec::new();
-            let changes = resolve_entries(&View { table, deltas }, entries)?;
-            table.apply_delta(changes.to_delta(false), &mut dirty_prefixes);
+            apply_entries(table, &entries, &mut dirty_prefixes)?;
         }
         Ok(dirty_prefixes)
     }

@@ -241,6 +241,27 @@ impl Table {
         }
     }
 
+    /// Calls `visit` with each of `items` and, mutably, a few records that include all with the
+    /// item's first 40 bits. It may change only values that are stored in their record.
+    #[inline]
+    pub(crate) fn visit_candidates_mut<T>(
+        &mut self,
+        items: &[T],
+        get_prefix: impl Fn(&T) -> u64,
+        mut visit: impl FnMut(&T, &mut [Record]),
+    ) {
+        for burst in items.chunks(BURST_SIZE) {
+            let (entries, parts) = self.locate_parts(burst.iter().map(&get_prefix));
+            let get_range = |index: usize| entries[index].select_part(parts[index].into());
+            for index in 0..burst.len() {
+                prefetch_lines::<PART_LINES, _>(&self.get_all_records()[get_range(index)]);
+            }
+            for (index, item) in burst.iter().enumerate() {
+                visit(item, self.arena.get_records_mut(get_range(index)));
+            }
+        }
+    }
+
     /// Applies `delta`, and appends a prefix in each bucket that changes to `dirty_prefixes`.
     pub(crate) fn apply_delta(&mut self, delta: Delta<'_>, dirty_prefixes: &mut Vec<u64>) {
         // Splitting first keeps buckets small while many records arrive at once.
