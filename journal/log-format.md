@@ -68,4 +68,4 @@ recovery, took 2.4 to 10.9 s.
 | the sync of a segment before its rotation | yes |
 | the log sync before a manifest | yes |
 | the directory sync before a manifest | only after adding a checkpoint without appends; rotations had hidden it |
-| the directory sync at the start of `open` | no: bootstrap and recovery sync again before they rely on a name; it is kept for a transfer that resumes after a kill |
+| the directory sync at the start of `open` | only after adding a kill, a restart and a power loss around an empty replica's promise; bootstrap and recovery sync again, which had hidden it |

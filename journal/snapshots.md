@@ -26,6 +26,17 @@ duration independent of the log retention.
 | build each replica's checkpoint at import | the store is rebuilt and written once for each replica |
 | **a new cluster, with each partition's part hard-linked into its data directories** | clients need new credentials |
 
+## What the operator must trust
+
+The first import took a height, a lineage and a state root. The header's block hash and receipts root
+had only a checksum, yet the new cluster returns them when the block at that height is resubmitted.
+
+| option | weakness |
+|---|---|
+| store the parent's lineage, which binds the block hash | nothing binds the receipts root, and the base of an imported cluster has no known parent |
+| zero both fields at import | the cluster reports a header that never existed |
+| **take all five fields from the operator** | two more flags; `export` and `status` print them |
+
 ## Measurements
 
 50 million keys (a file of 2.05 GB), an idle cluster on loopback, one run, on a 32-core machine with a

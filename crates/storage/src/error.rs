@@ -68,10 +68,12 @@ pub enum StorageError {
     #[error("transferred state is invalid: {0}")]
     InvalidTransfer(String),
     /// An earlier write or fsync failed, or a transfer replaced the handle's files.
-    #[error("storage in {path} is closed after a failed write or the start of a transfer")]
+    #[error("storage in {path} is closed: {cause}")]
     Closed {
         /// The directory.
         path: String,
+        /// The first failure, or the other reason.
+        cause: String,
     },
     /// The in-memory store refused an operation.
     #[error(transparent)]

@@ -2,7 +2,10 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -35,9 +38,9 @@ impl Context {
         self.identity.base.version.height
     }
 
-    pub(crate) fn report_closed(&self) -> StorageError {
-        let path = self.directory.get_path();
-        StorageError::Closed { path }
+    pub(crate) fn report_closed(&self, cause: &str) -> StorageError {
+        let (path, cause) = (self.directory.get_path(), cause.to_owned());
+        StorageError::Closed { path, cause }
     }
 }
 
@@ -51,7 +54,8 @@ pub struct Storage {
     checkpoints: Mutex<Checkpoints>,
     writer: Mutex<LogWriter>,
     index: RwLock<LogIndex>,
-    is_closed: AtomicBool,
+    /// Why the handle is closed. Another job may report its failure before the one that caused it.
+    close_cause: OnceLock<String>,
     checkpoint_due_position: AtomicU64,
     completed_checkpoint_count: AtomicU64,
 }
@@ -94,28 +98,27 @@ impl Storage {
             }),
             writer: writer.into(),
             index: index.into(),
-            is_closed: false.into(),
+            close_cause: OnceLock::new(),
         }
+    }
+
+    fn check_open(&self) -> Result<()> {
+        (self.close_cause.get()).map_or(Ok(()), |cause| Err(self.context.report_closed(cause)))
     }
 
     /// Runs `write` unless the handle is closed, and closes the handle if the disk fails.
     fn guard_write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
-        if self.is_closed.load(SeqCst) {
-            return Err(self.context.report_closed());
-        }
+        self.check_open()?;
         write().inspect_err(|error| {
             if matches!(error, StorageError::Io { .. }) {
-                self.is_closed.store(true, SeqCst);
+                self.close_cause.get_or_init(|| error.to_string());
             }
         })
     }
 
     /// Reports a failed read as `Closed` if a transfer may have removed the files under it.
     fn convert_read_error(&self, error: StorageError) -> StorageError {
-        match self.is_closed.load(SeqCst) {
-            true => self.context.report_closed(),
-            false => error,
-        }
+        self.check_open().err().unwrap_or(error)
     }
 
     /// Appends `entries` with one write. A crash keeps all or none of them, and keeps them only
@@ -311,9 +314,9 @@ impl Storage {
     /// opens either unchanged or as [`Opened::Empty`](crate::Opened::Empty).
     pub fn begin_transfer(&self) -> Result<TransferReceiver> {
         let (checkpoints, _writer) = (self.checkpoints.lock(), self.writer.lock());
-        if self.is_closed.swap(true, SeqCst) {
-            return Err(self.context.report_closed());
-        }
+        self.check_open()?;
+        self.close_cause
+            .get_or_init(|| "a transfer has begun".to_owned());
         let manifest = Manifest {
             promised_epoch: self.index.read().promised_epoch,
             header_count: checkpoints.manifest.header_count,

@@ -22,6 +22,12 @@ const fn name_replica(partition: u16, replica: u16) -> NodeId {
     NodeId::State { partition, replica }
 }
 
+/// Returns the length of a file without the pages of zeros that may follow a log's last frame.
+fn count_written_bytes(bytes: &[u8]) -> usize {
+    let last_offset = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    (last_offset + 1).next_multiple_of(4096)
+}
+
 impl Fixture {
     fn get_data_path(&self, node: NodeId, name: &str) -> PathBuf {
         self.cluster.get_data_directory(node).join(name)

@@ -18,6 +18,8 @@ use crate::{
 /// Number of blocks that are copied beyond those needed for replay, for their receipts.
 const HISTORY_BLOCK_COUNT: u64 = 2 * RECOVERED_HEADER_COUNT;
 
+const CLOSE_CAUSE: &str = "the transfer has failed or finished";
+
 /// The result of [`TransferReceiver::accept`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AcceptOutcome {
@@ -106,7 +108,7 @@ impl TransferReceiver {
     /// Durably raises the promised epoch to `epoch`. After an error the receiver is closed.
     pub fn promise_epoch(&mut self, epoch: u64) -> Result<()> {
         if matches!(self.phase, Phase::Closed) {
-            return Err(self.context.report_closed());
+            return Err(self.context.report_closed(CLOSE_CAUSE));
         }
         self.manifest.promised_epoch = self.manifest.promised_epoch.max(epoch);
         let result = self.manifest.write_to(&self.context.directory);
@@ -140,7 +142,7 @@ impl TransferReceiver {
     /// the receiver is closed.
     pub fn accept(&mut self, piece: TransferPiece) -> Result<AcceptOutcome> {
         if matches!(self.phase, Phase::Closed) {
-            return Err(self.context.report_closed());
+            return Err(self.context.report_closed(CLOSE_CAUSE));
         }
         let next_cursor = (self.get_cursor()).and_then(|cursor| cursor.advance_over(&piece));
         let result = match piece {
@@ -180,7 +182,7 @@ impl TransferReceiver {
             return Err(StorageError::InvalidTransfer(reason));
         }
         let Phase::State(mut phase) = std::mem::replace(&mut self.phase, Phase::Closed) else {
-            return Err(self.context.report_closed());
+            return Err(self.context.report_closed(CLOSE_CAUSE));
         };
         phase.writer.sync_frames()?;
         let manifest = Manifest {

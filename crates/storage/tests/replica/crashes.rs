@@ -170,6 +170,7 @@ fn failed_fsync_closes_the_handle_and_restart_makes_cached_data_durable() {
         );
         let error = replica.0.storage.append(&[], true).unwrap_err();
         assert!(matches!(error, StorageError::Closed { .. }), "{error}");
+        assert!(error.to_string().contains("cannot sync"), "{error}");
 
         disk.crash_process();
         assert_eq!(Replica::open(&disk).unwrap().0.uncommitted.len(), 1);

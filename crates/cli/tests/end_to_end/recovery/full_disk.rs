@@ -4,7 +4,7 @@ use std::{fs, io::Read, os::unix::fs::symlink, process::Stdio};
 
 use kiroa_types::NodeId;
 
-use super::{FIRST_SEGMENT, REPLICATED, name_replica};
+use super::{FIRST_SEGMENT, REPLICATED, count_written_bytes, name_replica};
 use crate::fixture::{Fixture, Process, wait_until};
 
 const NODE: NodeId = name_replica(0, 0);
@@ -14,7 +14,7 @@ fn failed_log_write_stops_the_only_replica_without_acknowledging_its_block() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1");
     fixture.submit_prefix(3);
     fixture.wait_for_logged_header(NODE, 3);
-    let log_bytes = fixture.stop_and_read_files(NODE)[FIRST_SEGMENT].len();
+    let log_bytes = count_written_bytes(&fixture.stop_and_read_files(NODE)[FIRST_SEGMENT]);
     let mut command = fixture.create_limited_node(NODE, log_bytes);
     let mut node = Process(command.stderr(Stdio::piped()).spawn().unwrap());
     let mut submit = fixture.start_piped_submit();

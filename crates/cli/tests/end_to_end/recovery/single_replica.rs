@@ -3,7 +3,7 @@
 
 use kiroa_types::NodeId;
 
-use super::{FIRST_SEGMENT, Files, name_replica};
+use super::{FIRST_SEGMENT, Files, count_written_bytes, name_replica};
 use crate::{
     fixture::{Fixture, assert_refused, encode_block_file},
     snapshot::ExportedFile,
@@ -90,7 +90,7 @@ fn cluster_restored_from_old_copies_is_detected_by_the_client_and_accepts_resubm
 fn damage_in_the_middle_of_the_log_is_not_taken_for_a_torn_tail() {
     let mut fixture = Fixture::start("dense", LAYOUT);
     let [_, intact_files] = copy_directories_at(&mut fixture, 8);
-    let offset = intact_files[FIRST_SEGMENT].len() / 2 / 4096 * 4096;
+    let offset = count_written_bytes(&intact_files[FIRST_SEGMENT]) / 2 / 4096 * 4096;
     let flip_bit: fn(&mut [u8]) = |page| page[100] ^= 1;
     for (damage_page, cause) in [
         (flip_bit, "has a wrong checksum"),
