@@ -93,7 +93,11 @@ impl Coordinator {
     pub(crate) fn start_attempts(&mut self, outbox: &mut Outbox<Self>) {
         let mut started = Vec::new();
         for index in 0..self.sessions.all.len() {
-            if self.needs_attempt(&self.sessions.all[index]) && self.find_problem().is_none() {
+            let session = &self.sessions.all[index];
+            if self.needs_attempt(session)
+                && self.is_in_start_window(session)
+                && self.find_problem().is_none()
+            {
                 match self.create_attempt(index) {
                     Ok(forwarded) => started.push((index, forwarded)),
                     Err(error) => self.sessions.all[index].missing_batch = Some(error),

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::Timestamp;
+use kiroa_types::limits::MAX_LIVE_SESSIONS;
 
 use crate::{
     Coordinator,
@@ -26,6 +27,10 @@ pub(crate) struct StallTimer {
     pub(crate) stall_count: u32,
     /// The shards that were still computing at a timeout since the last completed attempt.
     suspects: BTreeSet<u16>,
+    /// An attempt starts only if fewer than this many of its ancestors await execution. A timeout
+    /// sets it to 1 and each executed block adds 1: retrying a whole backlog at once delays its
+    /// first block past the next timeout (journal/scale.md).
+    start_window: usize,
     last_poll: Timestamp,
     pub(crate) is_overdue: bool,
     pub(crate) next_check: Option<Timestamp>,
@@ -37,6 +42,7 @@ impl Default for StallTimer {
             transaction_time: Duration::from_micros(2),
             stall_count: 0,
             suspects: BTreeSet::new(),
+            start_window: MAX_LIVE_SESSIONS,
             last_poll: Timestamp::ZERO,
             is_overdue: false,
             next_check: None,
@@ -66,11 +72,19 @@ impl StallTimer {
                 ((self.transaction_time * 7 + sample) / 8).max(Duration::from_nanos(100));
         }
         self.stall_count = 0;
+        self.start_window = MAX_LIVE_SESSIONS.min(self.start_window + 1);
         self.suspects.clear();
     }
 }
 
 impl Coordinator {
+    /// Returns whether few enough ancestors of `session` await execution for an attempt to start.
+    pub(crate) fn is_in_start_window(&self, session: &Session) -> bool {
+        let find_parent = |child: &&Session| self.sessions.find_session(child.id.base_version);
+        (std::iter::successors(Some(session), find_parent).nth(self.stall_timer.start_window))
+            .is_none_or(|ancestor| self.is_executed(&ancestor.id))
+    }
+
     /// Updates the progress of every attempt, and fails those that have made none in time.
     pub(crate) fn detect_stalls(&mut self) {
         (self.stall_timer.next_check, self.stall_timer.is_overdue) = (None, false);
@@ -172,6 +186,7 @@ impl Coordinator {
         }
         tracing::warn!(height = attempt.live.session.height, block_hash = %attempt.live.session.block_hash, ?elapsed, ?busy_shards, "an attempt timed out");
         self.quarantine_busy_shards(&busy_shards, &shards, is_overloaded);
+        self.stall_timer.start_window = 1;
         // Whatever lost this attempt's messages has probably lost those of the later ones too.
         for (offset, session) in self.sessions.all[index..].iter_mut().enumerate() {
             if let Some(attempt) = &mut session.attempt {

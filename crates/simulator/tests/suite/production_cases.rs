@@ -423,3 +423,16 @@ fn shards_that_fail_together_cause_few_retries() {
     let retry_count = coverage.get_count("node.attempt_retries");
     assert!(retry_count <= 4 * SEED_COUNT, "{retry_count} retries");
 }
+
+/// P4: while the first block of a backlog keeps timing out, the later ones are not sent again.
+#[test]
+fn a_stalled_block_does_not_repeat_the_backlog_behind_it() {
+    let kind = FaultKind::StallJobs(None);
+    let fault = Fault::new(millis(0), millis(8000), NodeSet::Shards, kind);
+    let mut scenario = build_scenario(build_topology(1, 1, 1, 1), millis(8000), vec![fault]);
+    scenario.client.window = 8;
+    let coverage = assert_scenario_passes(scenario, &["node.attempt_retries"]);
+    // At most 3 timeouts of the first block, and then one retry of each later block.
+    let retry_count = coverage.get_count("node.attempt_retries");
+    assert!(retry_count <= (3 + 7) * SEED_COUNT, "{retry_count} retries");
+}
