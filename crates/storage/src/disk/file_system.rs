@@ -110,7 +110,9 @@ impl DiskFile for File {
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {
         let flags = rustix::fs::FallocateFlags::empty();
-        Ok(rustix::fs::fallocate(self, flags, 0, length)?)
+        // Unlike the functions of `std`, this one returns `EINTR`, which is no failure of the disk.
+        let allocate = || rustix::fs::fallocate(self, flags, 0, length);
+        Ok(rustix::io::retry_on_intr(allocate)?)
     }
 
     fn sync_data(&self) -> io::Result<()> {
