@@ -11,7 +11,7 @@ use kiroa_types::{
 
 use crate::{Coordinator, commit::Requirement, sessions::Session};
 
-/// Bound on the requests that await a response.
+/// Bound on the queries that await a response, and separately on the other requests.
 const MAX_WAITERS: usize = 4096;
 
 /// What a committed header must match for a request to succeed.
@@ -62,6 +62,7 @@ pub(crate) struct Waiter {
     pub(crate) id: RequestId,
     pub(crate) deadline: Timestamp,
     pub(crate) condition: Condition,
+    is_query: bool,
 }
 
 impl Coordinator {
@@ -71,6 +72,10 @@ impl Coordinator {
         request: Request,
         outbox: &mut Outbox<Self>,
     ) {
+        let is_query = matches!(
+            request,
+            Request::GetResult { .. } | Request::GetRecords { .. }
+        );
         let condition = match request {
             Request::GetStatus => {
                 return outbox.send_response(id, Ok(Response::Status(self.describe_cluster())));
@@ -92,7 +97,7 @@ impl Coordinator {
                 return outbox
                     .send_response(id, Err(self.find_problem().unwrap_or(ApiError::NotActive)));
             }
-            _ if self.waiters.len() >= MAX_WAITERS => Err(ApiError::Busy {
+            _ if self.count_waiters(is_query) >= MAX_WAITERS => Err(ApiError::Busy {
                 unit: "requests".to_owned(),
                 limit: MAX_WAITERS,
             }),
@@ -151,7 +156,13 @@ impl Coordinator {
             id,
             deadline: self.now + self.options.request_timeout,
             condition,
+            is_query,
         });
+    }
+
+    fn count_waiters(&self, is_query: bool) -> usize {
+        let waiters = self.waiters.iter();
+        waiters.filter(|waiter| waiter.is_query == is_query).count()
     }
 
     pub(crate) fn confirm_response(&mut self, response: Result<Response, ApiError>) -> Condition {

@@ -19,8 +19,8 @@ use tonic_health::server::HealthReporter;
 
 use crate::driver::Driver;
 
-/// Bound on the queries that a machine has not answered.
-const MAX_PENDING_QUERIES: usize = 4096;
+/// Bound on one client role's queries that a machine has not answered.
+const MAX_PENDING_QUERIES: usize = 2048;
 /// Bound on the blocks and batches that a machine has not answered; further ones wait.
 const MAX_PENDING_BYTES: usize = 256 << 20;
 /// The smallest share of `MAX_PENDING_BYTES` that a request takes.
@@ -35,8 +35,8 @@ pub(crate) trait Role: Machine {
     fn watch_health(_service: Service<Self>, _reporter: HealthReporter) {}
 }
 
-/// The API's access to the machine. Queries and commands have separate limits, so a client with
-/// query credentials cannot keep a block out.
+/// One client role's access to the machine. Queries and commands have separate limits, so a client
+/// with query credentials cannot keep a block out.
 pub(crate) struct Service<M: Machine> {
     driver: Arc<Driver<M>>,
     query_permits: Arc<Semaphore>,

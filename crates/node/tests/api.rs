@@ -567,3 +567,75 @@ async fn slices_of_a_truncated_invalid_or_replaced_block_are_not_executed_p1_p4(
         (0, 3000)
     );
 }
+
+/// Opens streams of a height that never commits, and returns once the coordinator refuses one.
+async fn saturate_queries(cluster: &TestCluster, role: ClientRole) -> impl Sized {
+    let options = ClientOptions {
+        role: Some(role),
+        ..ClientOptions::default()
+    };
+    let mut streams = stream::FuturesUnordered::new();
+    // Together, the two roles open more streams than the coordinator keeps requests.
+    for _ in 0..17 {
+        let client = Client::open(&cluster.cluster.directory, options).unwrap();
+        for _ in 0..250 {
+            let mut coordinator = connect_coordinator(&client);
+            streams.push(async move {
+                let request = proto::StreamResultsRequest { start_height: 1000 };
+                let mut results = coordinator.stream_results(request).await?.into_inner();
+                results.message().await
+            });
+        }
+    }
+    let refusal = streams.next().await.unwrap().unwrap_err();
+    assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
+    streams
+}
+
+#[tokio::test]
+async fn saturated_queries_keep_out_neither_blocks_nor_the_other_role_p5() {
+    let cluster = TestCluster::start(NodeOptions::default()).await;
+    let _query_streams = saturate_queries(&cluster, ClientRole::Query).await;
+    let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(1, &[])]).await;
+    assert_eq!(heights, [1], "{error:?}");
+    let request = proto::GetResultRequest {
+        height: 1,
+        is_waiting: false,
+    };
+    let mut coordinator = connect_coordinator(&cluster.admin);
+    coordinator.get_result(request).await.unwrap();
+
+    let _admin_streams = saturate_queries(&cluster, ClientRole::Admin).await;
+    let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(2, &[])]).await;
+    assert_eq!(heights, [2], "{error:?}");
+}
+
+/// A call occupies memory from its first byte, long before the machine sees it.
+#[tokio::test]
+async fn unfinished_calls_of_query_clients_are_bounded_p5() {
+    let cluster = TestCluster::start(NodeOptions::default()).await;
+    let options = ClientOptions {
+        role: Some(ClientRole::Query),
+        ..ClientOptions::default()
+    };
+    let mut calls = stream::FuturesUnordered::new();
+    for _ in 0..9 {
+        let client = Client::open(&cluster.cluster.directory, options).unwrap();
+        for _ in 0..250 {
+            let mut grpc = tonic::client::Grpc::new(client.get_channel(COORDINATOR).unwrap());
+            calls.push(async move {
+                let request = tonic::Request::new(stream::pending::<proto::GetRecordsRequest>());
+                let path = "/kiroa.v1.Coordinator/GetRecords".parse().unwrap();
+                let codec = tonic_prost::ProstCodec::<_, proto::GetRecordsResponse>::default();
+                grpc.ready().await.unwrap();
+                grpc.client_streaming(request, path, codec).await
+            });
+        }
+    }
+    // Only a hung test reaches the timeout.
+    let first_end = tokio::time::timeout(Duration::from_secs(60), calls.next()).await;
+    let refusal = first_end.unwrap().unwrap().unwrap_err();
+    assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
+    drop(calls);
+    cluster.query.wait_until_ready().await.unwrap();
+}

@@ -4,22 +4,24 @@ use std::{io, os::fd::AsFd, sync::Arc};
 
 use axum::{
     Router,
-    extract::Request,
+    body::Body,
+    extract::{Request, State},
     middleware::{self, Next},
     response::Response,
     routing,
 };
+use http_body_util::BodyExt;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
     service::TowerToHyperService,
 };
 use kiroa_api::{
-    FILE_DESCRIPTOR_SET, HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, MAX_MESSAGE_BYTES,
+    FILE_DESCRIPTOR_SET, HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, MAX_MESSAGE_BYTES, encode_status,
     proto::{admin_server::AdminServer, diagnostics_server::DiagnosticsServer},
 };
 use kiroa_config::{ClientRole, Identity};
-use kiroa_protocol::Frame;
+use kiroa_protocol::{Frame, api::ApiError};
 use kiroa_transport::{ApiConnection, Handler, ServerStream};
 use kiroa_types::{NodeId, Topology};
 use tokio::{net::TcpStream, runtime::Handle, sync::Semaphore};
@@ -42,6 +44,8 @@ const QUERY_PATHS: [&str; 9] = [
 ];
 /// Holds `MAX_QUERY_KEYS` keys several times over.
 const MAX_QUERY_BYTES: usize = 256 << 10;
+/// Bound on the open calls with query credentials, each of which buffers a request or a response.
+const MAX_QUERY_CALLS: usize = 2048;
 const MAX_CONNECTIONS_PER_ROLE: usize = 512;
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -84,7 +88,7 @@ impl<M: Role> ApiServer<M> {
                 topology,
             }));
         let build_router = |max_request_bytes| {
-            let driver = driver.clone();
+            let (driver, service) = (driver.clone(), Service::new(driver.clone()));
             let get_metrics = async move || {
                 let text = driver
                     .resources
@@ -92,7 +96,7 @@ impl<M: Role> ApiServer<M> {
                     .encode_metrics(driver.collect_metrics());
                 ([("content-type", OPENMETRICS_TYPE)], text)
             };
-            M::add_service(common.clone(), service.clone(), max_request_bytes)
+            M::add_service(common.clone(), service, max_request_bytes)
                 .into_axum_router()
                 .route("/metrics", routing::get(get_metrics))
         };
@@ -102,8 +106,10 @@ impl<M: Role> ApiServer<M> {
             connection_permits: Semaphore::new(MAX_CONNECTIONS_PER_ROLE).into(),
         };
         let admin = build_server(build_router(MAX_MESSAGE_BYTES), HTTP2_WINDOW_BYTES);
-        let query_router =
-            build_router(MAX_QUERY_BYTES).layer(middleware::from_fn(authorize_query));
+        let call_permits = Arc::new(Semaphore::new(MAX_QUERY_CALLS));
+        let query_router = build_router(MAX_QUERY_BYTES)
+            .layer(middleware::from_fn_with_state(call_permits, limit_calls))
+            .layer(middleware::from_fn(authorize_query));
         let query = build_server(query_router, MAX_QUERY_BYTES as u32);
         Self {
             driver,
@@ -139,6 +145,23 @@ async fn authorize_query(request: Request, next: Next) -> Response {
         "{path} needs the admin credentials, not the query credentials"
     ))
     .into_http()
+}
+
+/// Holds a permit from before the request is read until the response is sent.
+async fn limit_calls(
+    State(permits): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let Ok(permit) = permits.try_acquire_owned() else {
+        let (unit, limit) = ("calls".into(), MAX_QUERY_CALLS);
+        return encode_status(ApiError::Busy { unit, limit }).into_http();
+    };
+    let hold_permit = move |frame| {
+        let _permit = &permit;
+        frame
+    };
+    (next.run(request).await).map(|body| Body::new(body.map_frame(hold_permit)))
 }
 
 impl<M: Role> Handler for ApiServer<M> {
