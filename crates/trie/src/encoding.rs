@@ -73,8 +73,26 @@ fn append_number(bytes: &mut Vec<u8>, number: u64) {
     bytes.truncate(bytes.len() - 7 + last_index);
 }
 
-#[inline]
+/// Removes a number from the front of `bytes`, without a branch on its length if it has at most 8 bytes.
+#[inline(always)]
 fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let word = bytes
+        .first_chunk()
+        .map_or(!0, |word| u64::from_le_bytes(*word));
+    let end_bits = !word & 0x8080_8080_8080_8080;
+    if end_bits == 0 {
+        return take_number_bytewise(bytes);
+    }
+    *bytes = &bytes[end_bits.trailing_zeros() as usize / 8 + 1..];
+    // Gathers 8 groups of 7 bits.
+    let mut groups = word & (end_bits ^ (end_bits - 1));
+    groups = groups & 0x007f_007f_007f_007f | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
+    groups = groups & 0x0000_3fff_0000_3fff | (groups & 0x3fff_0000_3fff_0000) >> 2;
+    Some(groups & 0x0fff_ffff | groups >> 32 << 28)
+}
+
+#[cold]
+fn take_number_bytewise(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..64).step_by(7) {
         let byte = *bytes.split_off_first()?;
@@ -126,7 +144,7 @@ pub(crate) fn encode_changes(stripes: &[StripeChanges], change_count: usize) -> 
     bytes
 }
 
-#[inline]
+#[inline(always)]
 fn take_entry<'a>(bytes: &mut &'a [u8], offset: usize, previous_prefix: u64) -> Option<Entry<'a>> {
     let header = take_number(bytes)?;
     let prefix =
@@ -166,7 +184,9 @@ pub(crate) fn parse_entries<'a>(
         });
     };
     let partition_range = layout.get_partition_range();
-    let mut groups: Vec<_> = (0..layout.stripe_count()).map(|_| Vec::new()).collect();
+    // An entry for an existing counter has at least about 6 bytes.
+    let create_group = |_| Vec::with_capacity(encoded.len() / 6 / layout.stripe_count());
+    let mut groups: Vec<_> = (0..layout.stripe_count()).map(create_group).collect();
     let mut prefix = 0;
     while !rest.is_empty() {
         let offset = encoded.len() - rest.len();
