@@ -61,3 +61,46 @@ single replica without any transfer also fell seconds behind, so it does not iso
 A wrong guess: log catch-up would be faster than a snapshot. It hashes every block, at about the
 speed of the live path (roughly 120 blocks/s here, loading included), whereas recovery from a
 snapshot replays blocks without hashing. Near a partition's peak rate a lagging replica gains slowly.
+
+## Replay instead of the live path
+
+A replica that hashes every block gains little on a cluster near its peak rate.
+
+| option | cost |
+|---|---|
+| copy a snapshot whenever the lag is large | the replica gives up its state, and the whole partition crosses the network |
+| append the blocks to the log and recover from disk | reloads the checkpoint and the replica's own log; on paper it pays only above 120 to 1,000 blocks |
+| **apply a run of blocks to the tables in place, and hash once** | reads are refused meanwhile, and the roots in between are the peer's |
+
+Only the last was built. A run is logged after its final root has matched the peer's, so a crash leaves
+either the old state or a verified one. The digests of the single records are not checked; the root
+covers their net effect. A mismatch stops the node, since the tables cannot be rolled back.
+
+Real processes on loopback: one partition of 12.5 million keys, 8 threads, a replica 4,700 blocks of
+5,000 transactions behind (a partition's share of 20,000; 480 MB of log), idle peers. Time from
+`loaded state` to admission. The first row is `replica.min_replay_block_count=1000000`. The first and
+last rows ran alternately, at high priority on a 32-core machine with a load average of 30 to 190.
+
+| catch-up | time | CPU | blocks/s |
+|---|---|---|---|
+| each block staged and hashed | 16.9, 16.8 s | 112, 107 s | 280 |
+| replay, with the old `apply_write_sets` (one run, when the machine was quieter) | 5.3 s | 32 s | 890 |
+| replay, with counters changed in place ([log format](log-format.md#replay-in-place)) | 8.3, 6.8, 5.8 s | 21, 19, 20 s | 570 to 810 |
+
+A third run of the first row was cut off by the measurement's time limit. The first row is above the
+120 blocks/s of the earlier table because it has twice the threads, smaller write sets and a faster trie.
+Replay needs a fifth of the CPU time, and its wall time no longer follows the CPU time. It was not
+profiled further; it syncs the log after every 8 blocks, so that it does not delay other replicas on the
+disk. Peak memory was 1.04 GB with replay and 1.08 GB without.
+
+## Transfers that outlast the log
+
+The first receiver fetched all segments and then the blocks since the first of them. If the source had
+truncated its log meanwhile, it began again, possibly forever. The alternative of pinning the source's
+log would give the source state to expire and an unbounded log. The receiver now fetches the blocks up
+to each piece's height before the next piece, as the exporter already did, and recovers that log after a
+crash. A copy of its cursor predicts the next request, so writing still overlaps the round trip.
+
+The final load must still end before the source drops the next block. That window grows with the state:
+a log is truncated only when a checkpoint completes, and then keeps everything since that checkpoint
+began. No transfer was run above 12.5 million keys a partition.

@@ -60,6 +60,35 @@ In the same six runs, with a block committed every 15 to 25 ms, an unpaced check
 into a new file and 0.7 to 3.9 s into the reused one. A transfer, without a network and with its final
 recovery, took 2.4 to 10.9 s.
 
+## Replay in place
+
+The extrapolation above was too slow for a goal of 5 million keys a second, so it was measured on a real
+state node: 12.5 million keys (a checkpoint of 513 MB) and 7,500 blocks of 5,000 transactions (756 MB of
+log, about the bound of 1.5 checkpoints, all of it replayed). Time from the start of the process to
+`loaded state`, with files in the page cache, at high priority and a load average of 70 to 190. The rows
+of each group ran alternately.
+
+| replay | threads | time | CPU |
+|---|---|---|---|
+| no log | 8 | 0.39, 0.37, 0.43 s | 1.7, 1.6, 2.0 s |
+| no log | 2 | 0.81, 0.76, 0.95 s | 1.4, 1.2, 1.6 s |
+| each entry resolved into a write set, then applied | 8 | 6.10, 6.09, 6.15 s | 37, 35, 36 s |
+| counters changed in place | 8 | 2.36, 2.56, 2.55 s | 12, 13, 13 s |
+| the same | 2 | 6.70, 6.45, 6.43 s | 12, 12, 12 s |
+| | | | |
+| counters changed in place | 8 | 2.47, 2.01, 2.27 s | 12.5, 12.6, 13.5 s |
+| **also numbers parsed without branches, into preallocated lists** | 8 | 2.35, 2.01, 2.03 s | 11.3, 12.2, 12.4 s |
+| also batches of 2 MiB instead of 8 (rejected) | 8 | 3.44, 2.95, 2.49 s | 13.0, 14.5, 13.9 s |
+
+A third of the old time was the search for an entry's neighbours, which bisected a bucket that was not
+prefetched. An entry that adds to a counter needs neither neighbours nor an undo value, and changes no
+rank, so it is now applied with one prefetched lookup. Smaller batches were meant to save page faults,
+and lost more in joins.
+
+With 8 threads a node loads about 30 million keys a second without a log, and 5.3 to 6.2 million with the
+longest one. With 2 threads the longest log gives 1.9 million; `storage.checkpoint_log_percent` shortens
+it in proportion.
+
 ## Mutations
 
 | removed | detected by the crash tests |
