@@ -110,6 +110,7 @@ define_settings! {
     replica.catch_up_reply_bytes: parse_number(1..=MAX_STEP_BYTES),
     replica.min_replay_block_count: parse_number(1..=1 << 20),
     storage.log_segment_bytes: parse_number(4096..=1 << 30),
+    storage.records_per_bucket: parse_number(2..=16),
     storage.log_fill_bytes: parse_number(0..=16 << 20),
     storage.retained_block_count: parse_number(0..=1 << 32),
     storage.max_retained_bytes: parse_number(0..=1 << 50),

@@ -25,6 +25,9 @@ pub struct Options {
     pub segment_count: Option<usize>,
     /// Recovery divides the segments of a state that has grown until their mean is at most this size.
     pub max_segment_bytes: u64,
+    /// Trades memory against hashing time: see [`kiroa_trie::Layout::with_records_per_bucket`]. Lower
+    /// it where memory is plentiful; the default keeps 50 million keys within 80 bytes each.
+    pub records_per_bucket: usize,
 }
 
 impl Default for Options {
@@ -40,6 +43,7 @@ impl Default for Options {
             checkpoint_sync_bytes: 512 << 10,
             segment_count: None,
             max_segment_bytes: 8 << 20,
+            records_per_bucket: kiroa_trie::DEFAULT_RECORDS_PER_BUCKET,
         }
     }
 }

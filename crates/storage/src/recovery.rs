@@ -130,6 +130,7 @@ fn load_store(context: &Context, checkpoint: &Checkpoint, index: &LogIndex) -> R
     let segment_count = checkpoint.choose_segment_count(context.options.max_segment_bytes);
     let split_count = segment_count / checkpoint.segment_count;
     let layout = context.identity.create_layout(segment_count)?;
+    let layout = layout.with_records_per_bucket(context.options.records_per_bucket);
     let builder = checkpoint.load_segments(directory, layout)?;
     let mut heights = lowest_height.saturating_add(1)..committed.height.saturating_add(1);
     while !heights.is_empty() {

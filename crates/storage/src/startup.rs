@@ -141,7 +141,8 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
     } = context;
     let create_layout = |record_count| {
         let default_segment_count = Layout::choose_segment_count(record_count);
-        identity.create_layout(options.segment_count.unwrap_or(default_segment_count))
+        let layout = identity.create_layout(options.segment_count.unwrap_or(default_segment_count));
+        layout.map(|layout| layout.with_records_per_bucket(options.records_per_bucket))
     };
     if directory.contains_file(BASE_SNAPSHOT_NAME)? {
         let snapshot = Snapshot::read_index(directory.open_file(BASE_SNAPSHOT_NAME)?)?;

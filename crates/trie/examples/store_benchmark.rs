@@ -40,6 +40,9 @@ struct Options {
     /// Keys that a block reads and creates.
     #[arg(long, default_value_t = 400)]
     creations: usize,
+    /// The mean bucket size.
+    #[arg(long, default_value_t = kiroa_trie::DEFAULT_RECORDS_PER_BUCKET)]
+    records_per_bucket: usize,
     /// Skips the export, reload and proof measurements.
     #[arg(long)]
     blocks_only: bool,
@@ -92,7 +95,8 @@ fn load_stores(options: &Options) -> Vec<Store> {
     let segment_count = Layout::choose_segment_count((options.keys / options.partitions) as u64);
     let builders: Vec<_> = (0..partitioning.partition_count())
         .map(|partition| {
-            StoreBuilder::new(Layout::new(partitioning, partition, segment_count).unwrap())
+            let layout = Layout::new(partitioning, partition, segment_count).unwrap();
+            StoreBuilder::new(layout.with_records_per_bucket(options.records_per_bucket))
         })
         .collect();
     (0..options.keys)

@@ -49,7 +49,7 @@ impl Loader {
         range: PrefixRange,
         update: impl FnOnce(&mut Table) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let loader = std::mem::replace(self, Self::Unsorted(UnsortedRecords::default()));
+        let loader = std::mem::replace(self, Self::Unsorted(UnsortedRecords::new(1)));
         let result = loader
             .into_table(range)
             .and_then(|mut table| update(&mut table).map(|()| table));
@@ -94,7 +94,10 @@ pub struct StoreBuilder {
 impl StoreBuilder {
     /// Creates a builder without records.
     pub fn new(layout: Layout) -> Self {
-        let create_loader = |_| Mutex::new(Loader::Unsorted(UnsortedRecords::default()));
+        let create_loader = |_| {
+            let records = UnsortedRecords::new(layout.records_per_bucket());
+            Mutex::new(Loader::Unsorted(records))
+        };
         Self {
             layout,
             stripes: (0..layout.stripe_count()).map(create_loader).collect(),

@@ -7,6 +7,9 @@ use crate::{StoreError, shape::PrefixRange};
 /// Maximum number of segments in a partition.
 pub const MAX_SEGMENTS: usize = 1 << 16;
 
+/// The default mean bucket size. See [`Layout::with_records_per_bucket`].
+pub const DEFAULT_RECORDS_PER_BUCKET: usize = 5;
+
 /// A partition has at most `2^MAX_STRIPE_BITS` stripes. See `journal/trie-layout.md`.
 pub(crate) const MAX_STRIPE_BITS: u32 = 5;
 
@@ -21,6 +24,7 @@ pub struct Layout {
     partitioning: Partitioning,
     partition: u16,
     segment_bits: u32,
+    records_per_bucket: usize,
 }
 
 /// Returns the `bit_count` bits of `prefix` that follow its first `depth` bits.
@@ -52,7 +56,23 @@ impl Layout {
             partitioning,
             partition,
             segment_bits: segment_count.trailing_zeros(),
+            records_per_bucket: DEFAULT_RECORDS_PER_BUCKET,
         })
+    }
+
+    /// Sets the mean number of records that are rehashed together, at least 1. It affects no result
+    /// or format. 3 hashes 18% faster than the default and takes 10 more bytes a key; 8 saves 6 bytes
+    /// and is 40% slower. See `journal/trie-layout.md`.
+    #[must_use]
+    pub fn with_records_per_bucket(self, record_count: usize) -> Self {
+        Self {
+            records_per_bucket: record_count.max(1),
+            ..self
+        }
+    }
+
+    pub(crate) fn records_per_bucket(&self) -> usize {
+        self.records_per_bucket
     }
 
     /// Returns a segment count for a partition of `record_count` records: at most 65,536 records

@@ -39,7 +39,7 @@ mod write_set;
 
 pub use builder::StoreBuilder;
 pub use error::StoreError;
-pub use layout::{Layout, MAX_SEGMENTS};
+pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
 pub use prefetch::PrefetchedValues;
 pub use proof::{
     PartialProof, Proof, ProofError, ProofLeaf, assemble_proof, fold_roots, verify_proof,

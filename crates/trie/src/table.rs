@@ -14,9 +14,6 @@ use crate::{
     shape::{PrefixRange, Shape},
 };
 
-/// The mean bucket size. Larger buckets save memory and cost hashes: see `journal/trie-layout.md`.
-const RECORDS_PER_BUCKET: usize = 5;
-
 /// Number of buckets that are prefetched together. Their cache lines fit the L1 cache.
 pub(crate) const BURST_SIZE: usize = 64;
 /// Number of cache lines prefetched for a bucket: about ten records.
@@ -38,18 +35,18 @@ fn find_entry_index(node: usize) -> usize {
 pub(crate) struct UnsortedRecords {
     records: Buffer<Record>,
     pool: ValuePool,
-}
-
-impl Default for UnsortedRecords {
-    fn default() -> Self {
-        Self {
-            records: Buffer::new(),
-            pool: ValuePool::default(),
-        }
-    }
+    records_per_bucket: usize,
 }
 
 impl UnsortedRecords {
+    pub(crate) fn new(records_per_bucket: usize) -> Self {
+        Self {
+            records: Buffer::new(),
+            pool: ValuePool::default(),
+            records_per_bucket,
+        }
+    }
+
     pub(crate) fn record_count(&self) -> usize {
         self.records.len()
     }
@@ -79,7 +76,7 @@ impl UnsortedRecords {
         let record_count = self.records.len();
         let shape = Shape {
             range,
-            bucket_count: choose_bucket_count(record_count),
+            bucket_count: choose_bucket_count(record_count, self.records_per_bucket),
         };
         let mut entries = Buffer::new();
         entries.grow(shape.bucket_count);
@@ -104,13 +101,14 @@ impl UnsortedRecords {
             arena,
             pool: self.pool,
             record_count,
+            records_per_bucket: self.records_per_bucket,
             scratch: Vec::new(),
         })
     }
 }
 
-fn choose_bucket_count(record_count: usize) -> usize {
-    (record_count / RECORDS_PER_BUCKET).max(1)
+fn choose_bucket_count(record_count: usize, records_per_bucket: usize) -> usize {
+    (record_count / records_per_bucket).max(1)
 }
 
 /// An ordered map from the keys of one prefix range to values.
@@ -122,6 +120,7 @@ pub(crate) struct Table {
     arena: Arena,
     pool: ValuePool,
     record_count: usize,
+    records_per_bucket: usize,
     scratch: Vec<Record>,
 }
 
@@ -268,7 +267,7 @@ impl Table {
         let final_count = self
             .record_count
             .saturating_add_signed(delta.count_added_records());
-        while self.shape.bucket_count < choose_bucket_count(final_count) {
+        while self.shape.bucket_count < choose_bucket_count(final_count, self.records_per_bucket) {
             self.split_bucket(dirty_prefixes);
         }
         let (shape, changes) = (self.shape, delta.list_changes());
@@ -295,7 +294,9 @@ impl Table {
                 self.update_bucket(range, delta, bucket_changes);
             }
         }
-        while self.shape.bucket_count > 2 * choose_bucket_count(self.record_count) {
+        while self.shape.bucket_count
+            > 2 * choose_bucket_count(self.record_count, self.records_per_bucket)
+        {
             self.merge_buckets(dirty_prefixes);
         }
     }

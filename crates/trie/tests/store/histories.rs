@@ -132,6 +132,7 @@ proptest! {
         seed: u64,
         partition_count in select(&[1, 1, 2, 4, 16, 256][..]),
         segment_count in select(&[1, 2, 64][..]),
+        records_per_bucket in select(&[2, 5, 5, 16][..]),
         key_count in select(&[1, 2, 3, 12, 100, 700][..]),
         shared_probability in select(&[0.0, 0.3, 1.0][..]),
     ) {
@@ -141,7 +142,8 @@ proptest! {
         let records = draw_records(&mut rng, &keys[..genesis_count]);
         let segment_count = usize::min(segment_count, 512 / partition_count);
         let stores = (0..partition_count as u16)
-            .map(|partition| create_store(create_layout(partition_count, partition, segment_count), &records))
+            .map(|partition| create_layout(partition_count, partition, segment_count))
+            .map(|layout| create_store(layout.with_records_per_bucket(records_per_bucket), &records))
             .collect();
         let versions = [(GENESIS, (records, [GENESIS].into()))].into();
         let mut history = History { rng, keys, stores, versions };
