@@ -21,6 +21,19 @@ most 0.1 ms, which is within the noise, and it would make catch-up read recent b
 So writes are buffered, segments are reused, and new ones after the first are allocated. Filling new
 segments with zeros was not tried: it doubles the bytes written to a disk that all partitions share.
 
+A block of one transaction spends a third of its time in this sync, and its frame is one page. So a
+frame of up to 32 KiB that reaches unwritten space is followed by 256 KiB of zeros, and the next 64 such
+frames overwrite. `kiroa bench --accounts 5000000 --blocks 200 --transactions 1 --interval 8ms`,
+alternating:
+
+| `storage.log_fill_bytes` | staged to logged, p50 in ms | commit p50 in ms |
+|---|---|---|
+| 0 | 1.0, 1.0, 1.0 | 3.6, 3.6, 3.6 |
+| 256 KiB | 0.8, 0.7, 0.8 | 3.2, 3.4, 3.6 |
+
+Large frames are not followed by zeros. They would gain about 0.35 ms (four processes, 120 KiB: 1.2 ms
+against 0.8 to 0.9), but their sync runs beside hashing, which takes longer.
+
 ## Torn tail or damage
 
 | option | weakness |

@@ -49,11 +49,26 @@ Memory is the process's resident size after 150 blocks with 64 versions retained
 | 8 | 60.0 to 61.2 | 2.8 to 2.9 | 4.1 to 4.3 | 13.5 to 16.9 |
 | 16 | 61.1 to 61.9 | 4.3 to 4.7 | 5.8 to 6.3 | 22.6 to 25.7 |
 
-5 is the smallest size that leaves the rest of the node about 15 bytes a key. Changing it is one
-constant, `RECORDS_PER_BUCKET`, and affects no stored format. 16 was expected to be the smallest in
+5 is the smallest size that leaves the rest of the node about 15 bytes a key. It is the setting
+`storage.records_per_bucket`, and affects no stored format. 16 was expected to be the smallest in
 memory and is not; the likely cause is that buckets above 32 records round up to a power of two.
 
+After the changes in [trie-lookups.md](trie-lookups.md), measured by its method and relative to 5:
+
+| records a bucket | bytes a key | read | resolve | root | root with 5 |
+|---|---|---|---|---|---|
+| 3 | 74.0 to 74.3 | +2% | -5% to +1% | -17% to -19% | 6.9 to 9.6 ms |
+| 4 | 67.9 to 68.6 | 0% | -5% to 0% | -5% to -6% | 7.4 to 10.3 ms |
+| **5** | 64.2 to 65.3 | | | | |
+| 8 | 59.0 | +30% to +34% | +34% to +41% | +43% to +45% | 6.9 to 9.6 ms |
+
+A whole node has 72 to 73 bytes a key at 50 million keys with 5. Up to 5 more appear as each stripe's
+records enter their next huge page, so 4 could pass 80 for a gain of 2% of the node's CPU time. At 125
+million keys a partition the fixed costs vanish (57 bytes a key), and 3 fits.
+
 ## Changes, each by itself
+
+Later changes are in [trie-lookups.md](trie-lookups.md) and [trie-parallelism.md](trie-parallelism.md).
 
 | change | before | after | kept |
 |---|---|---|---|
