@@ -145,6 +145,11 @@ impl Table {
     }
 
     #[inline]
+    pub(crate) fn prefetch_bucket(&self, node: usize) {
+        prefetch_lines::<BUCKET_LINES, _>(self.get_bucket(node));
+    }
+
+    #[inline]
     pub(crate) fn borrow_record<'a>(&'a self, record: &'a Record) -> RecordRef<'a> {
         (&record.key, self.pool.get_value(&record.slot))
     }

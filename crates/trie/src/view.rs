@@ -77,13 +77,6 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Returns whether the table may differ from the view in `range`.
-    pub(crate) fn has_changes(&self, range: PrefixRange) -> bool {
-        self.deltas
-            .iter()
-            .any(|delta| !delta.select_changes(range).is_empty())
-    }
-
     /// Replaces `records` with those in `range`, in key order.
     #[inline]
     pub(crate) fn collect_records(&self, range: PrefixRange, records: &mut Vec<RecordRef<'a>>) {
