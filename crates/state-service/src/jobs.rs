@@ -1,6 +1,8 @@
 //! Job results, and the context in which one input is handled.
 
-use kiroa_protocol::{JobClass, Message, Outbox, ReadRefusal, RequestId, Tag, Timestamp};
+use kiroa_protocol::{
+    DirectiveId, JobClass, Message, Outbox, QueryAnswer, ReadRefusal, RequestId, Tag, Timestamp,
+};
 use kiroa_storage::{CheckpointProgress, StorageError};
 use kiroa_trie::{StoreError, WriteSet};
 use kiroa_types::{Hash, NodeId, StateVersion, SubtreeRoot, ValueList};
@@ -22,7 +24,7 @@ pub(crate) enum Event {
     Read(Tag, Vec<Read>, Vec<Result<ValueList, StoreError>>),
     Prefetched(Tag, Vec<Read>),
     /// The answer to a coordinator's query.
-    QueryAnswered(NodeId, Message),
+    QueryAnswered(NodeId, DirectiveId, Result<QueryAnswer, ReadRefusal>),
     ClientAnswered(RequestId, Result<ReplicaResponse, ReadRefusal>),
     PeerAnswered(NodeId, Message),
     /// The result is void unless the generation is that of the current state.

@@ -161,14 +161,21 @@ impl Replica {
         id: DirectiveId,
         query: Query,
     ) {
-        let create_reply = move |answer| Message::QueryReply { id, answer };
+        // A coordinator repeats a slow query. Running it again would only make all queries slower.
+        if self.running_jobs.query_ids.contains(&(coordinator, id)) {
+            return;
+        }
         match self.admit_lookup(|state| state.prepare_query(query)) {
-            Ok(lookup) => context.run_job(JobClass::Background, move || {
-                Event::QueryAnswered(coordinator, create_reply(lookup()))
-            }),
-            Err(refusal) => context
-                .outbox
-                .send_message(coordinator, create_reply(Err(refusal))),
+            Ok(lookup) => {
+                self.running_jobs.query_ids.insert((coordinator, id));
+                context.run_job(JobClass::Background, move || {
+                    Event::QueryAnswered(coordinator, id, lookup())
+                });
+            }
+            Err(refusal) => {
+                let answer = Err(refusal);
+                (context.outbox).send_message(coordinator, Message::QueryReply { id, answer });
+            }
         }
     }
 

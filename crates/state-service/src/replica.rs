@@ -1,10 +1,10 @@
 //! The machine: its state, the dispatch of inputs and the pass that starts work.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use kiroa_protocol::{
-    Body, Envelope, Fence, Input, Machine, Message, Metrics, Outbox, ReadRefusal, Standing,
-    Timestamp,
+    Body, DirectiveId, Envelope, Fence, Input, Machine, Message, Metrics, Outbox, ReadRefusal,
+    Standing, Timestamp,
 };
 use kiroa_storage::Storage;
 use kiroa_types::{NodeId, Topology};
@@ -78,6 +78,8 @@ pub(crate) struct RunningJobs {
     pub(crate) read_count: usize,
     pub(crate) read_bytes: usize,
     pub(crate) query_count: usize,
+    /// Those of the running queries that coordinators sent.
+    pub(crate) query_ids: BTreeSet<(NodeId, DirectiveId)>,
     pub(crate) peer_request_count: usize,
 }
 
@@ -203,9 +205,11 @@ impl Replica {
             Event::SnapshotStepped(result) => self.handle_snapshot_step(context, result?),
             Event::Read(tag, reads, results) => self.finish_reads(context, tag, reads, results),
             Event::Prefetched(tag, reads) => self.finish_prefetch(context, tag, reads),
-            Event::QueryAnswered(coordinator, message) => {
+            Event::QueryAnswered(coordinator, id, answer) => {
                 self.running_jobs.query_count -= 1;
-                context.outbox.send_message(coordinator, message);
+                self.running_jobs.query_ids.remove(&(coordinator, id));
+                let reply = Message::QueryReply { id, answer };
+                context.outbox.send_message(coordinator, reply);
             }
             Event::ClientAnswered(id, response) => {
                 self.running_jobs.query_count -= 1;

@@ -126,6 +126,24 @@ fn p5_query_size_and_count_are_bounded() {
 }
 
 #[test]
+fn repeated_query_runs_again_only_after_it_was_answered() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    let (id, job_count) = (cluster.leader.issue_id(), cluster.nodes[0].job_count);
+    let repeat_query = |cluster: &mut Cluster| {
+        let query = Query::Result { height: 0 };
+        cluster.send_message(cluster.leader.get_node(), 0, Message::Query { id, query });
+        cluster.nodes[0].job_count - job_count
+    };
+    assert_eq!(
+        [repeat_query(&mut cluster), repeat_query(&mut cluster)],
+        [1, 1]
+    );
+    cluster.release_jobs(0);
+    assert_eq!(repeat_query(&mut cluster), 2);
+}
+
+#[test]
 fn client_gets_roots_and_snapshot_pieces() {
     let mut cluster = Cluster::create_voting(1);
     cluster.commit_blocks(10);
