@@ -92,6 +92,7 @@ define_settings! {
     link.probe_delay: parse_duration(),
     link.lane_timeout: parse_duration(),
     link.peer_timeout: parse_duration(),
+    link.acknowledgement_delay: parse_duration(),
     coordinator.pipeline_depth: parse_number(1..=MAX_LIVE_SESSIONS),
     coordinator.min_slice_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
     coordinator.is_forwarding_enabled: parse_boolean(),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Message;
 
 /// Version of the wire format. The transport refuses a peer with another one.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 
 /// Number of independent connections to each peer.
 pub const LANE_COUNT: u8 = 2;
@@ -22,6 +22,8 @@ pub struct Frame {
     pub acknowledgements: Vec<u64>,
     /// Present if the peer must acknowledge this frame.
     pub sequence: Option<u64>,
+    /// Whether that acknowledgement may wait for a frame in the other direction.
+    pub may_delay_acknowledgement: bool,
     /// Absent in a probe or a pure acknowledgement.
     pub message: Option<Message>,
 }

@@ -7,7 +7,11 @@
 //! A path that passes probes but keeps losing a message counts as unreachable until that message
 //! arrives, so a working heartbeat does not hide a blocked data path.
 
+mod activity;
+
 use std::{collections::VecDeque, time::Duration};
+
+use activity::Activity;
 
 use crate::{Frame, LANE_COUNT, Message, Timestamp};
 
@@ -15,6 +19,8 @@ use crate::{Frame, LANE_COUNT, Message, Timestamp};
 const MAX_PENDING_BYTES: usize = 256 << 20;
 /// Bound on the number of unacknowledged frames for one peer.
 const MAX_PENDING_FRAMES: usize = 4096;
+/// Bound on the acknowledgements that wait for a frame to carry them.
+const MAX_DELAYED_ACKNOWLEDGEMENTS: usize = 64;
 /// Messages for an unreachable peer are dropped at this age. The coordinator retries the attempt.
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(1);
 /// Upper bound on the interval between probes, which bounds the time to notice a recovered peer.
@@ -37,6 +43,9 @@ pub struct LinkOptions {
     pub lane_timeout: Duration,
     /// Added to 12 round trips to give the silence after which the peer is unreachable.
     pub peer_timeout: Duration,
+    /// The time for which an acknowledgement on a busy link waits for a frame to carry it. It is
+    /// added to the other timeouts of that link.
+    pub acknowledgement_delay: Duration,
 }
 
 impl Default for LinkOptions {
@@ -45,6 +54,7 @@ impl Default for LinkOptions {
             probe_delay: Duration::from_millis(1),
             lane_timeout: Duration::from_millis(4),
             peer_timeout: Duration::from_millis(60),
+            acknowledgement_delay: Duration::from_millis(15),
         }
     }
 }
@@ -65,6 +75,7 @@ pub(crate) struct LinkCounters {
 struct Pending {
     sequence: u64,
     sent_at: Timestamp,
+    may_delay_acknowledgement: bool,
     /// `None` for a probe.
     message: Option<Message>,
     byte_count: usize,
@@ -96,6 +107,9 @@ pub(crate) struct Link {
     blocked: Option<Blocked>,
     /// Sequences to acknowledge, on the lane that delivered the latest.
     acknowledgements: (u8, Vec<u64>),
+    /// When they are sent without a message; `None` if they are due.
+    acknowledge_at: Option<Timestamp>,
+    activity: Activity,
     frames: VecDeque<Frame>,
 }
 
@@ -119,6 +133,8 @@ impl Link {
             is_responsive: true,
             blocked: None,
             acknowledgements: (0, Vec::new()),
+            acknowledge_at: None,
+            activity: Activity::default(),
             frames: VecDeque::new(),
         }
     }
@@ -141,6 +157,7 @@ impl Link {
         message: Message,
         counters: &mut LinkCounters,
     ) {
+        self.activity.record_message(now);
         if self.pending.is_empty() {
             self.restart_timer(now);
         }
@@ -160,11 +177,13 @@ impl Link {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         let byte_count = message.as_ref().map_or(0, Message::estimate_bytes);
+        let may_delay_acknowledgement = message.is_some() && self.activity.permits_delay();
         if self.is_responsive || message.is_none() {
             self.frames.push_back(Frame {
                 lane: self.lane,
                 acknowledgements: Vec::new(),
                 sequence: Some(sequence),
+                may_delay_acknowledgement,
                 message: message.clone(),
             });
         }
@@ -177,6 +196,7 @@ impl Link {
         self.pending.push_back(Pending {
             sequence,
             sent_at: now,
+            may_delay_acknowledgement,
             message,
             byte_count,
             resend_count,
@@ -198,12 +218,31 @@ impl Link {
         );
     }
 
+    /// The earliest deadline of the waiting acknowledgements applies to all of them.
+    fn schedule_acknowledgement(&mut self, now: Timestamp, frame: &Frame) {
+        let waiting_count = self.acknowledgements.1.len();
+        match frame.sequence {
+            None => {}
+            Some(_)
+                if !frame.may_delay_acknowledgement
+                    || waiting_count >= MAX_DELAYED_ACKNOWLEDGEMENTS =>
+            {
+                self.acknowledge_at = None
+            }
+            Some(_) if waiting_count == 0 => {
+                self.acknowledge_at = Some(now + self.options.acknowledgement_delay)
+            }
+            Some(_) => {}
+        }
+    }
+
     pub(crate) fn handle_frame(
         &mut self,
         now: Timestamp,
         frame: &Frame,
         counters: &mut LinkCounters,
     ) {
+        self.schedule_acknowledgement(now, frame);
         if let Some(sequence) = frame
             .sequence
             .filter(|_| self.acknowledgements.1.len() < MAX_PENDING_FRAMES)
@@ -227,16 +266,23 @@ impl Link {
                 .and_then(|index| self.pending.remove(index))
             {
                 self.pending_bytes -= acknowledged.byte_count;
-                newest = newest.max(Some((acknowledged.sequence, acknowledged.sent_at)));
+                newest = newest.max(Some((
+                    acknowledged.sequence,
+                    acknowledged.sent_at,
+                    acknowledged.may_delay_acknowledgement,
+                )));
             }
         }
-        let Some((newest_sequence, sent_at)) = newest else {
+        let Some((newest_sequence, sent_at, is_delayed)) = newest else {
             return;
         };
-        // The cap on a sample keeps one pause of the peer from inflating the estimate.
-        let sample = now
-            .saturating_sub(sent_at)
-            .min(self.round_trip * 4 + self.options.probe_delay);
+        // The cap on a sample keeps one pause of the peer from inflating the estimate. A delayed
+        // acknowledgement is only an upper bound on the round trip.
+        let limit = match is_delayed {
+            true => self.round_trip,
+            false => self.round_trip * 4 + self.options.probe_delay,
+        };
+        let sample = now.saturating_sub(sent_at).min(limit);
         self.round_trip = ((self.round_trip * 7 + sample) / 8).min(MAX_ROUND_TRIP);
         self.is_responsive = true;
         self.restart_timer(now);
@@ -253,6 +299,7 @@ impl Link {
         let Some(pending) = self.pop_pending().filter(|oldest| oldest.message.is_some()) else {
             return;
         };
+        self.activity.record_resend(now);
         if pending.resend_count < MAX_RESENDS {
             counters.resends += 1;
             counters.resend_bytes +=
@@ -290,6 +337,7 @@ impl Link {
                 lane: self.lane,
                 acknowledgements: Vec::new(),
                 sequence: Some(*sequence),
+                may_delay_acknowledgement: false,
                 message: message.clone(),
             });
         }
@@ -301,9 +349,10 @@ impl Link {
     }
 
     fn restart_timer(&mut self, now: Timestamp) {
-        self.silent_since = now;
+        let start = now + self.options.acknowledgement_delay * self.activity.permits_delay().into();
+        self.silent_since = start;
         self.probe_count = 0;
-        self.schedule_probe(now);
+        self.schedule_probe(start);
     }
 
     /// The first two intervals are equal, since a probe is as likely to be late as a message.
@@ -339,10 +388,12 @@ impl Link {
         probe_at
             .into_iter()
             .chain(self.blocked.as_ref().map(|blocked| blocked.resend_at))
+            .chain(self.acknowledge_at)
             .min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, counters: &mut LinkCounters) {
+        self.acknowledge_at.take_if(|deadline| *deadline <= now);
         self.resend_blocked(now, counters);
         if self.pending.is_empty() || now < self.next_probe_at {
             return;
@@ -374,14 +425,17 @@ impl Link {
     /// Returns the next frame to transmit, attaching the acknowledgements if it is on their lane.
     pub(crate) fn poll_frame(&mut self) -> Option<Frame> {
         let (lane, acknowledgements) = &mut self.acknowledgements;
-        if acknowledgements.is_empty() {
+        if acknowledgements.is_empty() || (self.acknowledge_at.is_some() && self.frames.is_empty())
+        {
             return self.frames.pop_front();
         }
+        self.acknowledge_at = None;
         let carrier = self.frames.pop_front_if(|frame| frame.lane == *lane);
         let frame = carrier.unwrap_or(Frame {
             lane: *lane,
             acknowledgements: Vec::new(),
             sequence: None,
+            may_delay_acknowledgement: false,
             message: None,
         });
         Some(Frame {

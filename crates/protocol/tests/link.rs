@@ -211,3 +211,69 @@ fn path_that_passes_only_probes_is_unreachable_until_the_message_arrives() {
     assert_eq!(network.endpoints[1].machine().arrivals.len(), 1);
     assert_eq!(network.endpoints[0].poll_timeout(), None);
 }
+
+const BUSY_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Network {
+    /// Lets the nodes send 100 messages in turn, one each `interval`, and counts the frames.
+    fn exchange_messages(&mut self, interval: Duration) -> usize {
+        let initial_count = self.frame_count;
+        for index in 0..100 {
+            self.endpoints[index % 2].handle_request(self.now, 0, Bytes::new());
+            self.run_until(self.now + interval, |_, _| Some(LATENCY));
+        }
+        self.frame_count - initial_count
+    }
+
+    /// Sends a message whose first copy is late, and returns the time until it arrives.
+    fn measure_late_message(&mut self) -> Duration {
+        let (sent_at, first_ordinal) = (self.now, self.frame_count);
+        let arrival_index = self.endpoints[1].machine().arrivals.len();
+        self.send_message(Bytes::new());
+        self.run_until(sent_at + BUSY_INTERVAL * 6, |ordinal, _| {
+            Some(if ordinal == first_ordinal {
+                TAIL
+            } else {
+                LATENCY
+            })
+        });
+        self.endpoints[1].machine().arrivals[arrival_index] - sent_at
+    }
+}
+
+#[test]
+fn only_a_busy_link_carries_acknowledgements_on_messages() {
+    let mut network = Network::new();
+    assert_eq!(network.exchange_messages(Duration::from_millis(150)), 200);
+    network.exchange_messages(BUSY_INTERVAL);
+    assert_eq!(network.exchange_messages(BUSY_INTERVAL), 100);
+    network.run_until(network.now + TAIL, |_, _| Some(LATENCY));
+    assert_eq!(network.get_sender_metric("link_probes"), 0);
+    assert!(
+        network
+            .endpoints
+            .iter()
+            .all(|it| it.poll_timeout().is_none())
+    );
+}
+
+#[test]
+fn only_the_first_late_message_on_a_busy_link_waits_for_the_acknowledgement_delay() {
+    let mut network = Network::new();
+    network.exchange_messages(BUSY_INTERVAL);
+    assert!(network.measure_late_message() < Duration::from_millis(20));
+    network.exchange_messages(BUSY_INTERVAL);
+    assert!(network.measure_late_message() < Duration::from_millis(5));
+}
+
+#[test]
+fn silent_peer_of_a_busy_link_is_reported() {
+    let mut network = Network::new();
+    network.exchange_messages(BUSY_INTERVAL);
+    network.send_message(Bytes::new());
+    network.run_until(network.now + Duration::from_millis(115), |_, _| None);
+    assert!(matches!(
+        network.endpoints[0].machine().reachability[..],
+        [(_, false)]
+    ));
+}

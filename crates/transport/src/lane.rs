@@ -217,6 +217,7 @@ mod tests {
                     lane: 0,
                     acknowledgements: Vec::new(),
                     sequence: Some(sequence),
+                    may_delay_acknowledgement: false,
                     message: None,
                 });
             }

@@ -154,6 +154,7 @@ fn build_frame(lane: u8, sequence: u64, byte_count: usize) -> Frame {
         lane,
         acknowledgements: Vec::new(),
         sequence: Some(sequence),
+        may_delay_acknowledgement: false,
         message: Some(message),
     }
 }

@@ -199,6 +199,7 @@ impl World<'_> {
             lane: u8::MAX,
             acknowledgements: vec![self.random.draw_u64()],
             sequence: None,
+            may_delay_acknowledgement: false,
             message: Some(message),
         };
         let input = NodeInput::Frame {

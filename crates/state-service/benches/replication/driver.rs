@@ -27,6 +27,7 @@ impl Command {
             lane: 0,
             acknowledgements: Vec::from_iter(acknowledged),
             sequence: None,
+            may_delay_acknowledgement: false,
             message,
         };
         Self::Frame(from, frame.into())

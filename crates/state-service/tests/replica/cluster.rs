@@ -127,6 +127,7 @@ impl Cluster {
             lane: 0,
             acknowledgements: Vec::new(),
             sequence: None,
+            may_delay_acknowledgement: false,
             message: Some(message),
         };
         self.frames.push_back((from, index, frame));
@@ -200,6 +201,7 @@ impl Cluster {
             lane: frame.lane,
             acknowledgements: Vec::from_iter(frame.sequence),
             sequence: None,
+            may_delay_acknowledgement: false,
             message: None,
         };
         self.frames.push_back((peer, index, acknowledgement));

@@ -202,6 +202,7 @@ impl Cluster {
             lane: 0,
             acknowledgements,
             sequence: None,
+            may_delay_acknowledgement: false,
             message,
         };
         self.shards[usize::from(shard)].handle_frame(self.now, from, frame);
