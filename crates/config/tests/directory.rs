@@ -1,13 +1,15 @@
 //! Creating and reading cluster directories.
 
-use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
 
 use kiroa_config::{
     ClientRole, Cluster, ClusterSpec, ConfigError, Hosts, Identity, Tuning, build_topology,
     write_cluster,
 };
 use kiroa_types::{Hash, Header, NodeId};
+use rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
 use tempfile::tempdir;
+use webpki::KeyUsage;
 
 const FIXTURE: &str = include_str!("fixtures/cluster.toml");
 
@@ -186,4 +188,40 @@ fn misplaced_or_readable_credentials_are_refused() {
     )
     .unwrap();
     assert!(load_error(Identity::Node(NodeId::Shard(0))).contains("mode 600, not 644"));
+}
+
+/// The validity period is a default of `rcgen`, which an update could shorten.
+#[test]
+fn certificates_do_not_expire_and_only_those_of_nodes_authenticate_a_server() {
+    let directory = tempdir().unwrap();
+    let cluster = create_cluster(directory.path(), &build_spec(&[])).unwrap();
+    let read_certificate = |name: &str| {
+        let path = (cluster.get_credentials_directory()).join(format!("{name}.crt"));
+        CertificateDer::from_pem_slice(&fs::read(path).unwrap()).unwrap()
+    };
+    let authority = read_certificate("ca");
+    let anchors = [webpki::anchor_from_trusted_cert(&authority).unwrap()];
+    let algorithms =
+        rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+    for (name, is_node) in [("shard-0", true), ("admin", false), ("query", false)] {
+        let encoded = read_certificate(name);
+        let certificate = webpki::EndEntityCert::try_from(&encoded).unwrap();
+        for year in [1980, 2030, 4000] {
+            let time = UnixTime::since_unix_epoch(Duration::from_hours((year - 1970) * 8766));
+            let is_valid = |usage| {
+                let result = certificate.verify_for_usage(
+                    algorithms.all,
+                    &anchors,
+                    &[],
+                    time,
+                    usage,
+                    None,
+                    None,
+                );
+                result.is_ok()
+            };
+            assert!(is_valid(KeyUsage::client_auth()), "{name} in {year}");
+            assert_eq!(is_valid(KeyUsage::server_auth()), is_node, "{name}");
+        }
+    }
 }

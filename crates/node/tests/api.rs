@@ -12,10 +12,13 @@ use kiroa_config::{
     ClientRole, Cluster, ClusterSpec, Hosts, Identity, Tuning, build_topology, get_server_name,
 };
 use kiroa_node::{Node, NodeOptions, create_cluster};
-use kiroa_protocol::api::BlockContent;
+use kiroa_protocol::api::{BatchReference, BlockContent};
 use kiroa_types::{
     AccessMode, AccessSets, Block, BlockContext, GenesisSource, Hash, Header, NodeId, Partitioning,
-    RecordSink, Runtime, TransactionState, encode_batch, limits::MAX_BLOCK_BYTES,
+    RecordSink, Runtime, TransactionState, encode_batch,
+    limits::{
+        MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_QUERY_KEYS, MAX_SLICES,
+    },
 };
 use tempfile::TempDir;
 use tokio::{
@@ -638,4 +641,65 @@ async fn unfinished_calls_of_query_clients_are_bounded_p5() {
     assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
     drop(calls);
     cluster.query.wait_until_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn blocks_and_queries_above_each_limit_are_refused_p5() {
+    let cluster = TestCluster::start(NodeOptions::default()).await;
+    let context = BlockContext {
+        height: 1,
+        fee_recipient: [0; 32],
+    };
+    let encode_lengths = |lengths: &[usize], padding_bytes: usize| {
+        let mut bytes = [&1u64.to_le_bytes()[..], &[0; 32]].concat();
+        bytes.extend(lengths.iter().flat_map(|&it| (it as u32).to_le_bytes()));
+        bytes.resize(bytes.len() + padding_bytes, 0);
+        wrap_bytes(bytes)
+    };
+    let refer_to_batches = |batch_count, transaction_count, shard| {
+        let reference = BatchReference {
+            digest: Hash::ZERO,
+            transaction_count,
+            shard,
+        };
+        let batches = vec![reference; batch_count];
+        proto::Block::from(BlockContent::Preloaded { context, batches })
+    };
+    let excess_count = MAX_BLOCK_TRANSACTIONS + 1;
+    let cases = [
+        (encode_lengths(&[MAX_BLOCK_BATCHES + 1], 0), "65536"),
+        (
+            encode_lengths(&[1, 4 + 4 * excess_count, excess_count], 4 * excess_count),
+            "500000",
+        ),
+        (refer_to_batches(0, 1, 0), "256"),
+        (refer_to_batches(MAX_SLICES + 1, 1, 0), "256"),
+        (refer_to_batches(2, u32::MAX, 0), "500000"),
+        (refer_to_batches(1, 1, 2), "shard 2"),
+        (encode_block(0, &[]), "height 0"),
+    ];
+    for (block, expected) in cases {
+        let error = submit_blocks(&cluster.admin, vec![block]).await.1.unwrap();
+        assert_eq!(error.code(), Code::InvalidArgument, "{error}");
+        assert!(error.message().contains(expected), "{error}");
+    }
+    for (key_count, expected) in [
+        (MAX_QUERY_KEYS, None),
+        (MAX_QUERY_KEYS + 1, Some("1024")),
+        (8 * MAX_QUERY_KEYS, Some("262144")),
+    ] {
+        let request = proto::GetRecordsRequest {
+            keys: vec![vec![0; 32].into(); key_count],
+            height: None,
+        };
+        let result = connect_coordinator(&cluster.query)
+            .get_records(request)
+            .await;
+        match expected {
+            Some(limit) => assert!(result.unwrap_err().message().contains(limit)),
+            None => drop(result.unwrap()),
+        }
+    }
+    let largest = encode_block(1, &vec![vec![1]; MAX_BLOCK_TRANSACTIONS]);
+    assert_eq!(submit_blocks(&cluster.admin, vec![largest]).await.0, [1]);
 }
