@@ -1,6 +1,9 @@
 //! Queries about committed data, which the replicas answer.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kiroa_protocol::{
@@ -39,6 +42,8 @@ struct PendingQuery {
     next_round: Timestamp,
     /// Number of refusals because the version is pruned.
     pruned_count: usize,
+    /// The replicas that answered with a header but no receipts.
+    replicas_without_receipts: BTreeSet<NodeId>,
 }
 
 /// Each query belongs to one waiter, so the bound on waiters applies.
@@ -76,6 +81,7 @@ impl Coordinator {
             round_count: 0,
             next_round: self.now,
             pruned_count: 0,
+            replicas_without_receipts: BTreeSet::new(),
         };
         self.queries.pending.insert(sequence, query);
         Condition::Query(sequence)
@@ -189,6 +195,20 @@ impl Coordinator {
         else {
             return;
         };
+        // A replica that copied a peer's state lacks older receipts, so the others are asked too.
+        if let Ok(QueryAnswer::Result { receipts: None, .. }) = answer {
+            if query.replicas_without_receipts.insert(from) {
+                query.next_round = self.now;
+            }
+            let replicas = self.replicas.iter_partitions().nth(partition.into());
+            let has_other_source = replicas.unwrap_or_default().iter().any(|replica| {
+                replica.is_usable(self.now, self.epoch)
+                    && !query.replicas_without_receipts.contains(&replica.node)
+            });
+            if has_other_source && query.round_count <= 2 * u32::from(self.topology.replica_count) {
+                return;
+            }
+        }
         match answer {
             Ok(answer) if query.questions.remove(&partition).is_some() => {
                 drop(query.answers.insert(partition, answer))

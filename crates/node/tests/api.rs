@@ -90,13 +90,17 @@ struct TestCluster {
     cluster: Cluster,
     admin: Client,
     query: Client,
-    _nodes: Vec<Node>,
+    nodes: Vec<Node>,
     _directory: TempDir,
 }
 
 impl TestCluster {
-    /// Each test has its own loopback address, so their ports never collide.
     async fn start(options: NodeOptions) -> Self {
+        Self::start_with_replicas(options, 1).await
+    }
+
+    /// Each test has its own loopback address, so their ports never collide.
+    async fn start_with_replicas(options: NodeOptions, replica_count: u16) -> Self {
         let host = format!(
             "127.{}.{}.1",
             rand::random_range(1..255),
@@ -105,7 +109,7 @@ impl TestCluster {
         let directory = TempDir::new().unwrap();
         let spec = ClusterSpec {
             runtime: Counters.name().to_owned(),
-            topology: build_topology(1, 2, 2, 1).unwrap(),
+            topology: build_topology(1, 2, 2, replica_count).unwrap(),
             hosts: Hosts {
                 shared: vec![host],
                 ..Hosts::default()
@@ -143,7 +147,7 @@ impl TestCluster {
             cluster,
             admin,
             query,
-            _nodes: nodes,
+            nodes,
             _directory: directory,
         }
     }
@@ -667,6 +671,10 @@ async fn blocks_and_queries_above_each_limit_are_refused_p5() {
     };
     let excess_count = MAX_BLOCK_TRANSACTIONS + 1;
     let cases = [
+        (
+            wrap_bytes(vec![0; MAX_BLOCK_BYTES + (2 << 20)]),
+            "too large",
+        ),
         (encode_lengths(&[MAX_BLOCK_BATCHES + 1], 0), "65536"),
         (
             encode_lengths(&[1, 4 + 4 * excess_count, excess_count], 4 * excess_count),
@@ -702,4 +710,32 @@ async fn blocks_and_queries_above_each_limit_are_refused_p5() {
     }
     let largest = encode_block(1, &vec![vec![1]; MAX_BLOCK_TRANSACTIONS]);
     assert_eq!(submit_blocks(&cluster.admin, vec![largest]).await.0, [1]);
+}
+
+/// A replica that copied a peer's state has only the latest receipts.
+#[tokio::test]
+async fn receipts_come_from_any_replica_that_retains_them() {
+    let mut cluster = TestCluster::start_with_replicas(NodeOptions::default(), 3).await;
+    let blocks = (1..=300).map(|height| encode_block(height, &[vec![1]]));
+    assert_eq!(
+        submit_blocks(&cluster.admin, blocks.collect())
+            .await
+            .0
+            .len(),
+        300
+    );
+    let mut node_ids = cluster.cluster.config.topology.list_nodes();
+    let index = node_ids.position(|node| node == STATE).unwrap();
+    let node = cluster.nodes.remove(index);
+    tokio::task::spawn_blocking(|| drop(node)).await.unwrap();
+    std::fs::remove_dir_all(cluster.cluster.get_data_directory(STATE)).unwrap();
+    let (runtime, options) = (Arc::new(Counters), NodeOptions::default());
+    let _node = Node::start(&cluster.cluster, STATE, runtime, None, options).unwrap();
+    while cluster.query.get_subtree_root(STATE, 300).await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    for height in 1..=300 {
+        let result = cluster.query.get_result(height).await.unwrap();
+        assert_eq!(result.receipts.as_deref(), Some(&[0][..]), "{height}");
+    }
 }

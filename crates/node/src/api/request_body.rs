@@ -8,6 +8,8 @@ use std::{ops::Range, sync::Arc};
 use axum::{body::Body, extract::Request};
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
+use kiroa_api::encode_status;
+use kiroa_protocol::api::ApiError;
 use parking_lot::Mutex;
 use tonic::Status;
 
@@ -105,8 +107,8 @@ impl MessageReader {
         let limit = self.max_message_bytes;
         match (header.get_u8(), header.get_u32() as usize) {
             (1.., _) => Err(Status::unimplemented("compression is not supported")),
-            (_, byte_count) if byte_count > limit => Err(Status::out_of_range(format!(
-                "the message is too large: {byte_count} bytes, above the limit of {limit}"
+            (_, byte_count) if byte_count > limit => Err(encode_status(ApiError::InvalidRequest(
+                format!("the message is too large: {byte_count} bytes, above the limit of {limit}"),
             ))),
             (_, byte_count) => {
                 // The margin lets the next header and a slightly larger message use this memory.
