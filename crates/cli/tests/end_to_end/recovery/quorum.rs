@@ -90,3 +90,24 @@ fn rolling_restart_keeps_committing_while_each_node_is_down() {
     }
     fixture.submit_prefix(fixture.vector.blocks.len());
 }
+
+#[test]
+fn intact_partitions_join_the_export_after_a_restart_with_two_lost_disks() {
+    let layout = "--shards 1 --partitions 2 --replicas 3";
+    let mut fixture = Fixture::start("dense", layout);
+    let sources = [name_replica(0, 1), name_replica(1, 2)];
+    fixture.submit_prefix(8);
+    for node in sources {
+        fixture.wait_for_logged_header(node, 8);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for replica in [0, 1] {
+        fixture.stop_and_replace_files(name_replica(1, replica), &Files::new());
+    }
+    for node in sources {
+        restart_trusted(&mut fixture, node);
+    }
+    let exported = ExportedFile::export_from(&fixture);
+    assert_eq!(exported.get_height(), 8);
+    exported.assert_import_continues(layout);
+}
