@@ -42,3 +42,18 @@ Option 2. With the default threshold a checkpoint is due after as much log as it
 completes within half that much again, whatever the block rate; it needs twice the log's bandwidth
 while it runs. At the 300 ms cadence the idle steps (up to 20 MB/s) stay ahead of that ratio, so
 steps start only between blocks. `checkpoint_bytes_per_log_byte` selects the other two options.
+
+## In the cluster
+
+`kiroa bench --accounts 50000000 --blocks 2000`, unpaced, every root verified, one run each at a load
+average above 250 from other work. A partition logs about 120 kB a block, so 2,000 blocks are half of
+one default interval between checkpoints.
+
+| `checkpoint_log_percent` | minimum log | ratio | checkpoints | million transactions/s | staged to logged, p50 and p99 |
+|---|---|---|---|---|---|
+| 10 | 64 MiB | 10 | 1 | 1.72 | 3.4, 10.9 ms |
+| 0 | 1 MiB | 6 | 2 | 1.78 | 2.9, 9.8 ms |
+
+The second row writes checkpoints all the time, at three times the default pace. Runs of 200 blocks
+without a checkpoint had a p99 of 7 to 14 ms from staged to logged, so checkpoints do not stand out from
+this machine's noise. With 20 percent and the default ratio, no checkpoint completed in 2,000 blocks.

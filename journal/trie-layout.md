@@ -62,8 +62,10 @@ After the changes in [trie-lookups.md](trie-lookups.md), measured by its method 
 | **5** | 64.2 to 65.3 | | | | |
 | 8 | 59.0 | +30% to +34% | +34% to +41% | +43% to +45% | 6.9 to 9.6 ms |
 
-A whole node has 72 to 73 bytes a key at 50 million keys with 5. Up to 5 more appear as each stripe's
-records enter their next huge page, so 4 could pass 80 for a gain of 2% of the node's CPU time. At 125
+With 5, a whole node has 72 to 73 bytes a key at 50 million keys after 200 blocks. It then rises to 76
+or 77, because new nonce records take the stripes into their next huge page. One node's resident memory
+was 935 to 950 MiB throughout the last three quarters of 2,000 blocks with continuous checkpoints. So 4
+would reach 80, for a gain of 2% of the node's CPU time. At 125
 million keys a partition the fixed costs vanish (57 bytes a key), and 3 fits.
 
 ## Changes, each by itself
@@ -103,6 +105,10 @@ log to the layout. A block of 60,000 changes with 400 new keys takes 392 KB inst
   41 ms, worst 116 ms. The worst block is probably the one in which all 32 stripes reach 8 MB and are
   copied. From 8 to 13 million keys: 69.3 bytes a key, worst root 44 ms. Freed runs are reused but
   never returned to the system.
+- Tables are no longer copied after loading, and their next pages are faulted in between blocks. In
+  the same growth, with old and new sharing one core, the worst root took 970, 987 and 289 ms of wall
+  time before, and 70, 458 and 42 ms after; the second pair was disturbed throughout (p99 371 and 281 ms).
+  The cost is that a table's first 8 MB stay on small pages until the kernel merges them.
 - A changed bucket is rehashed whole. Keys that were ground to share a bucket's prefix (about 24 bits
   at 50 million keys) cost about 3.4 hashes each in every block that touches that bucket: linear in
   the bucket, once a block, however many of its keys change.

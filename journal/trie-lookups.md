@@ -66,4 +66,20 @@ A change costs about 1.4 times as much to hash as at 12.5 million keys.
 
 ## Proofs
 
-In the same run a proof took 11 µs at the newest version and 0.5 ms at 64 versions back.
+In the same run a proof took 11 µs at the newest version and 0.5 ms at 64 versions back. Under block
+load even the latest committed version trails the hashed one, and `measure_queries --concurrency 16
+--keys 128` beside `kiroa bench --accounts 50000000 --interval 30ms` found two faults:
+
+- A proof rehashed each changed bucket in a batch of its own, and its ancestors without SIMD. Batching
+  them by level took a proof 64 versions back from 1.04 to 0.53 ms (one core, at the same time).
+- The coordinator repeats a query after 20 ms, and the replica ran every repeat. It now ignores a
+  repeat of a running query. This was not timed by itself.
+
+| one run each | before | after both |
+|---|---|---|
+| latest version | 24,000 proofs/s; query p99 874 ms | 89,000 proofs/s; query p99 42 ms |
+| 60 versions back, 4 queries of 32 keys in flight | 3,700 proofs/s | 6,600 proofs/s |
+
+Those 89,000 proofs/s are not free for the blocks. Their commit p50 was 34 ms, against 22 ms at 24,000
+proofs/s and at 200, although the machine's other load had risen too. Nothing limits queries but their
+three threads and their count.
