@@ -10,8 +10,11 @@ shift
 cache=${CACHE:-$output_directory/cache}
 
 paced="--interval 300ms"
-# A default checkpoint is due about every 2,000 blocks; this makes a run span several.
+# A default checkpoint is due about every 4,000 blocks; this makes a paced run span two.
 checkpoints="--set storage.checkpoint_log_percent=20"
+# An unpaced run has no idle time, and spans two only if they are continuous and three times as fast.
+continuous_checkpoints="--set storage.checkpoint_log_percent=0 --set storage.min_checkpoint_log_bytes=1048576"
+continuous_checkpoints+=" --set replica.checkpoint_bytes_per_log_byte=6"
 latency="--inject-latency 500us"
 tails="$latency --inject-tail-delay 2s --inject-tail-probability 0.01"
 
@@ -25,7 +28,7 @@ declare -A measurements=(
 for workload in uniform skewed; do
   measurements[latency-$workload]="$paced --blocks 2000 $checkpoints --workload $workload"
   measurements[tails-$workload]="$paced --blocks 2000 $checkpoints $tails --workload $workload"
-  measurements[throughput-$workload]="--blocks 2000 $checkpoints --workload $workload"
+  measurements[throughput-$workload]="--blocks 2000 $continuous_checkpoints --workload $workload"
 done
 for workload in uniform chain single-sender sponsor hub; do
   measurements[contention-$workload]="$paced --blocks 50 $latency --workload $workload"
