@@ -7,6 +7,7 @@ use kiroa_planner::{FINGERPRINT_BITS, Plan, RELOCATION_ROUND, plan_block};
 use kiroa_reference::Reference;
 use kiroa_shard::ExecutorInput;
 use kiroa_types::{Block, BlockReader, Runtime};
+use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -103,6 +104,21 @@ fn random_blocks_match_the_reference_with_and_without_collisions() {
         multiple_hop_count += usize::from(plan.hop_count > 2);
     }
     assert!(relocating_count > 1000 && multiple_hop_count > 1000);
+}
+
+/// The planner filters a block of more than 131,072 summary entries in two stages.
+#[test]
+fn large_blocks_match_the_reference() {
+    for kind in [
+        WorkloadKind::Uniform,
+        WorkloadKind::Skewed,
+        WorkloadKind::Adversarial,
+    ] {
+        let mut workload = Workload::new(WorkloadConfig::new(kind, 1, 100_000, 40_000)).unwrap();
+        let mut reference = Reference::new(Arc::new(Ledger), &**workload.genesis());
+        let block = workload.generate_block().unwrap();
+        Scenario::with_slices(16, 1).check_block(Arc::new(Ledger), &mut reference, &block);
+    }
 }
 
 #[test]
