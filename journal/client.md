@@ -44,3 +44,5 @@ from warm-up (see [allocator-huge-pages.md](allocator-huge-pages.md)), not from 
 What remains runs on one thread at each end: encryption, the socket, decryption, about 1 ms of
 `memmove` on the coordinator, then the hash. Going lower needs several connections, or preloading,
 which takes the block off this path.
+
+The upload now overlaps with the fan-out; see [submission-path.md](submission-path.md).
