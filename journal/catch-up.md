@@ -93,6 +93,20 @@ Replay needs a fifth of the CPU time, and its wall time no longer follows the CP
 profiled further; it syncs the log after every 8 blocks, so that it does not delay other replicas on the
 disk. Peak memory was 1.04 GB with replay and 1.08 GB without.
 
+## Rejoin at 50 million keys
+
+`kiroa chaos --accounts 50000000 --faults replica-wipe,replica-old-disk`: 30 processes on one 32-core
+machine, 20,000 transactions every 300 ms, every root verified. Other work kept the load average between
+70 and 260. Times run from the restart until the replica votes and holds a later block.
+
+| priority | empty disk | disk 200 blocks old | plain restart of another replica | slowest block |
+|---|---|---|---|---|
+| high (only `replica-wipe`) | 6.2 s | | 0.8 s | 49 ms |
+| normal | 6.7, 13.9 s | 14.8 s | 6.5, 8.7 s | 3.4, 5.0 s |
+
+In the second row the cluster competed with that load, so it shows that rejoining ends within 30 s but
+says nothing about the 300 ms limit. A run of the old disk at high priority was cut off before its check.
+
 ## Transfers that outlast the log
 
 The first receiver fetched all segments and then the blocks since the first of them. If the source had
