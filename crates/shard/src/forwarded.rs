@@ -14,6 +14,8 @@ struct Entry {
     height: u64,
     /// `None` once an assignment has taken it. The entry remains to identify duplicates.
     verification: Option<Arc<Verification>>,
+    /// Whether its verification jobs were queued on arrival.
+    is_started: bool,
 }
 
 impl Entry {
@@ -39,11 +41,13 @@ impl ForwardedSlices {
         id: ForwardedSliceId,
         height: u64,
         verification: Arc<Verification>,
+        is_started: bool,
     ) {
         self.entries.push_back(Entry {
             id,
             height,
             verification: Some(verification),
+            is_started,
         });
         let mut byte_count = self.count_bytes();
         while byte_count > MAX_FORWARDED_BYTES
@@ -53,9 +57,10 @@ impl ForwardedSlices {
         }
     }
 
-    pub(crate) fn take_slice(&mut self, id: ForwardedSliceId) -> Option<Arc<Verification>> {
+    /// Returns the slice, and whether its verification was started.
+    pub(crate) fn take_slice(&mut self, id: ForwardedSliceId) -> Option<(Arc<Verification>, bool)> {
         let entry = self.entries.iter_mut().find(|entry| entry.id == id)?;
-        entry.verification.take()
+        Some((entry.verification.take()?, entry.is_started))
     }
 
     pub(crate) fn prune_entries(&mut self, committed_height: u64) {

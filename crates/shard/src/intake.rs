@@ -26,6 +26,10 @@ use crate::{
 /// Batches are refused while this many verification jobs are queued or running.
 const MAX_VERIFICATION_JOBS: usize = 1 << 14;
 
+/// With this many, a forwarded slice is verified only once it is assigned. Every resubmission of a
+/// block is forwarded again, so nothing else bounds their jobs.
+const MAX_JOBS_FOR_FORWARDING: usize = 1 << 10;
+
 /// The result of hashing a batch.
 pub(crate) struct BatchCompletion {
     id: RequestId,
@@ -143,10 +147,11 @@ impl Intake {
                     .ok_or(SliceFailure::BatchMissing);
             }
             SliceSource::Forwarded(id) => {
-                let verification = (self.forwarded_slices.take_slice(id))
-                    .filter(|slice| slice.transactions.len() == count)
+                let (verification, is_started) = (self.forwarded_slices.take_slice(id))
+                    .filter(|(slice, _)| slice.transactions.len() == count)
                     .ok_or(SliceFailure::InvalidInput)?;
                 (self.verdict_cache).insert_verification(live, placement, verification.clone());
+                unstarted.extend((!is_started).then(|| verification.clone()));
                 return Ok(verification);
             }
         };
@@ -168,7 +173,7 @@ impl Intake {
         Ok(verification)
     }
 
-    /// Stores a new `slice` and starts its verification.
+    /// Stores a new `slice` and starts its verification unless the queue is long.
     pub(crate) fn handle_forwarded_slice(
         &mut self,
         slice: ForwardedSlice,
@@ -182,8 +187,11 @@ impl Intake {
             transactions.take(MAX_BLOCK_TRANSACTIONS + 1).collect(),
             self.options.verification_chunk_transactions,
         );
-        self.start_verification(&verification, slice.height, outbox);
-        (self.forwarded_slices).insert_slice(slice.id, slice.height, verification);
+        let is_started = self.verification_job_count < MAX_JOBS_FOR_FORWARDING;
+        if is_started {
+            self.start_verification(&verification, slice.height, outbox);
+        }
+        (self.forwarded_slices).insert_slice(slice.id, slice.height, verification, is_started);
     }
 
     fn start_verification(

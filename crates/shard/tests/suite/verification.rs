@@ -155,8 +155,12 @@ const FORWARDED_ID: ForwardedSliceId = ForwardedSliceId {
 };
 
 fn forward_block(cluster: &mut Cluster, from: NodeId) {
+    forward_slice(cluster, from, FORWARDED_ID);
+}
+
+fn forward_slice(cluster: &mut Cluster, from: NodeId, id: ForwardedSliceId) {
     let slice = ForwardedSlice {
-        id: FORWARDED_ID,
+        id,
         height: cluster.block.context().height,
         transactions: (cluster.block).slice_transactions(0..TRANSACTION_COUNT as usize),
     };
@@ -218,4 +222,20 @@ fn unassigned_slice_is_dropped_when_its_height_commits() {
     for name in ["forwarded_bytes", "verified_transactions"] {
         assert_eq!(cluster.sum_metric(name), 0, "{name}");
     }
+}
+
+#[test]
+fn flood_of_forwarded_slices_queues_a_bounded_number_of_jobs_p5() {
+    let mut cluster = create_cluster();
+    for slice in 1..=3000 {
+        let id = ForwardedSliceId {
+            slice: FORWARDED_ID.slice + slice,
+            ..FORWARDED_ID
+        };
+        forward_slice(&mut cluster, COORDINATOR, id);
+    }
+    forward_block(&mut cluster, COORDINATOR);
+    assert!(cluster.jobs.len() < 1024 + TRANSACTION_COUNT as usize);
+    start_forwarded_attempt(&mut cluster);
+    cluster.finish_attempt("slice that was verified after its assignment");
 }
