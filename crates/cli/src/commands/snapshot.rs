@@ -139,6 +139,11 @@ impl Replicas {
 }
 
 impl PieceSource for Replicas {
+    fn find_committed_height(&self) -> Option<u64> {
+        let (_, status) = self.runtime.block_on(self.client.get_status()).ok()?;
+        Some(status.committed.version.height)
+    }
+
     fn fetch_piece(
         &self,
         partition: u16,

@@ -137,3 +137,13 @@ fn bad_snapshot_input_names_its_cause_and_creates_nothing() {
     );
     assert!(!exported.path.exists());
 }
+
+#[test]
+fn export_includes_acknowledged_blocks_whose_headers_are_not_logged_yet() {
+    let layout = "--shards 1 --partitions 2 --set replica.watermark_flush_delay=3s";
+    let mut fixture = Fixture::start("dense", layout);
+    fixture.submit_prefix(8);
+    fixture.supervisor.kill_node(STATE_NODE).unwrap();
+    fixture.supervisor.start_node(STATE_NODE).unwrap();
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
+}

@@ -28,6 +28,12 @@ pub trait PieceSource: Sync {
         request: TransferRequest,
         is_usable: &dyn Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, String>;
+
+    /// Returns a committed height that the snapshot must reach, if one is known. A replica serves
+    /// only up to its last logged header, which follows the acknowledgement of that block.
+    fn find_committed_height(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// A segment or a write set in the spool file.
@@ -193,7 +199,11 @@ fn download_partitions(
         report_progress("downloading", done_count as u64, total_count as u64);
     }
     let segments = spools.iter().flat_map(|spool| &spool.segments);
-    let height = segments.map(|segment| segment.height).max().unwrap_or(0);
+    let heights = segments.map(|segment| segment.height);
+    let height = (heights
+        .chain(spools[0].source.find_committed_height())
+        .max())
+    .unwrap_or(0);
     for spool in &mut *spools {
         while spool.get_block_height() < height {
             spool.fetch_blocks(true)?;
