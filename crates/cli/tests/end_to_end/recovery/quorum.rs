@@ -111,3 +111,35 @@ fn intact_partitions_join_the_export_after_a_restart_with_two_lost_disks() {
     assert_eq!(exported.get_height(), 8);
     exported.assert_import_continues(layout);
 }
+
+/// Each replica in turn moves, because the order of two nodes decides which one dials.
+#[test]
+fn replica_with_a_new_address_rejoins_when_the_others_restart_in_the_documented_order() {
+    for moved in [0, 1, 2].map(|replica| name_replica(0, replica)) {
+        let mut fixture = Fixture::start("dense", REPLICATED);
+        fixture.submit_prefix(4);
+        fixture.stop_and_replace_files(moved, &Files::new());
+        let mut config = fixture.cluster.config.clone();
+        config.nodes.get_mut(&moved).unwrap().port += 10;
+        std::fs::write(
+            fixture.cluster.directory.join("cluster.toml"),
+            config.to_toml(),
+        )
+        .unwrap();
+        fixture.supervisor.start_node(moved).unwrap();
+        for node in fixture
+            .list_nodes()
+            .into_iter()
+            .filter(|&node| node != moved)
+        {
+            fixture.supervisor.kill_node(node).unwrap();
+            fixture.supervisor.start_node(node).unwrap();
+            match node {
+                NodeId::State { .. } => fixture.wait_for_admission(node),
+                _ => fixture.submit_prefix(4),
+            }
+        }
+        fixture.wait_for_admission(moved);
+        fixture.submit_prefix(fixture.vector.blocks.len());
+    }
+}
