@@ -109,9 +109,12 @@ impl Shards {
 
     pub(crate) fn quarantine_shard(&mut self, now: Timestamp, index: u16) {
         let shard = &mut self.all[usize::from(index)];
-        let is_repeated = now < shard.quarantine_end + MAX_QUARANTINE;
-        shard.quarantine =
-            (shard.quarantine * 2 * u32::from(is_repeated)).clamp(MIN_QUARANTINE, MAX_QUARANTINE);
+        // A renewal is no new failure: the shard has had no chance since the last one.
+        if now >= shard.quarantine_end {
+            let is_repeated = now < shard.quarantine_end + MAX_QUARANTINE;
+            shard.quarantine = (shard.quarantine * 2 * u32::from(is_repeated))
+                .clamp(MIN_QUARANTINE, MAX_QUARANTINE);
+        }
         shard.quarantine_end = now + shard.quarantine;
         tracing::warn!(shard = index, duration = ?shard.quarantine, "quarantining a shard that does not finish its work");
     }

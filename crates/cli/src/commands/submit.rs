@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{Stream, stream};
-use kiroa_client::{Client, ClientOptions};
+use kiroa_client::Client;
 use kiroa_types::{Block, BlockReader};
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -110,11 +110,7 @@ fn format_line(record: &BlockRecord, is_json: bool) -> Result<String> {
 
 #[tokio::main(worker_threads = 2)]
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let options = ClientOptions {
-        timeout: arguments.load.timeout,
-        ..ClientOptions::default()
-    };
-    let client = Client::open(&arguments.dir, options)?;
+    let client = Client::open(&arguments.dir, arguments.load.get_client_options())?;
     client.acknowledge_height(arguments.acknowledged_height);
     let description = format!("cannot read the blocks of {}", arguments.blocks.display());
     let reader = open_blocks(&arguments.blocks).with_context(|| description.clone())?;

@@ -5,7 +5,7 @@ use std::{pin::pin, time::Duration};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use kiroa_client::{Client, Commit, Submission, SubmitOptions};
+use kiroa_client::{Client, ClientOptions, Commit, Submission, SubmitOptions};
 use kiroa_protocol::api::BatchReference;
 use kiroa_types::{Block, Hash};
 use tokio::{
@@ -19,6 +19,9 @@ use super::run_blocking;
 const PRELOAD_BLOCK_COUNT: usize = 3;
 /// The part of a wait that tokio's timer, which rounds up to milliseconds, does not cover.
 const TIMER_MARGIN: Duration = Duration::from_millis(3);
+
+/// Keeps a short interval from failing the preloads of healthy shards.
+const MIN_PRELOAD_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// How blocks are submitted.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -41,6 +44,24 @@ pub(crate) struct LoadArguments {
     /// Fail if no block commits for this long.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub(crate) timeout: Duration,
+}
+
+impl LoadArguments {
+    /// A preload starts half an interval before its block, and gives up on a paused shard early
+    /// enough for the whole block, and one retry of it, to commit within the interval.
+    pub(crate) fn get_client_options(&self) -> ClientOptions {
+        let defaults = ClientOptions::default();
+        let limit_timeout = |interval: Duration| {
+            (interval / 3 * 2).clamp(MIN_PRELOAD_TIMEOUT, defaults.preload_timeout)
+        };
+        ClientOptions {
+            timeout: self.timeout,
+            preload_timeout: self
+                .interval
+                .map_or(defaults.preload_timeout, limit_timeout),
+            ..defaults
+        }
+    }
 }
 
 /// One committed block.

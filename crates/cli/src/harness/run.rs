@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use kiroa_client::{Client, ClientOptions};
+use kiroa_client::Client;
 use kiroa_protocol::Stage;
 use kiroa_types::{Block, NodeId};
 use kiroa_workload::WorkloadConfig;
@@ -100,13 +100,6 @@ pub(crate) struct Session {
 }
 
 impl RunArguments {
-    fn get_client_options(&self) -> ClientOptions {
-        ClientOptions {
-            timeout: self.load.timeout,
-            ..ClientOptions::default()
-        }
-    }
-
     fn choose_batch_count(&self, shard_count: u16) -> usize {
         if self.load.preload {
             shard_count.into()
@@ -150,7 +143,7 @@ impl Session {
         );
         let shared_set = block_set.clone();
         let base = run_blocking(move || shared_set.compute_base()).await?;
-        let (options, started_at) = (arguments.get_client_options(), Instant::now());
+        let (options, started_at) = (arguments.load.get_client_options(), Instant::now());
         let cluster =
             TestCluster::start(&arguments.cluster, &block_set.genesis, base, options).await?;
         let session = Self {
@@ -178,7 +171,7 @@ impl Session {
     /// Generates the blocks that continue the running cluster of `directory`. Its genesis and its
     /// committed blocks must come from the same workload.
     pub(crate) async fn attach_cluster(arguments: RunArguments, directory: &Path) -> Result<Self> {
-        let client = Client::open(directory, arguments.get_client_options())?;
+        let client = Client::open(directory, arguments.load.get_client_options())?;
         let batch_count = arguments.choose_batch_count(client.topology().shard_count);
         let generation = &arguments.blocks.generation;
         let config = generation.build_cluster_config(client.cluster(), batch_count)?;
