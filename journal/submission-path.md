@@ -13,10 +13,10 @@ Variants ran alternately. Times are p50 in ms after the scheduled time, one valu
 
 ## Roofline
 
-| step for 3.5 MB | sum of those, ms | of which cipher or hash | thread's total, ms |
+| steps for 3.5 MB, ms of CPU time | their sum, ms | of which cipher or hash | thread's total, ms |
 |---|---|---|---|
 | client: copy 0.4, encrypt, `writev` 1.1 | 1.9 | 0.35 | 2.6 to 3 |
-| API thread: `recv` 0.6, decrypt, copies 0.4 | 1.4 | 0.33 | 2.3 to 3.1 |
+| API thread: `recv` 0.6, decrypt, copies 0.4 | 1.3 | 0.33 | 2.3 to 3.1 |
 | upload thread: copies 0.7, hash, parse 0.1, wakeups 0.5 | 2.0 | 0.7 | 3.2 |
 
 The three threads form a pipeline, so one connection cannot deliver a block in much less than 2 ms. The

@@ -28,7 +28,7 @@ pub(crate) struct ThreadOptions {
     pub(crate) bulk_nice: u8,
     pub(crate) background_nice: u8,
     /// If not 0, critical jobs run under `SCHED_FIFO` at this priority, and I/O threads one above.
-    /// On a host whose cores are busy it takes a quarter off the commit latency, because the kernel
+    /// On a host whose cores are busy it takes a fifth off the commit latency, because the kernel
     /// then always finds them a core. It is off because it needs `RLIMIT_RTPRIO` or `CAP_SYS_NICE`
     /// and lets a node starve other programs. Turn it on where the node outranks everything else on
     /// its host. See journal/scheduling.md.
