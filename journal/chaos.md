@@ -64,6 +64,9 @@ costs the 400 ms lease.
 - At normal priority beside a load average of 120 to 185, the old-disk run had blocks of 5 s and rejoins
   of 29.5 s. Its blocks took 106 to 128 ms before and around the first fault, against 29 ms at raised
   priority, so it measured the wait for cores. Its history was still correct.
+- With six clusters side by side at normal priority, three of four 80-block runs with late messages or
+  stalls had a block of 154 to 164 ms. Heights 44 and 50 were slow in all three, in every stage, so the
+  cause was shared: other work, or the two shorter runs that ended at about that time.
 - About one block in 400 reaches the coordinator 50 to 130 ms late, with or without faults. In the one
   case with a history, the client sent it on time, and two other requests on that connection were held
   equally long. A thread that sleeps 1 ms saw no such delay in another run. The cause is not known; the
