@@ -34,9 +34,7 @@ impl ExportedFile {
             summary: parse_lines(&run_successfully(&mut create_export_command(fixture))).remove(0),
         };
         let expected = &fixture.vector.expected[exported.get_height()];
-        // The genesis has only a state root.
-        let field_count = if exported.get_height() == 0 { 1 } else { 3 };
-        for field in &["state_root", "block_hash", "receipts_root"][..field_count] {
+        for field in ["state_root", "block_hash", "receipts_root"] {
             assert_eq!(exported.summary[field], expected[field]);
         }
         exported
@@ -92,6 +90,7 @@ fn export_under_load_with_a_dead_replica_starts_clusters_of_other_partition_coun
         scope.spawn(|| fixture.submit_prefix(10));
         ExportedFile::export_from(&fixture)
     });
+    assert!(exported.get_height() >= 2);
     exported.assert_import_continues("--shards 1 --partitions 1 --replicas 3");
     exported.assert_import_continues("--shards 1 --partitions 8");
 }
