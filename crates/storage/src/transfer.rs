@@ -38,6 +38,12 @@ pub enum TransferRequest {
         /// Height of the last block.
         last_height: u64,
     },
+    /// Asks for the logged block at a height, even if its header is not logged. It may be a rival
+    /// of the committed block, so the caller must check the result against a committed root.
+    LoggedBlock {
+        /// Height of the block.
+        height: u64,
+    },
 }
 
 /// The answer to a [`TransferRequest`]: a prefix of the requested items, of bounded size.
@@ -70,6 +76,8 @@ pub enum TransferPiece {
         /// Consecutive blocks with their headers; empty if the first is not retained or committed.
         blocks: Vec<(BlockRecord, CommittedHeader)>,
     },
+    /// Answers [`TransferRequest::LoggedBlock`].
+    LoggedBlock(Option<Box<BlockRecord>>),
 }
 
 impl Storage {
@@ -88,6 +96,10 @@ impl Storage {
                 segment_count: store.layout().segment_count(),
                 segments: export_segments(store, committed, first_index, max_bytes)?,
             },
+            TransferRequest::LoggedBlock { height } => {
+                let mut records = self.read_blocks(height..height.saturating_add(1), 0)?;
+                TransferPiece::LoggedBlock(records.pop().map(Box::new))
+            }
             TransferRequest::Blocks {
                 first_height,
                 last_height,

@@ -143,6 +143,19 @@ impl Spool<'_> {
         Ok(self.get_block_height() >= first_height)
     }
 
+    /// Fetches the next block without waiting for its header.
+    fn fetch_logged_block(&mut self) -> Result<(), SnapshotError> {
+        let height = self.get_block_height().saturating_add(1);
+        let piece = self.fetch_piece(TransferRequest::LoggedBlock { height }, |piece| {
+            matches!(piece, TransferPiece::LoggedBlock(Some(record)) if record.version.height == height)
+        })?;
+        if let TransferPiece::LoggedBlock(Some(record)) = piece {
+            let entry = self.write_entry(height, &record.write_set)?;
+            self.blocks.push(entry);
+        }
+        Ok(())
+    }
+
     /// Fetches one piece of segments, and the new blocks before the source's log drops them.
     fn advance_download(&mut self) -> Result<(), SnapshotError> {
         if !self.has_all_segments() {
@@ -199,17 +212,22 @@ fn download_partitions(
         report_progress("downloading", done_count as u64, total_count as u64);
     }
     let segments = spools.iter().flat_map(|spool| &spool.segments);
+    let committed_height = spools[0].source.find_committed_height();
     let heights = segments.map(|segment| segment.height);
-    let height = (heights
-        .chain(spools[0].source.find_committed_height())
-        .max())
-    .unwrap_or(0);
+    let height = heights.chain(committed_height).max().unwrap_or(0);
+    let header_index = (spools.iter())
+        .position(|spool| spool.get_block_height() >= height)
+        .unwrap_or(0);
     for spool in &mut *spools {
         while spool.get_block_height() < height {
-            spool.fetch_blocks(true)?;
+            match committed_height {
+                Some(_) => drop(spool.fetch_blocks(true)?),
+                // Without a coordinator, a partition never learns a header that only another logged.
+                None => spool.fetch_logged_block()?,
+            }
         }
     }
-    spools[0].fetch_header(height)
+    spools[header_index].fetch_header(height)
 }
 
 /// Writes a snapshot of a recently committed height to the new file `path`, verified against that

@@ -95,6 +95,7 @@ proptest! {
             TransferRequest::Headers { first_height },
             TransferRequest::Segments { first_index: first_height as usize },
             TransferRequest::Blocks { first_height, last_height },
+            TransferRequest::LoggedBlock { height: first_height },
         ] {
             prop_assert!(source.0.storage.serve(&source.0.store, &request).is_ok());
         }

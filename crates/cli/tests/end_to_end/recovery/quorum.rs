@@ -143,3 +143,24 @@ fn replica_with_a_new_address_rejoins_when_the_others_restart_in_the_documented_
         fixture.submit_prefix(fixture.vector.blocks.len());
     }
 }
+
+/// A crash under load leaves a block durable in every partition and its header in only some.
+#[test]
+fn export_without_a_coordinator_reaches_the_highest_header_of_any_partition() {
+    let layout = "--shards 1 --partitions 2 --set replica.watermark_flush_delay=1h";
+    let nodes = [name_replica(0, 0), name_replica(1, 0)];
+    for [behind, ahead] in [nodes, [nodes[1], nodes[0]]] {
+        let mut fixture = Fixture::start("dense", layout);
+        fixture.submit_prefix(8);
+        let files = fixture.stop_and_read_files(behind);
+        fixture.supervisor.start_node(behind).unwrap();
+        fixture.submit_prefix(9);
+        fixture.wait_for_logged_header(ahead, 8);
+        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+        fixture.stop_and_replace_files(behind, &files);
+        for node in nodes {
+            restart_trusted(&mut fixture, node);
+        }
+        assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
+    }
+}
