@@ -8,6 +8,7 @@ mod api;
 mod create;
 mod driver;
 mod error;
+mod home_core;
 mod node;
 mod pool;
 mod pools;

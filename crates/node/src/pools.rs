@@ -10,6 +10,7 @@ use kiroa_protocol::{JobClass, Metrics};
 use kiroa_types::NodeId;
 
 use crate::{
+    home_core::HomeCore,
     pool::{Pool, Task},
     priority::Priority,
 };
@@ -33,6 +34,13 @@ pub(crate) struct ThreadOptions {
     /// and lets a node starve other programs. Turn it on where the node outranks everything else on
     /// its host. See journal/scheduling.md.
     pub(crate) realtime_priority: u8,
+    /// Starts each signature job on its thread's own core. With many shards on one host it takes
+    /// about 1 ms off the median latency and adds about 5% throughput. It is off because the p99 was
+    /// worse beside other load. Turn it on where the cluster has its host to itself. See
+    /// journal/signature-backends.md.
+    pub(crate) spread_bulk: bool,
+    /// Derived: this node's index among the host's shards, if there are several.
+    shard_index: Option<usize>,
 }
 
 impl Default for ThreadOptions {
@@ -45,6 +53,8 @@ impl Default for ThreadOptions {
             bulk_nice: 5,
             background_nice: 10,
             realtime_priority: 0,
+            spread_bulk: false,
+            shard_index: None,
         }
     }
 }
@@ -74,10 +84,12 @@ impl ThreadOptions {
         core_count: usize,
     ) -> Self {
         let role = std::mem::discriminant(&node);
-        let sibling_count = host_nodes
+        let siblings: Vec<_> = host_nodes
             .iter()
             .filter(|&other| std::mem::discriminant(other) == role)
-            .count();
+            .collect();
+        let sibling_count = siblings.len();
+        let is_host_shared = matches!(node, NodeId::Shard(_)) && sibling_count > 1;
         let share = core_count
             .div_ceil(sibling_count.max(1))
             .max(core_count.min(2));
@@ -92,6 +104,9 @@ impl ThreadOptions {
             critical_count: choose(self.critical_count, critical_count),
             bulk_count: choose(self.bulk_count, bulk_count),
             background_count: choose(self.background_count, background_count),
+            shard_index: siblings
+                .iter()
+                .position(|&&other| is_host_shared && other == node),
             ..self
         }
     }
@@ -102,6 +117,22 @@ fn add_threads(pool: &Pool, name: &str, count: usize, priority: Priority) -> io:
         pool.add_thread(format!("{name}-{index}"), move |worker| {
             priority.apply_to_thread();
             worker.for_each(|task| task());
+        })
+    })
+}
+
+fn add_bulk_threads(pool: &Pool, options: ThreadOptions) -> io::Result<()> {
+    (0..options.bulk_count).try_for_each(|index| {
+        pool.add_thread(format!("bulk-{index}"), move |worker| {
+            Priority::Deferrable(options.bulk_nice).apply_to_thread();
+            let home_core =
+                (options.shard_index.filter(|_| options.spread_bulk)).and_then(|shard_index| {
+                    HomeCore::select_core(shard_index * options.bulk_count + index)
+                });
+            for task in worker {
+                home_core.iter().for_each(HomeCore::migrate_thread);
+                task();
+            }
         })
     })
 }
@@ -130,12 +161,7 @@ impl Pools {
             options.critical_count.max(2),
             critical,
         )?;
-        add_threads(
-            &pools.bulk,
-            "bulk",
-            options.bulk_count,
-            Priority::Deferrable(options.bulk_nice),
-        )?;
+        add_bulk_threads(&pools.bulk, options)?;
         let (log_count, background_count) = match node {
             NodeId::State { .. } => (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT),
             _ => (1, 1),
