@@ -79,6 +79,60 @@ One `uniform` block of 370,000 transactions, near the 64 MiB limit, took 61 ms t
 transaction against 30 to 50 at 20,000. More of its senders repeat, and its 8 MiB filter exceeds the L2 cache; the shares of
 these causes and of the load were not measured. The other workloads did not finish within that run's time limit.
 
+The cause was the cache. Planning alone, 200,000 `uniform` transactions over 50 million accounts, minimum / median ms
+of three alternating runs:
+
+| filter | 200,000 | `skewed`, 20,000 |
+|---|---|---|
+| one stage | 29.8 / 37.0, 16.7 / 37.4, 24.3 / 38.6 | minima of 1.07 to 1.12 |
+| a Bloom filter for repeated classes first, at every size | 6.5 / 7.1, 6.4 / 7.4, 9.8 / 10.6 | 1.41 to 1.50 |
+| the same above 131,072 entries only (kept) | 10.4 / 11.4, 10.7 / 17.4, 9.1 / 9.9 | 1.01 to 1.36 |
+
+The kept form queries the Bloom filter twice instead of storing the accesses that pass. On the cluster, the time from the
+last summary to the plan fell from 46 to 23 ms, and the block's p50 from 148 to 123 ms (one run each).
+
+### Cells and linking
+
+The benchmark above with 2 million accounts, best of 30, two runs side by side, each change on top of the previous one:
+
+| change | `uniform` CPU ns/tx | `chain` link ms | `chain` serial ms | `skewed` serial ms |
+|---|---|---|---|---|
+| before | 466, 589 | 5.05, 5.04 | 2.86, 2.83 | 1.95, 2.51 |
+| cells of 24 bytes instead of 80, and forced inlining of the ledger's parser | 315, 339 | 4.56, 4.85 | 1.55, 1.50 | 1.37, 1.46 |
+| round 0 reuses the slice's key table; the relocations' table is sized up front | 316, 321 | 4.09, 3.52 | 1.57, 1.49 | 1.55, 1.95 |
+
+The second change gains only in linking (`uniform`: 0.13 to 0.10 ms).
+
+### On the cluster
+
+`kiroa bench --accounts 5000000 --blocks 60 --warmup-blocks 10 --interval 70ms --inject-latency 500us --workload NAME`, every
+root verified. Two series, at load averages near 75 and 120:
+
+| workload | p50, ms | ratio to `uniform` | ms from the plan to the last output |
+|---|---|---|---|
+| `uniform` | 22.7, 25.0 | | 4.2, 4.7 |
+| `skewed` | 30.1, 29.7 | 1.3, 1.2 | 11.2, 10.5 |
+| `chain` | 39.7, 36.6 | 1.7, 1.5 | 17.2, 17.4 |
+| `sponsor` (1.9 signatures a transaction) | 43.0, 38.3 | 1.9, 1.5; for each signature 1.0, 0.8 | 18.7, 17.6 |
+| `single-sender` | 30.3, 30.0 | 1.3, 1.2 | 14.5, 14.9 |
+| `hub` | 27.4, 27.2 | 1.2, 1.1 | 9.5, 9.7 |
+| `bad-signatures` | 25.0, 32.2 | 1.1, 1.3 | 6.7, 9.8 |
+
+The second `uniform` figure is the mean of two runs. With the `avx2` backend, `bad-signatures` took 75.2 ms against 40.5, a ratio
+of 1.9. The load inflates the denominators, so an idle machine may show higher ratios.
+
+Both strategies, one run each, as p50 and the time from the plan to the last output, in ms:
+
+| workload | one-way latency | `max_hops = 1` | `max_hops = 254` |
+|---|---|---|---|
+| `skewed` | 500 µs | 29.0, 10.4 | 35.8, 18.6 |
+| `skewed` | none | 25.3, 8.6 | 19.2, 7.5 |
+| `chain` | 500 µs | 39.3, 17.3 | 35.3, 16.5 |
+| `chain` | none | 30.9, 15.2 | 25.4, 8.0 |
+
+Without added latency, contiguous slices are faster. Relocation takes two to three times the model's figure on this busy
+machine. Page faults were a suspect, but `MIMALLOC_PURGE_DELAY=-1` gained only 0.4 and 2.5 ms of 18 to 20.
+
 ## Choice
 
 `max_hops = 1` is the default. At 500 µs its serial path on contended blocks is 2.9 to 5.0 ms against 9.7 to 14.1 ms, and one hop

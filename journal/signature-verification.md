@@ -76,10 +76,36 @@ clean period costs the last column.
 | adding points in place instead of returning 1,280 bytes | clean chunk of 625, minimum of 400, three alternating runs: 1.62, 1.67, 1.65 to 1.54, 1.58, 1.55 |
 | the same kernel for test keys | signing 19.4 to 1.0, key derivation 17.7 to 0.7; signatures stay exact RFC 8032, so no nonce shortcut was needed |
 
+### Locating an invalid signature, and the slowest chunk
+
+A block waits for the slowest of its 32 chunks, which at 0.1% invalid cost 2.5 times a clean one. Each
+failing group is now summed again with every weight multiplied by its offset. If one signature is
+invalid, the second sum is the first times its offset, and that equation is itself a group test of the
+others. Mean / slowest of 32 chunks of 625, single runs side by side:
+
+| backend, invalid | group size | dividing | locating first |
+|---|---|---|---|
+| IFMA, 0.1% | 104 | 2.52 / 3.70 | 2.12 / 2.66 |
+| IFMA, 0.1% | 208 | 2.46 / 4.07 | 2.00 / 3.07 |
+| IFMA, 1% | 32 | 3.90 / 5.47 | 3.30 / 3.80 |
+| IFMA, 3% | 16 | 4.82 / 5.51 | 4.39 / 5.02 |
+| AVX2, 0.1% | 104 | 8.84 / 13.46 | 7.67 / 9.72 |
+| AVX2, 0.1% | 208 | 8.68 / 14.65 | 7.22 / 11.48 |
+| AVX2, 1% | 32 | 15.68 / 20.25 | 11.97 / 14.04 |
+
+The size rule is now 3.4 / sqrt(rate), with no groups above 4%. At 0.1% it costs 6% more CPU than
+groups of 208 and takes 14% off the slowest chunk.
+
+### Repeated public keys
+
+A key is decoded once in a chunk, and has one term in a group. With Zipf senders, old against new on one
+core: AVX2 6.60, 6.37, 7.67 to 5.84, 5.56, 6.58; IFMA 2.80, 2.10, 2.29 to 2.46, 1.88, 2.02. With distinct
+keys there is no measurable cost.
+
 ## Choice
 
-The own kernel with adaptive groups where the CPU has IFMA. Elsewhere the same search runs on
-`curve25519-dalek`: 17.8 µs on clean chunks of 300, 44 µs singly.
+The own kernel with adaptive groups where the CPU has AVX2 or AVX-512 (`signature-backends.md`).
+Elsewhere the search runs on `curve25519-dalek`, without the two changes above.
 
 The 126-bit weights are a BLAKE3 hash of all challenges and responses, so verdicts are deterministic.
 The failure rate selects only the tests that run.
@@ -89,5 +115,4 @@ The failure rate selects only the tests that run.
 The estimate before writing the kernel was 1.0 µs clean and 3 µs singly, from two IFMA instructions a
 cycle; the minima are 1.54 and 4.7. A profile of mostly clean chunks has 30% in point additions, 23% in
 square roots, and 22% in linking and gathering terms, which the estimate assumed would overlap the
-additions. Not built: locating a single invalid signature by a second, index-weighted sum (estimated
-10% at 0.1% invalid), and merging repeated public keys.
+additions. Prefetching the terms gained nothing. Arm has no SIMD kernel.
