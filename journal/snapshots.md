@@ -37,6 +37,28 @@ had only a checksum, yet the new cluster returns them when the block at that hei
 | zero both fields at import | the cluster reports a header that never existed |
 | **take all five fields from the operator** | two more flags; `export` and `status` print them |
 
+## Export after most disks of a partition are lost
+
+A block is acknowledged when it is durable, and its header is logged up to 20 ms later. The first export
+without a coordinator ended at the highest logged header. A check that killed every node after height 12
+got a snapshot of height 11 in 3 of 4 tries, although every remaining disk held block 12. Documenting the
+gap was the wrong answer: it still lost acknowledged data.
+
+| option | weakness |
+|---|---|
+| log the header before the acknowledgement | a second fsync for every block |
+| a flag that makes one survivor a quorum | it changes the quorum and commit rules of a live cluster, and a forgotten flag allows two leaders |
+| **the export applies Select to the replicas' log tails** | a second implementation of the rule, over other types |
+
+Only the last was built. It writes nothing to the surviving disks, and the commands stay the same. The
+header comes from the roots that the replicas computed at recovery, and the exporter checks it against the
+state that it rebuilds. Only a replica with `--trust-disk` and no leader reports its tail; otherwise an
+ordinary backup during a failover could hold a block that never commits. The exporter asks every replica
+and waits for those that are loading, because a lagging replica of an intact partition would shorten the
+prefix.
+
+A survivor that ends below another partition's last header still fails the export, as it fails an election.
+
 ## Measurements
 
 50 million keys (a file of 2.05 GB), an idle cluster on loopback, one run, on a 32-core machine with a

@@ -1,9 +1,13 @@
 //! Questions about committed data, from coordinators and from clients.
 
-use kiroa_protocol::{DirectiveId, JobClass, Message, Query, QueryAnswer, ReadRefusal, RequestId};
-use kiroa_storage::{CommittedHeader, Storage, StorageError, TransferPiece, TransferRequest};
+use kiroa_protocol::{
+    DirectiveId, JobClass, Message, Query, QueryAnswer, ReadRefusal, RequestId, Standing,
+};
+use kiroa_storage::{
+    CommittedHeader, LogTail, Storage, StorageError, TailBlock, TransferPiece, TransferRequest,
+};
 use kiroa_trie::{Store, StoreError};
-use kiroa_types::{KeyList, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
+use kiroa_types::{Hash, KeyList, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
 
 use crate::{
     Replica,
@@ -16,7 +20,7 @@ use crate::{
 /// Bound on the number of running queries and client requests.
 const MAX_RUNNING_QUERIES: usize = 256;
 
-/// A client's request to a replica. Only a voting replica answers.
+/// A client's request to a replica. Only a voting replica answers with data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaRequest {
     /// Asks for a piece of the partition's state. Answered by [`ReplicaResponse::Piece`].
@@ -81,6 +85,25 @@ fn read_committed_block(
 }
 
 impl LoadedState {
+    fn build_log_tail(&self) -> LogTail {
+        let chain = &self.chain;
+        let describe_block = |&version: &StateVersion| {
+            let staged = (chain.versions.get(&version)).filter(|_| chain.is_durable(version))?;
+            let outcome = staged.outcome.as_ref()?;
+            Some(TailBlock {
+                version,
+                block_hash: staged.output.session.block_hash,
+                subtree_root: outcome.root,
+                receipts_root: Hash::digest(&outcome.receipts),
+            })
+        };
+        LogTail {
+            log_epoch: self.log.durable_epoch,
+            committed: chain.get_last_committed().header,
+            blocks: chain.logged.iter().map_while(describe_block).collect(),
+        }
+    }
+
     fn prepare_block_lookup(&self, height: u64) -> Answer<Lookup<CommittedBlock>> {
         if height > self.chain.get_watermark().height {
             return Err(ReadRefusal::NotCaughtUp);
@@ -179,12 +202,28 @@ impl Replica {
         }
     }
 
+    /// Answers [`TransferRequest::LogTail`]. A loading replica says so, or an export would select
+    /// without its log.
+    fn report_log_tail(&self) -> Answer<TransferPiece> {
+        if self.get_standing() == Standing::Loading {
+            return Ok(TransferPiece::Loading);
+        }
+        let state = self.state.get_voting()?;
+        let is_selectable = self.options.is_disk_trusted && self.epochs.leader.is_none();
+        let tail = is_selectable.then(|| state.build_log_tail().into());
+        Ok(TransferPiece::LogTail(tail))
+    }
+
     pub(crate) fn handle_client_request(
         &mut self,
         context: &mut Context,
         id: RequestId,
         request: ReplicaRequest,
     ) {
+        if request == ReplicaRequest::Transfer(TransferRequest::LogTail) {
+            let answer = self.report_log_tail().map(ReplicaResponse::Piece);
+            return context.outbox.send_response(id, answer);
+        }
         match self.admit_lookup(|state| state.prepare_client_request(request)) {
             Ok(lookup) => context.run_job(JobClass::Background, move || {
                 Event::ClientAnswered(id, lookup())

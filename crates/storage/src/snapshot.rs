@@ -1,6 +1,7 @@
 //! Snapshots: the whole state at one height in one file, whatever the partition count.
 
 mod export;
+mod selection;
 mod writer;
 
 use std::{fs::File, io, ops::Range, path::Path};
@@ -10,7 +11,8 @@ use kiroa_types::{Hash, Header, Partitioning, StateVersion, Value, limits::MAX_P
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub use export::{PieceSource, export_snapshot};
+pub use export::{ExportTarget, PieceSource, export_snapshot};
+pub use selection::{LogTail, TailBlock, select_header};
 use writer::SnapshotWriter;
 pub use writer::write_base_snapshot;
 

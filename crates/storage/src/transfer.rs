@@ -15,7 +15,8 @@ pub use cursor::TransferCursor;
 pub use receiver::{AcceptOutcome, TransferReceiver};
 
 use crate::{
-    BlockRecord, CommittedHeader, SegmentData, Storage, checkpoint::export_segments, error::Result,
+    BlockRecord, CommittedHeader, LogTail, SegmentData, Storage, checkpoint::export_segments,
+    error::Result,
 };
 
 /// A receiver's request. Any replica of the partition can answer it, any number of times.
@@ -44,6 +45,8 @@ pub enum TransferRequest {
         /// Height of the block.
         height: u64,
     },
+    /// Asks for the end of the durable log.
+    LogTail,
 }
 
 /// The answer to a [`TransferRequest`]: a prefix of the requested items, of bounded size.
@@ -78,6 +81,11 @@ pub enum TransferPiece {
     },
     /// Answers [`TransferRequest::LoggedBlock`].
     LoggedBlock(Option<Box<BlockRecord>>),
+    /// Answers [`TransferRequest::LogTail`]. `None` unless the operator trusts the replica's disk
+    /// and the replica follows no coordinator, since only a coordinator may otherwise select blocks.
+    LogTail(Option<Box<LogTail>>),
+    /// Answers [`TransferRequest::LogTail`] while the replica reads its disk.
+    Loading,
 }
 
 impl Storage {
@@ -96,6 +104,7 @@ impl Storage {
                 segment_count: store.layout().segment_count(),
                 segments: export_segments(store, committed, first_index, max_bytes)?,
             },
+            TransferRequest::LogTail => TransferPiece::LogTail(None),
             TransferRequest::LoggedBlock { height } => {
                 let mut records = self.read_blocks(height..height.saturating_add(1), 0)?;
                 TransferPiece::LoggedBlock(records.pop().map(Box::new))

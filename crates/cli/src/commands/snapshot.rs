@@ -16,7 +16,8 @@ use anyhow::Result;
 use kiroa_client::{Client, ClientOptions};
 use kiroa_config::{Cluster, ClusterSpec};
 use kiroa_storage::{
-    BASE_SNAPSHOT_NAME, FileDisk, PieceSource, Progress, Snapshot, TransferPiece, TransferRequest,
+    BASE_SNAPSHOT_NAME, ExportTarget, FileDisk, LogTail, PieceSource, Progress, Snapshot,
+    SnapshotError, TransferPiece, TransferRequest,
 };
 use kiroa_types::{Hash, Header, NodeId, StateVersion};
 use serde_json::json;
@@ -25,6 +26,8 @@ use tokio::runtime::Runtime;
 use crate::{harness::create_progress_bar, layout::LayoutArguments};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Time for which an export without a coordinator waits for replicas that do not listen yet.
+const STARTUP_GRACE: Duration = Duration::from_secs(2);
 
 /// Export the state to a file, or create a cluster from one
 ///
@@ -136,12 +139,104 @@ impl Replicas {
             .get_snapshot_piece(node, postcard::to_stdvec(&request)?.into());
         Ok(postcard::from_bytes(&self.runtime.block_on(call)?)?)
     }
+
+    /// Returns the log tails of the trusted replicas of `partition` by replica index, once one of
+    /// its replicas votes and none is loading. Until `grace_deadline`, all of them must answer.
+    fn fetch_log_tails(
+        &self,
+        partition: u16,
+        grace_deadline: Instant,
+    ) -> Result<BTreeMap<u16, LogTail>, SnapshotError> {
+        let (start, replica_count) = (Instant::now(), self.client.topology().replica_count);
+        loop {
+            let min_voter_count = if Instant::now() < grace_deadline {
+                replica_count
+            } else {
+                1
+            };
+            let (mut tails, mut voter_count, mut loading_node) = (BTreeMap::new(), 0, None);
+            for replica in 0..replica_count {
+                let node = NodeId::State { partition, replica };
+                match self.request_piece(node, TransferRequest::LogTail) {
+                    Ok(TransferPiece::LogTail(tail)) => {
+                        voter_count += 1;
+                        tails.extend(tail.map(|tail| (replica, *tail)));
+                    }
+                    Ok(TransferPiece::Loading) => loading_node = Some(node),
+                    Ok(_) | Err(_) => {}
+                }
+            }
+            let cause = match loading_node {
+                None if voter_count >= min_voter_count => return Ok(tails),
+                None => "no replica is voting or runs with --trust-disk".to_owned(),
+                Some(node) => format!("{node} is still loading"),
+            };
+            if min_voter_count == 1 && start.elapsed() >= self.timeout {
+                let reason = format!("no usable answer within {:?}: {cause}", self.timeout);
+                return Err(SnapshotError::Partition { partition, reason });
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    /// Selects the longest prefix of the trusted replicas' logs, and prefers the replicas with it.
+    /// Returns `None` if a partition has no trusted replica.
+    fn select_header(&self) -> Result<Option<Header>, SnapshotError> {
+        let grace_deadline = Instant::now() + STARTUP_GRACE;
+        let (mut replicas, mut partitions) = (Vec::new(), Vec::new());
+        for partition in 0..self.client.topology().partitioning.partition_count() {
+            let tails = self.fetch_log_tails(partition, grace_deadline)?;
+            if tails.is_empty() {
+                return Ok(None);
+            }
+            for (&replica, tail) in &tails {
+                let node = NodeId::State { partition, replica };
+                eprintln!(
+                    "{node} is durable up to height {}",
+                    tail.get_durable_height()
+                );
+            }
+            let (indices, tails): (Vec<_>, Vec<_>) = tails.into_iter().unzip();
+            replicas.push(indices);
+            partitions.push(tails);
+        }
+        let (header, best_indices) = kiroa_storage::select_header(&partitions)?;
+        for (partition, best_index) in best_indices.into_iter().enumerate() {
+            self.preferred_replicas[partition].store(replicas[partition][best_index], Relaxed);
+        }
+        Ok(Some(header))
+    }
+
+    /// Returns whether a coordinator is active and its committed height, if one answers.
+    fn query_coordinators(&self) -> (bool, Option<u64>) {
+        match self.runtime.block_on(self.client.get_status()) {
+            Ok((_, status)) => (status.is_active, Some(status.committed.version.height)),
+            Err(_) => (false, None),
+        }
+    }
 }
 
 impl PieceSource for Replicas {
-    fn find_committed_height(&self) -> Option<u64> {
-        let (_, status) = self.runtime.block_on(self.client.get_status()).ok()?;
-        Some(status.committed.version.height)
+    fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
+        if let (true, Some(height)) = self.query_coordinators() {
+            return Ok(ExportTarget::Committed(height));
+        }
+        let selected = self.select_header()?;
+        // A coordinator may have become active meanwhile.
+        let (is_active, committed_height) = self.query_coordinators();
+        if selected.is_none() && !is_active {
+            eprintln!(
+                "warning: no coordinator is active and a partition has no replica restarted with \
+                 --trust-disk, so the snapshot may lack the last acknowledged blocks; see \
+                 docs/operations.md"
+            );
+        }
+        Ok(match selected {
+            Some(header) if Some(header.version.height) >= committed_height => {
+                ExportTarget::Selected(header)
+            }
+            _ => committed_height.map_or(ExportTarget::Unknown, ExportTarget::Committed),
+        })
     }
 
     fn fetch_piece(

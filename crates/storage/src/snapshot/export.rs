@@ -6,7 +6,7 @@
 use std::{ops::Range, path::Path};
 
 use kiroa_trie::{Layout, Store, StoreBuilder};
-use kiroa_types::{Header, Partitioning};
+use kiroa_types::{Header, Partitioning, StateVersion};
 use rayon::prelude::*;
 
 use super::{
@@ -29,11 +29,22 @@ pub trait PieceSource: Sync {
         is_usable: &dyn Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, String>;
 
-    /// Returns a committed height that the snapshot must reach, if one is known. A replica serves
-    /// only up to its last logged header, which follows the acknowledgement of that block.
-    fn find_committed_height(&self) -> Option<u64> {
-        None
+    /// Returns what the snapshot must reach. It is called once, before any `fetch_piece`.
+    fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
+        Ok(ExportTarget::Unknown)
     }
+}
+
+/// The lower bound of a snapshot's height. A replica serves committed blocks only up to its last
+/// logged header, which follows the acknowledgement of that block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExportTarget {
+    /// An active coordinator's committed height, whose header the replicas are about to log.
+    Committed(u64),
+    /// The result of [`select_header`](super::select_header).
+    Selected(Header),
+    /// The snapshot ends at the highest logged header.
+    Unknown,
 }
 
 /// A segment or a write set in the spool file.
@@ -143,16 +154,23 @@ impl Spool<'_> {
         Ok(self.get_block_height() >= first_height)
     }
 
-    /// Fetches the next block without waiting for its header.
-    fn fetch_logged_block(&mut self) -> Result<(), SnapshotError> {
-        let height = self.get_block_height().saturating_add(1);
-        let piece = self.fetch_piece(TransferRequest::LoggedBlock { height }, |piece| {
-            matches!(piece, TransferPiece::LoggedBlock(Some(record)) if record.version.height == height)
-        })?;
-        if let TransferPiece::LoggedBlock(Some(record)) = piece {
-            let entry = self.write_entry(height, &record.write_set)?;
-            self.blocks.push(entry);
+    /// Fetches the missing blocks up to `version` without waiting for their headers. It goes from
+    /// child to parent, because a replica may hold a rival block at any of those heights.
+    fn fetch_logged_blocks(&mut self, mut version: StateVersion) -> Result<(), SnapshotError> {
+        let mut entries = Vec::new();
+        while version.height > self.get_block_height() {
+            let height = version.height;
+            let piece = self.fetch_piece(TransferRequest::LoggedBlock { height }, |piece| {
+                matches!(piece, TransferPiece::LoggedBlock(Some(record))
+                    if record.version == version && record.base_version.height == height - 1)
+            })?;
+            let TransferPiece::LoggedBlock(Some(record)) = piece else {
+                return Err(self.report_failure(format!("block {version} is missing")));
+            };
+            entries.push(self.write_entry(height, &record.write_set)?);
+            version = record.base_version;
         }
+        self.blocks.extend(entries.into_iter().rev());
         Ok(())
     }
 
@@ -198,9 +216,10 @@ impl Spool<'_> {
     }
 }
 
-/// Downloads all partitions up to a common committed height, and returns its header.
+/// Downloads all partitions up to a common height that reaches `target`, and returns its header.
 fn download_partitions(
     spools: &mut [Spool<'_>],
+    target: ExportTarget,
     report_progress: &Progress<'_>,
 ) -> Result<Header, SnapshotError> {
     while !spools.iter().all(Spool::has_all_segments) {
@@ -212,26 +231,34 @@ fn download_partitions(
         report_progress("downloading", done_count as u64, total_count as u64);
     }
     let segments = spools.iter().flat_map(|spool| &spool.segments);
-    let committed_height = spools[0].source.find_committed_height();
-    let heights = segments.map(|segment| segment.height);
-    let height = heights.chain(committed_height).max().unwrap_or(0);
-    let header_index = (spools.iter())
-        .position(|spool| spool.get_block_height() >= height)
-        .unwrap_or(0);
-    for spool in &mut *spools {
-        while spool.get_block_height() < height {
-            match committed_height {
-                Some(_) => drop(spool.fetch_blocks(true)?),
-                // Without a coordinator, a partition never learns a header that only another logged.
-                None => spool.fetch_logged_block()?,
+    let height = segments.map(|segment| segment.height).max().unwrap_or(0);
+    let header = match target {
+        ExportTarget::Committed(committed_height) => {
+            let height = height.max(committed_height);
+            for spool in &mut *spools {
+                while spool.get_block_height() < height {
+                    spool.fetch_blocks(true)?;
+                }
             }
+            spools[0].fetch_header(height)?
         }
+        ExportTarget::Selected(header) if header.version.height >= height => header,
+        // Without a coordinator, a partition never learns a header that only another logged.
+        ExportTarget::Selected(_) | ExportTarget::Unknown => {
+            let holder = spools
+                .iter()
+                .find(|spool| spool.get_block_height() >= height);
+            holder.unwrap_or(&spools[0]).fetch_header(height)?
+        }
+    };
+    for spool in spools {
+        spool.fetch_logged_blocks(header.version)?;
     }
-    spools[header_index].fetch_header(height)
+    Ok(header)
 }
 
-/// Writes a snapshot of a recently committed height to the new file `path`, verified against that
-/// height's state root, and returns its header. It needs memory for one partition, and space
+/// Writes a snapshot that reaches the target of `source` to the new file `path`, verified against
+/// its height's state root, and returns its header. It needs memory for one partition, and space
 /// beside `path` for twice the snapshot.
 pub fn export_snapshot(
     source: &dyn PieceSource,
@@ -258,7 +285,7 @@ pub fn export_snapshot(
     let mut spools = (0..partition_count)
         .map(create_spool)
         .collect::<Result<Vec<_>>>()?;
-    let header = download_partitions(&mut spools, report_progress)?;
+    let header = download_partitions(&mut spools, source.find_target()?, report_progress)?;
 
     let mut roots = Vec::new();
     for spool in spools {

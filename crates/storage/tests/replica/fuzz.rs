@@ -96,6 +96,7 @@ proptest! {
             TransferRequest::Segments { first_index: first_height as usize },
             TransferRequest::Blocks { first_height, last_height },
             TransferRequest::LoggedBlock { height: first_height },
+            TransferRequest::LogTail,
         ] {
             prop_assert!(source.0.storage.serve(&source.0.store, &request).is_ok());
         }

@@ -3,7 +3,10 @@
 use kiroa_types::NodeId;
 
 use super::{Files, REPLICATED, name_replica};
-use crate::{fixture::Fixture, snapshot::ExportedFile};
+use crate::{
+    fixture::{Fixture, wait_until},
+    snapshot::ExportedFile,
+};
 
 const SURVIVORS: [NodeId; 2] = [name_replica(0, 0), name_replica(0, 1)];
 const MISSING_NODE: NodeId = name_replica(0, 2);
@@ -163,4 +166,51 @@ fn export_without_a_coordinator_reaches_the_highest_header_of_any_partition() {
         }
         assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
     }
+}
+
+/// No replica logs the last acknowledged header, and the first replica of the intact partition lags.
+#[test]
+fn export_after_a_crash_in_mid_run_has_every_block_that_the_surviving_disks_hold() {
+    let layout = "--shards 1 --partitions 2 --replicas 3 --set replica.watermark_flush_delay=1h";
+    let mut fixture = Fixture::start("dense", layout);
+    fixture.submit_prefix(3);
+    let lagging_nodes = [name_replica(0, 0), name_replica(1, 0)];
+    fixture.supervisor.kill_nodes(lagging_nodes).unwrap();
+    let mut submit = fixture.start_piped_submit();
+    for (block, height) in fixture.vector.blocks[..8].iter().zip(1..) {
+        submit.write_bytes(block.as_bytes());
+        fixture.vector.assert_line(&submit.read_line(), height);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    drop(submit);
+    // Partition 0 keeps every disk, and partition 1 only that of its last replica.
+    for (partition, replica) in [(0, 0), (0, 1), (0, 2), (1, 2)] {
+        let node = name_replica(partition, replica);
+        let count_loads =
+            |fixture: &Fixture| fixture.read_log(node).matches("loaded state").count();
+        let load_count = count_loads(&fixture);
+        restart_trusted(&mut fixture, node);
+        wait_until("the replica has loaded", || {
+            count_loads(&fixture) > load_count
+        });
+    }
+    let exported = ExportedFile::export_from(&fixture);
+    assert_eq!(exported.get_height(), 8);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    exported.assert_import_continues(REPLICATED);
+}
+
+/// Only the operator's `--trust-disk` lets an export select a block that has no header.
+#[test]
+fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header() {
+    let layout = "--shards 1 --partitions 1 --set replica.watermark_flush_delay=1h";
+    let mut fixture = Fixture::start("dense", layout);
+    fixture.submit_prefix(7);
+    fixture.submit_prefix(8);
+    fixture.wait_for_logged_header(SURVIVORS[0], 7);
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 7);
 }
