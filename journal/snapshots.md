@@ -57,7 +57,10 @@ ordinary backup during a failover could hold a block that never commits. The exp
 and waits for those that are loading, because a lagging replica of an intact partition would shorten the
 prefix.
 
-A survivor that ends below another partition's last header still fails the export, as it fails an election.
+The first version refused a survivor that ends below another partition's last header, as an election does.
+But a survivor can be the slowest of three, and one missing block would send the operator to an old backup.
+A restarted replica has no version below its watermark in memory, so it serves its checkpoint file instead,
+and the exporter replays the log up to the survivor's height. That fails only if the checkpoint is newer.
 
 ## Measurements
 

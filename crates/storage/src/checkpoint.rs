@@ -112,6 +112,40 @@ impl Checkpoint {
         self.segment_count.max(needed_count as usize)
     }
 
+    fn read_segment(&self, file: &NamedFile, index: usize) -> Result<Vec<u8>> {
+        let segment = &self.segments[index];
+        let offset = self.segments[..index]
+            .last()
+            .map_or(0, |last| last.end_offset);
+        let records = file.read_range(offset, segment.end_offset.saturating_sub(offset))?;
+        if crc32fast::hash(&records) != segment.checksum {
+            return Err(file.report_damage(format!("segment {index} has a wrong checksum")));
+        }
+        Ok(records)
+    }
+
+    /// Reads segments from `first_index` on, up to the one that reaches `max_bytes`.
+    pub(crate) fn read_segments(
+        &self,
+        directory: &Directory,
+        first_index: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<SegmentData>> {
+        let file = directory.open_file(self.get_file_name())?;
+        let (mut segments, mut byte_count) = (Vec::new(), 0);
+        for (index, &SegmentEntry { height, .. }) in
+            self.segments.iter().enumerate().skip(first_index)
+        {
+            let records = Bytes::from(self.read_segment(&file, index)?);
+            byte_count += records.len();
+            segments.push(SegmentData { height, records });
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(segments)
+    }
+
     /// Checks and loads all segments in parallel. `layout` may have more segments.
     pub(crate) fn load_segments(
         &self,
@@ -120,19 +154,13 @@ impl Checkpoint {
     ) -> Result<StoreBuilder> {
         let file = directory.open_file(self.get_file_name())?;
         let builder = StoreBuilder::new(layout);
-        let load_segment = |(index, segment): (usize, &SegmentEntry)| {
-            let offset = self.segments[..index]
-                .last()
-                .map_or(0, |last| last.end_offset);
-            let records = file.read_range(offset, segment.end_offset.saturating_sub(offset))?;
-            if crc32fast::hash(&records) != segment.checksum {
-                return Err(file.report_damage(format!("segment {index} has a wrong checksum")));
-            }
+        let load_segment = |index: usize| {
+            let records = self.read_segment(&file, index)?;
             let result = load_records(&builder, layout, &records, self.segment_count, index);
             result.map_err(|error| file.report_damage(format!("segment {index}: {error}")))
         };
-        let segments = self.segments.par_iter().enumerate();
-        let results: Vec<_> = segments.map(load_segment).collect();
+        let indices = (0..self.segments.len()).into_par_iter();
+        let results: Vec<_> = indices.map(load_segment).collect();
         results.into_iter().collect::<Result<()>>()?;
         Ok(builder)
     }

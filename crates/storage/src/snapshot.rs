@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use export::{ExportTarget, PieceSource, export_snapshot};
-pub use selection::{LogTail, TailBlock, select_header};
+pub use selection::{LogTail, Selection, TailBlock, select_header};
 use writer::SnapshotWriter;
 pub use writer::write_base_snapshot;
 

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     BlockRecord, CheckpointProgress, CommittedHeader, Identity, LogEntry, MAX_HEADER_RANGE,
-    Options, StorageError, TransferReceiver,
+    Options, StorageError, TransferPiece, TransferReceiver,
     checkpoint::{Checkpoint, export_segments},
     directory::Directory,
     error::Result,
@@ -195,6 +195,29 @@ impl Storage {
         let mut headers = result.map_err(|error| self.convert_read_error(error))?;
         headers.extend(recent);
         Ok(headers)
+    }
+
+    /// Reads a piece of the complete checkpoint; empty if that has a segment above `max_height`.
+    pub(crate) fn read_checkpoint_piece(
+        &self,
+        first_index: usize,
+        max_height: u64,
+    ) -> Result<TransferPiece> {
+        let checkpoint = &self.checkpoints.lock().manifest.checkpoint;
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        self.check_open()?;
+        let segments = if checkpoint.get_height_bounds().1 <= max_height {
+            checkpoint.read_segments(directory, first_index, options.step_bytes)?
+        } else {
+            Vec::new()
+        };
+        Ok(TransferPiece::Segments {
+            first_index,
+            segment_count: checkpoint.segment_count,
+            segments,
+        })
     }
 
     /// Returns whether the caller should run [`Self::step_checkpoint`]. It stays true until the

@@ -47,6 +47,13 @@ pub enum TransferRequest {
     },
     /// Asks for the end of the durable log.
     LogTail,
+    /// As [`Self::Segments`], but from the checkpoint if the watermark is above `max_height`.
+    SegmentsUpTo {
+        /// Index of the first segment.
+        first_index: usize,
+        /// Upper bound of the segments' heights.
+        max_height: u64,
+    },
 }
 
 /// The answer to a [`TransferRequest`]: a prefix of the requested items, of bounded size.
@@ -61,7 +68,7 @@ pub enum TransferPiece {
         /// Consecutive headers.
         headers: Vec<CommittedHeader>,
     },
-    /// Answers [`TransferRequest::Segments`].
+    /// Answers [`TransferRequest::Segments`] and [`TransferRequest::SegmentsUpTo`].
     Segments {
         /// As requested.
         first_index: usize,
@@ -99,7 +106,14 @@ impl Storage {
                 committed_height: committed.height,
                 headers: self.read_headers(first_height..u64::MAX)?,
             },
-            TransferRequest::Segments { first_index } => TransferPiece::Segments {
+            TransferRequest::SegmentsUpTo {
+                first_index,
+                max_height,
+            } if committed.height > max_height => {
+                self.read_checkpoint_piece(first_index, max_height)?
+            }
+            TransferRequest::Segments { first_index }
+            | TransferRequest::SegmentsUpTo { first_index, .. } => TransferPiece::Segments {
                 first_index,
                 segment_count: store.layout().segment_count(),
                 segments: export_segments(store, committed, first_index, max_bytes)?,

@@ -16,8 +16,8 @@ use anyhow::Result;
 use kiroa_client::{Client, ClientOptions};
 use kiroa_config::{Cluster, ClusterSpec};
 use kiroa_storage::{
-    BASE_SNAPSHOT_NAME, ExportTarget, FileDisk, LogTail, PieceSource, Progress, Snapshot,
-    SnapshotError, TransferPiece, TransferRequest,
+    BASE_SNAPSHOT_NAME, ExportTarget, FileDisk, LogTail, PieceSource, Progress, Selection,
+    Snapshot, SnapshotError, TransferPiece, TransferRequest,
 };
 use kiroa_types::{Hash, Header, NodeId, StateVersion};
 use serde_json::json;
@@ -200,7 +200,18 @@ impl Replicas {
             replicas.push(indices);
             partitions.push(tails);
         }
-        let (header, best_indices) = kiroa_storage::select_header(&partitions)?;
+        let Selection {
+            header,
+            committed_height,
+            best_indices,
+        } = kiroa_storage::select_header(self, &partitions)?;
+        if header.version.height < committed_height {
+            eprintln!(
+                "warning: height {committed_height} was committed, but a partition has lost the \
+                 blocks above height {}; consensus must submit them again",
+                header.version.height
+            );
+        }
         for (partition, best_index) in best_indices.into_iter().enumerate() {
             self.preferred_replicas[partition].store(replicas[partition][best_index], Relaxed);
         }

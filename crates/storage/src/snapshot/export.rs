@@ -10,7 +10,9 @@ use kiroa_types::{Header, Partitioning, StateVersion};
 use rayon::prelude::*;
 
 use super::{
-    Progress, SnapshotError, check_root, wrap_io,
+    Progress, SnapshotError, check_root,
+    selection::fetch_header,
+    wrap_io,
     writer::{SnapshotWriter, get_parent},
 };
 use crate::{StorageError, TransferPiece, TransferRequest, directory::NamedFile, error::Result};
@@ -35,7 +37,7 @@ pub trait PieceSource: Sync {
     }
 }
 
-/// The lower bound of a snapshot's height. A replica serves committed blocks only up to its last
+/// The height that a snapshot must reach. A replica serves committed blocks only up to its last
 /// logged header, which follows the acknowledgement of that block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExportTarget {
@@ -55,6 +57,7 @@ struct SpoolEntry {
 
 struct Spool<'a> {
     source: &'a dyn PieceSource,
+    target: ExportTarget,
     partition: u16,
     file: NamedFile,
     length: u64,
@@ -107,7 +110,14 @@ impl Spool<'_> {
     fn fetch_segments(&mut self) -> Result<(), SnapshotError> {
         let first_index = self.segments.len();
         let lowest_height = self.segments.first().map_or(0, |segment| segment.height);
-        let piece = self.fetch_piece(TransferRequest::Segments { first_index }, |piece| {
+        let request = match self.target {
+            ExportTarget::Selected(header) => TransferRequest::SegmentsUpTo {
+                first_index,
+                max_height: header.version.height,
+            },
+            _ => TransferRequest::Segments { first_index },
+        };
+        let piece = self.fetch_piece(request, |piece| {
             matches!(piece, TransferPiece::Segments { segment_count, segments, .. }
                 if self.segment_count.is_none_or(|count| count == *segment_count)
                     && segments.first().is_some_and(|segment| segment.height >= lowest_height))
@@ -188,13 +198,7 @@ impl Spool<'_> {
     }
 
     fn fetch_header(&self, first_height: u64) -> Result<Header, SnapshotError> {
-        let find_header = |piece: &TransferPiece| match piece {
-            TransferPiece::Headers { headers, .. } => Some(headers.first()?.header),
-            _ => None,
-        };
-        let request = TransferRequest::Headers { first_height };
-        let piece = self.fetch_piece(request, |piece| find_header(piece).is_some())?;
-        find_header(&piece).ok_or_else(|| self.report_failure("the header is missing"))
+        fetch_header(self.source, self.partition, first_height)
     }
 
     fn build_store(&self, partitioning: Partitioning, header: &Header) -> Result<Store> {
@@ -242,9 +246,9 @@ fn download_partitions(
             }
             spools[0].fetch_header(height)?
         }
-        ExportTarget::Selected(header) if header.version.height >= height => header,
+        ExportTarget::Selected(header) => header,
         // Without a coordinator, a partition never learns a header that only another logged.
-        ExportTarget::Selected(_) | ExportTarget::Unknown => {
+        ExportTarget::Unknown => {
             let holder = spools
                 .iter()
                 .find(|spool| spool.get_block_height() >= height);
@@ -268,11 +272,13 @@ pub fn export_snapshot(
 ) -> Result<Header, SnapshotError> {
     let mut writer = SnapshotWriter::create(path)?;
     let directory = get_parent(path);
+    let target = source.find_target()?;
     let create_spool = |partition| {
         let file =
             tempfile::tempfile_in(directory).map_err(wrap_io("create a file in", directory))?;
         Ok(Spool {
             source,
+            target,
             partition,
             file: NamedFile::new(directory, file),
             length: 0,
@@ -285,7 +291,7 @@ pub fn export_snapshot(
     let mut spools = (0..partition_count)
         .map(create_spool)
         .collect::<Result<Vec<_>>>()?;
-    let header = download_partitions(&mut spools, source.find_target()?, report_progress)?;
+    let header = download_partitions(&mut spools, target, report_progress)?;
 
     let mut roots = Vec::new();
     for spool in spools {

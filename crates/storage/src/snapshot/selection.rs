@@ -4,7 +4,8 @@ use kiroa_trie::fold_roots;
 use kiroa_types::{Hash, Header, StateVersion, SubtreeRoot};
 use serde::{Deserialize, Serialize};
 
-use super::SnapshotError;
+use super::{PieceSource, SnapshotError};
+use crate::{TransferPiece, TransferRequest};
 
 /// The end of a replica's durable log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,39 +42,90 @@ impl LogTail {
         self.blocks.iter().find(|block| block.version == version)
     }
 
-    fn holds_version(&self, version: StateVersion) -> bool {
-        self.committed.version == version || self.find_block(version).is_some()
+    /// Returns the highest height up to which the log agrees with the chain of `committed`, whose
+    /// earlier headers `fetch_header` returns.
+    fn find_committed_height(
+        &self,
+        committed: &Header,
+        fetch_header: &HeaderSource<'_>,
+    ) -> Result<u64, SnapshotError> {
+        for TailBlock { version, .. } in self.blocks.iter().rev() {
+            if *version == committed.version
+                || (version.height < committed.version.height
+                    && fetch_header(version.height)?.version == *version)
+            {
+                return Ok(version.height);
+            }
+        }
+        Ok(self.committed.version.height)
     }
 }
 
-/// Returns the header of the last block that the best logs of all partitions share, and the index
-/// of each partition's best log. `partitions` lists the tails of each partition's replicas.
+type HeaderSource<'a> = dyn Fn(u64) -> Result<Header, SnapshotError> + 'a;
+
+/// The result of [`select_header`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Selection {
+    /// The header of the last block that the best logs of all partitions share.
+    pub header: Header,
+    /// The highest watermark. If it is above `header`, a partition has lost committed blocks.
+    pub committed_height: u64,
+    /// For each partition, the index of its best log.
+    pub best_indices: Vec<usize>,
+}
+
+/// Fetches the logged header at `first_height` from `partition`.
+pub(super) fn fetch_header(
+    source: &dyn PieceSource,
+    partition: u16,
+    first_height: u64,
+) -> Result<Header, SnapshotError> {
+    let find_header = |piece: &TransferPiece| match piece {
+        TransferPiece::Headers { headers, .. } => Some(headers.first()?.header),
+        _ => None,
+    };
+    let request = TransferRequest::Headers { first_height };
+    let piece = source.fetch_piece(partition, request, &|piece| find_header(piece).is_some());
+    let header = piece.and_then(|piece| find_header(&piece).ok_or("the header is missing".into()));
+    header.map_err(|reason| SnapshotError::Partition { partition, reason })
+}
+
+/// Selects the longest prefix that the best logs of all partitions share. `partitions` lists the
+/// tails of each partition's replicas.
 ///
 /// An acknowledged block is durable before any replica logs its header, so the header may exist
 /// nowhere. It is then computed from the partitions' roots, as a coordinator does (P3).
-pub fn select_header(partitions: &[Vec<LogTail>]) -> Result<(Header, Vec<usize>), SnapshotError> {
-    let headers = partitions.iter().flatten().map(|tail| tail.committed);
-    let committed = headers.max_by_key(|header| header.version.height);
-    let committed = committed.ok_or_else(|| SnapshotError::Partition {
-        partition: 0,
+pub fn select_header(
+    source: &dyn PieceSource,
+    partitions: &[Vec<LogTail>],
+) -> Result<Selection, SnapshotError> {
+    let report_missing_log = |partition| SnapshotError::Partition {
+        partition,
         reason: "no replica reported its log".to_owned(),
-    })?;
-    let mut indices = Vec::new();
-    let mut best_logs = Vec::new();
+    };
+    let headers = (partitions.iter().zip(0..))
+        .flat_map(|(tails, partition)| tails.iter().map(move |tail| (tail.committed, partition)));
+    let highest = headers.max_by_key(|(header, _)| header.version.height);
+    let (committed, header_partition) = highest.ok_or_else(|| report_missing_log(0))?;
+    let fetch_committed = |height| fetch_header(source, header_partition, height);
+    let committed_height = committed.version.height;
+    let (mut best_indices, mut best_logs, mut shared_height) =
+        (Vec::new(), Vec::new(), committed_height);
     for (tails, partition) in partitions.iter().zip(0..) {
-        let best = (tails.iter().enumerate())
-            .filter(|(_, tail)| tail.holds_version(committed.version))
-            .max_by_key(|(_, tail)| (tail.log_epoch, tail.get_durable_height()));
-        let (index, tail) = best.ok_or_else(|| {
-            let heights: Vec<_> = tails.iter().map(LogTail::get_durable_height).collect();
-            let reason = format!(
-                "its trusted replicas end at heights {heights:?} and lack committed version {}",
-                committed.version
-            );
-            SnapshotError::Partition { partition, reason }
-        })?;
-        indices.push(index);
-        best_logs.push(tail);
+        let mut best = None;
+        for (index, tail) in tails.iter().enumerate() {
+            let height = tail.find_committed_height(&committed, &fetch_committed)?;
+            best = best.max(Some((
+                height,
+                tail.log_epoch,
+                tail.get_durable_height(),
+                index,
+            )));
+        }
+        let (height, _, _, index) = best.ok_or_else(|| report_missing_log(partition))?;
+        shared_height = shared_height.min(height);
+        best_indices.push(index);
+        best_logs.push(&tails[index]);
     }
     // A version's lineage covers its ancestors, so the last shared version ends a shared prefix.
     let compute_header = |block: &TailBlock| {
@@ -86,15 +138,50 @@ pub fn select_header(partitions: &[Vec<LogTail>]) -> Result<(Header, Vec<usize>)
             receipts_root: block.receipts_root,
         })
     };
-    let header = (best_logs[0].blocks.iter().rev())
-        .take_while(|block| block.version.height > committed.version.height)
-        .find_map(compute_header);
-    Ok((header.unwrap_or(committed), indices))
+    let header = if shared_height < committed_height {
+        fetch_committed(shared_height)?
+    } else {
+        let blocks = best_logs[0].blocks.iter().rev();
+        let mut uncommitted = blocks.take_while(|block| block.version.height > committed_height);
+        uncommitted.find_map(compute_header).unwrap_or(committed)
+    };
+    Ok(Selection {
+        header,
+        committed_height,
+        best_indices,
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CommittedHeader;
+
+    /// Serves the headers of the chain `abcd`.
+    struct CommittedChain;
+
+    impl PieceSource for CommittedChain {
+        fn fetch_piece(
+            &self,
+            _: u16,
+            request: TransferRequest,
+            _: &dyn Fn(&TransferPiece) -> bool,
+        ) -> Result<TransferPiece, String> {
+            let TransferRequest::Headers { first_height } = request else {
+                return Err(format!("unexpected {request:?}"));
+            };
+            let header = create_tail(0, "abcd", first_height as usize).committed;
+            let subtree_root = SubtreeRoot::Empty;
+            Ok(TransferPiece::Headers {
+                first_height,
+                committed_height: 4,
+                headers: vec![CommittedHeader {
+                    header,
+                    subtree_root,
+                }],
+            })
+        }
+    }
 
     /// Returns a log with one block for each byte of `chain`, of which `committed_count` have headers.
     fn create_tail(log_epoch: u64, chain: &str, committed_count: usize) -> LogTail {
@@ -123,10 +210,10 @@ mod tests {
 
     #[track_caller]
     fn assert_selection(partitions: &[Vec<LogTail>], chain: &str, expected_indices: [usize; 2]) {
-        let (header, indices) = select_header(partitions).unwrap();
+        let selection = select_header(&CommittedChain, partitions).unwrap();
         let expected_version = create_tail(0, chain, chain.len()).committed.version;
-        assert_eq!(header.version, expected_version);
-        assert_eq!(indices, expected_indices);
+        assert_eq!(selection.header.version, expected_version);
+        assert_eq!(selection.best_indices, expected_indices);
     }
 
     #[test]
@@ -146,10 +233,10 @@ mod tests {
     }
 
     #[test]
-    fn partition_without_a_committed_block_is_refused() {
-        let tails = [create_tail(1, "abc", 3), create_tail(1, "ab", 1)];
-        let error = select_header(&tails.map(|tail| vec![tail])).unwrap_err();
-        let message = error.to_string();
-        assert!(message.contains("partition 1") && message.contains("heights [2]"));
+    fn stale_partition_ends_the_prefix_at_its_last_committed_block() {
+        for (stale_chain, expected) in [("a", "a"), ("abc", "abc"), ("abxyz", "ab")] {
+            let tails = [create_tail(2, "abcd", 4), create_tail(1, stale_chain, 1)];
+            assert_selection(&tails.map(|tail| vec![tail]), expected, [0, 0]);
+        }
     }
 }

@@ -214,3 +214,32 @@ fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header(
         .unwrap();
     assert_eq!(ExportedFile::export_from(&fixture).get_height(), 7);
 }
+
+/// The intact partition has committed later blocks, so it serves its checkpoint and log.
+#[test]
+fn export_ends_at_the_last_block_of_a_stale_survivor() {
+    let layout = "--shards 1 --partitions 2 --replicas 3 --set replica.watermark_flush_delay=1h";
+    let mut fixture = Fixture::start("dense", layout);
+    let (intact_node, survivor) = (name_replica(0, 0), name_replica(1, 2));
+    fixture
+        .supervisor
+        .kill_nodes([name_replica(0, 1), name_replica(1, 0)])
+        .unwrap();
+    fixture.submit_prefix(5);
+    let files = fixture.stop_and_read_files(survivor);
+    fixture
+        .supervisor
+        .start_nodes([survivor, name_replica(1, 0)])
+        .unwrap();
+    fixture.submit_prefix(8);
+    fixture.submit_prefix(9);
+    fixture.wait_for_logged_header(intact_node, 8);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.stop_and_replace_files(survivor, &files);
+    for node in [intact_node, survivor] {
+        restart_trusted(&mut fixture, node);
+    }
+    let exported = ExportedFile::export_from(&fixture);
+    assert_eq!(exported.get_height(), 5);
+    exported.assert_import_continues(REPLICATED);
+}
