@@ -80,7 +80,10 @@ pub(crate) fn render_page(report: &Report, measurement: &Measurement) -> String 
                 h1 { "Kiroa run report" }
                 dl { @for (label, text) in report.list_headlines() { dt { (label) } dd { (text) } } }
                 h2 { "Latency from the scheduled submission to the durable commit" }
-                p.note { "Click a block to see its timeline. Shaded ranges are injected faults." }
+                p.note {
+                    "Click a block to see its timeline."
+                    @if !report.faults.is_empty() { " Shaded ranges are injected faults." }
+                }
                 svg #latency role="img" aria-label="Latency over time" {}
                 h2 {
                     "Timeline of block " input #height type="number" aria-label="Height";

@@ -5,6 +5,7 @@ const { blocks, faults, nodes, stages, timelines } = JSON.parse(document.getElem
 const WIDTH = 1100, LEFT = 96, RIGHT = WIDTH - 24, ROW_HEIGHT = 13, SLOT_MS = 300;
 const STAGE_COLORS = ["#9aa5b1", "#52606d", "#a6cee3", "#1f78b4", "#b07aa1", "#8cd17d", "#f28e2b",
   "#2e8540", "#e6c84f", "#76b7b2", "#e15759", "#6a3d9a", "#1c2530"];
+const RETRY_WAIT_COLOR = "#fbdcdc", RETRY_WAIT_LABEL = "waiting for a retry";
 const latencyChart = document.getElementById("latency");
 const timelineChart = document.getElementById("timeline");
 const heightInput = document.getElementById("height");
@@ -67,23 +68,46 @@ function drawLatency(slowest) {
   return getPosition;
 }
 
+function listEvents(block) {
+  return timelines[block.height].toSorted((left, right) => left[2] - right[2]);
+}
+
+// Each attempt records the stage "dispatched" once, so every such event after the first is a retry.
+function listRetryOffsetsUs(block) {
+  const attempts = listEvents(block).filter(([, stageIndex]) => stages[stageIndex] === "dispatched");
+  return attempts.slice(1).map(([, , offsetUs]) => offsetUs);
+}
+
+function drawBar(nodeIndex, start, end, fill, text) {
+  const bar = addElement(timelineChart, "rect",
+    { x: start, width: end - start, y: nodeIndex * ROW_HEIGHT + 2, height: ROW_HEIGHT - 3, fill });
+  addElement(bar, "title", {}, `${nodes[nodeIndex]}: ${text}`);
+}
+
 function drawTimeline(block) {
-  const events = timelines[block.height].toSorted((left, right) => left[2] - right[2]);
+  const events = listEvents(block), retryOffsetsUs = listRetryOffsetsUs(block);
   const bottom = nodes.length * ROW_HEIGHT + 2;
   const startMs = Math.min(0, (events[0]?.[2] ?? 0) / 1000);
   const scale = createScale(startMs, block.latency_ms * 1.05, LEFT, RIGHT);
   timelineChart.replaceChildren();
   drawTimeAxis(timelineChart, scale, bottom, "ms");
   nodes.forEach((node, index) => drawRowLabel(timelineChart, (index + 0.5) * ROW_HEIGHT, node));
-  const previousEnds = new Map();
+  const previousEnds = new Map(), retryXs = retryOffsetsUs.map((offsetUs) => scale(offsetUs / 1000));
   for (const [nodeIndex, stageIndex, offsetUs] of events) {
     const end = scale(offsetUs / 1000);
-    const x = Math.min(previousEnds.get(nodeIndex) ?? end, end - 2);
+    let start = previousEnds.get(nodeIndex) ?? end;
     previousEnds.set(nodeIndex, end);
-    const bar = addElement(timelineChart, "rect",
-      { x, width: end - x, y: nodeIndex * ROW_HEIGHT + 2, height: ROW_HEIGHT - 3, fill: STAGE_COLORS[stageIndex] });
-    addElement(bar, "title", {}, `${nodes[nodeIndex]}: ${stages[stageIndex]} at ${offsetUs / 1000} ms`);
+    const retryX = retryXs.findLast((x) => start < x && x <= end);
+    if (retryX !== undefined) {
+      drawBar(nodeIndex, start, retryX, RETRY_WAIT_COLOR, RETRY_WAIT_LABEL);
+      start = retryX;
+    }
+    drawBar(nodeIndex, Math.min(start, end - 2), end, STAGE_COLORS[stageIndex], `${stages[stageIndex]} at ${offsetUs / 1000} ms`);
   }
+  retryXs.forEach((x, index) => {
+    const line = addElement(timelineChart, "line", { x1: x, x2: x, y1: 0, y2: bottom, class: "retry" });
+    addElement(line, "title", {}, `retry ${index + 1} at ${retryOffsetsUs[index] / 1000} ms`);
+  });
   const resultX = scale(block.latency_ms);
   addElement(timelineChart, "line", { x1: resultX, x2: resultX, y1: 0, y2: bottom, class: "marker" });
 }
@@ -93,6 +117,8 @@ function describeBlock(block) {
     && block.scheduled_ms <= fault.started_ms + fault.duration_ms);
   const parts = [`${block.latency_ms.toFixed(1)} ms`, ...overlapping.map((fault) => fault.description)];
   if (block.send_count > 1) parts.push(`sent ${block.send_count} times`);
+  const retryCount = listRetryOffsetsUs(block).length;
+  if (retryCount > 0) parts.push(`${retryCount + 1} attempts`);
   return parts.join("; ");
 }
 
@@ -108,8 +134,13 @@ function selectBlock(block) {
   drawTimeline(block);
 }
 
-for (const [index, name] of Object.entries(stages)) {
-  addElement(document.getElementById("legend"), "span", { style: `border-color: ${STAGE_COLORS[index]}` }, name);
+function addLegendEntry(color, text) {
+  addElement(document.getElementById("legend"), "span", { style: `border-color: ${color}` }, text);
+}
+
+for (const [index, name] of Object.entries(stages)) addLegendEntry(STAGE_COLORS[index], name);
+if (tracedBlocks.some((block) => listRetryOffsetsUs(block).length > 0)) {
+  addLegendEntry(RETRY_WAIT_COLOR, `${RETRY_WAIT_LABEL} (red line)`);
 }
 latencyChart.addEventListener("click", (event) => {
   const point = new DOMPoint(event.clientX, event.clientY).matrixTransform(latencyChart.getScreenCTM().inverse());

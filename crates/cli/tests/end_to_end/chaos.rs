@@ -43,7 +43,7 @@ fn shard_faults_and_restarts_without_redundant_state_or_coordinators() {
     );
     assert!(report["counters"]["transport_injected_drops"].as_u64() > Some(0));
     let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
-    assert!(page.contains("shard-pause: shard-"));
+    assert!(page.contains("shard-pause: shard-") && page.contains("injected faults"));
 }
 
 #[test]
