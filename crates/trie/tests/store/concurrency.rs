@@ -69,6 +69,14 @@ fn check_version(
     Ok(())
 }
 
+fn stage_version(store: &Store, planned: &PlannedVersion) {
+    let updates = list_updates(store.layout(), &planned.block);
+    let write_set = store.resolve(planned.base, &updates).unwrap();
+    store
+        .stage(planned.base, planned.version, write_set)
+        .unwrap();
+}
+
 /// Publishes the end of the run even if the writer panics.
 struct EndGuard<'a>(&'a AtomicUsize);
 
@@ -102,12 +110,7 @@ fn racing_calls_see_exactly_their_version_or_a_typed_error() {
         }
         let _guard = EndGuard(&staged_index);
         for (index, planned) in plan.iter().enumerate() {
-            let write_set = store
-                .resolve(planned.base, &list_updates(store.layout(), &planned.block))
-                .unwrap();
-            store
-                .stage(planned.base, planned.version, write_set)
-                .unwrap();
+            stage_version(&store, planned);
             staged_index.store(index, Ordering::SeqCst);
             if rng.random() {
                 check_version(&store, planned, &keys, &mut rng).unwrap();
@@ -128,12 +131,7 @@ fn jobs_on_the_pool_hash_versions_in_any_order_without_deadlock() {
     let plan = plan_versions(&mut rng, &keys, 20);
     let store = create_store(create_layout(1, 0, 32), &Records::new());
     for planned in &plan {
-        let write_set = store
-            .resolve(planned.base, &list_updates(store.layout(), &planned.block))
-            .unwrap();
-        store
-            .stage(planned.base, planned.version, write_set)
-            .unwrap();
+        stage_version(&store, planned);
     }
     rayon::scope(|scope| {
         for planned in plan.iter().chain(plan.iter().rev()) {
