@@ -381,7 +381,9 @@ fn attempt_of_a_new_epoch_inherits_nothing_from_one_with_the_same_sequence() {
     scenario.job_delay = millis(2);
     scenario.client.window = 1;
     scenario.client.replacement_probability = 1.0;
+    // No timeout may expire during a stall, so that only inherited state can cause a retry.
     scenario.options.coordinator.min_attempt_timeout = millis(2000);
+    scenario.options.link.peer_timeout = millis(2000);
     let coverage = assert_scenario_passes(
         scenario,
         &["client.replaced_block", "node.fence_messages.stale"],
