@@ -60,8 +60,8 @@ fn stale_partition_is_refused_until_its_current_disk_returns() {
 fn lost_partition_is_refused_and_recovered_from_a_backup_by_resubmission() {
     let mut fixture = Fixture::start("dense", LAYOUT);
     fixture.submit_prefix(4);
-    fixture.wait_for_logged_header(NODE, 4);
     let backup = ExportedFile::export_from(&fixture);
+    assert_eq!(backup.get_height(), 4);
     fixture.submit_prefix(8);
     fixture.wait_for_logged_header(OTHER_NODE, 8);
     fixture.restart_with_files(NODE, &Files::new());
