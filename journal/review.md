@@ -64,7 +64,24 @@ round but add state to the protocol; they were not built.
 | The transfer crash test waits 600 ms of virtual time instead of 200. | A longer limit. The old one was below the link's probe interval of 250 ms; the assertions are the same. |
 | The export test accepted height 0. | **Weaker**: it hid the export finding. Restored, with a lower bound on the height. |
 
-After the fixes, `kiroa simulate --seeds 0..20000` passed.
+A second model, which wrote none of these changes, checked them again:
+
+| change | verdict |
+|---|---|
+| The zeroed-sector test, and three tests in `recovery/`, use the log's written length. | As strict: the omitted bytes are zero fill, and the assertions are the same. |
+| The full-disk checkpoint starts after 20 KiB. | As strict: the same write and sync fail, with the same assertions. |
+| The lost-partition test waited for the logged header before its backup. | **Weaker**: it avoided the export finding. The wait is removed, and the backup must have height 4. |
+| The export-height test. | Restored in full, and stricter by its lower bound. |
+| A stalled checkpoint defers one job. | As strict for checkpoints. It no longer covers a stalled prune, which is now a critical job. |
+| A new epoch's attempt causes no retry (simulator). | Unsound: 3 of 600 seeds retried because the 55 ms stall let the link's 60 ms timeout expire. With that timeout at 2 s none does, and the fence mutation still fails the test (3 retries, before 1). |
+
+Some process tests depended on getting CPU time. With 12 tests on 2 cores, the two preloading tests failed 4 of 12
+runs: an attempt timed out after about 150 ms, its shard was quarantined, and the client resubmitted the block whole,
+as designed. Tests that assert which shard works (these two, the per-shard report and two forwarding tests) now set
+both shard timeouts to 60 s and keep their assertions; the two then passed 48 of 48 runs. The API tests, which do not
+retry, raise the request timeout, which a block of the maximum size exceeded under that load.
+
+After the fixes of the findings, `kiroa simulate --seeds 0..20000` passed.
 
 ## Open
 

@@ -4,14 +4,18 @@ use std::{
     fs,
     net::TcpListener,
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
-    time::{Duration, Instant},
+    process::{Command, Stdio},
 };
 
 use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions};
 use kiroa_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+
+use process::{Process, assert_refused, wait_until};
+
+#[path = "end_to_end/process.rs"]
+mod process;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
 const BASE_PORT: u16 = 15_200;
@@ -22,15 +26,6 @@ const GENESIS: &str = r#"{"chain_id": 7, "min_fee": 0, "assets": [{"id": 0, "iss
 struct TestCluster {
     directory: TempDir,
     host: String,
-}
-
-/// Kills `kiroa up` if a test fails.
-struct UpProcess(Child);
-
-impl Drop for UpProcess {
-    fn drop(&mut self) {
-        drop(self.0.kill().and_then(|()| self.0.wait()));
-    }
 }
 
 impl TestCluster {
@@ -82,8 +77,8 @@ impl TestCluster {
         command
     }
 
-    fn start_up(&self) -> UpProcess {
-        let process = UpProcess(
+    fn start_up(&self) -> Process {
+        let process = Process(
             self.build_command(&["up"])
                 .stderr(Stdio::null())
                 .spawn()
@@ -94,7 +89,7 @@ impl TestCluster {
     }
 
     fn wait_until_ready(&self) {
-        wait_until(|| {
+        wait_until("the cluster is ready", || {
             self.build_command(&["status"])
                 .output()
                 .unwrap()
@@ -118,28 +113,8 @@ impl TestCluster {
 
     #[track_caller]
     fn assert_node_fails(&self, name: &str, expected: &str) {
-        let exit_code = assert_failure(self.build_command(&["node", "--name", name]), expected);
-        assert_eq!(exit_code, i32::from(STARTUP_EXIT_CODE));
-    }
-}
-
-#[track_caller]
-fn assert_failure(mut command: Command, expected: &str) -> i32 {
-    let output = command.output().unwrap();
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        !output.status.success() && message.contains(expected),
-        "{message}"
-    );
-    output.status.code().unwrap()
-}
-
-#[track_caller]
-fn wait_until(mut is_done: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !is_done() {
-        assert!(Instant::now() < deadline, "the condition stayed false");
-        std::thread::sleep(Duration::from_millis(20));
+        let output = assert_refused(&mut self.build_command(&["node", "--name", name]), expected);
+        assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
     }
 }
 
@@ -166,12 +141,14 @@ fn up_restarts_a_killed_node_and_leaves_no_process_after_any_signal() {
         let mut up = cluster.start_up();
         let victim = list_pids()[0];
         kill_process(victim, Signal::KILL).unwrap();
-        wait_until(|| !list_pids().contains(&victim) && list_pids().len() == NODE_COUNT);
+        wait_until("the killed node is restarted", || {
+            !list_pids().contains(&victim) && list_pids().len() == NODE_COUNT
+        });
         cluster.wait_until_ready();
         kill_process(list_pids()[0], Signal::STOP).unwrap();
         kill_process(Pid::from_child(&up.0), signal).unwrap();
         assert_eq!(up.0.wait().unwrap().success(), signal != Signal::KILL);
-        wait_until(|| list_pids().is_empty());
+        wait_until("no node remains", || list_pids().is_empty());
     }
 }
 
@@ -179,8 +156,8 @@ fn up_restarts_a_killed_node_and_leaves_no_process_after_any_signal() {
 fn up_exits_if_a_port_is_in_use() {
     let cluster = TestCluster::create(&[]);
     let _listener = TcpListener::bind((cluster.host.as_str(), BASE_PORT + 1)).unwrap();
-    assert_failure(
-        cluster.build_command(&["up"]),
+    assert_refused(
+        &mut cluster.build_command(&["up"]),
         &format!(
             "shard-0: cannot listen on {}:{}",
             cluster.host,
@@ -214,7 +191,7 @@ fn wrong_genesis_data_directory_or_name_is_refused() {
 fn cluster_with_a_wrong_genesis_root_refuses_blocks() {
     let cluster = TestCluster::create(&["--genesis-root", &"ab".repeat(32)]);
     let _supervisor = cluster.start_supervisor(&["state-0-0", "shard-0", "coordinator-0"]);
-    wait_until(|| {
+    wait_until("the status reports the disagreement", || {
         let output = cluster.build_command(&["status"]).output().unwrap();
         assert!(!output.status.success());
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("disagree")
@@ -225,16 +202,16 @@ fn cluster_with_a_wrong_genesis_root_refuses_blocks() {
 fn invalid_arguments_change_nothing() {
     let cluster = TestCluster::create(&[]);
     let config = fs::read(cluster.get_path("cluster.toml")).unwrap();
-    assert_failure(cluster.build_init_command(), "never overwritten");
+    assert_refused(&mut cluster.build_init_command(), "never overwritten");
     let mut command = cluster.build_init_command();
     command.arg("--set=link.typo=1");
-    assert_failure(command, "link.typo");
-    assert_failure(
-        cluster.build_command(&["up", "--inject-tail-probability=2"]),
+    assert_refused(&mut command, "link.typo");
+    assert_refused(
+        &mut cluster.build_command(&["up", "--inject-tail-probability=2"]),
         "from 0 to 1",
     );
-    assert_failure(
-        cluster.build_command(&["up", "--host=other"]),
+    assert_refused(
+        &mut cluster.build_command(&["up", "--host=other"]),
         "no node to start",
     );
     assert_eq!(fs::read(cluster.get_path("cluster.toml")).unwrap(), config);

@@ -96,11 +96,44 @@ struct TestCluster {
 
 impl TestCluster {
     async fn start(options: NodeOptions) -> Self {
-        Self::start_with_replicas(options, 1).await
+        Self::start_with_settings(options, 1, &[]).await
+    }
+
+    /// The number of forwarded slices is that of the usable shards, so neither may time out.
+    async fn start_with_usable_shards() -> Self {
+        let settings = [
+            "link.peer_timeout=60s",
+            "coordinator.min_attempt_timeout=60s",
+        ];
+        let cluster = Self::start_with_settings(NodeOptions::default(), 1, &settings).await;
+        let wait_for_shards = async {
+            while cluster
+                .admin
+                .wait_until_ready()
+                .await
+                .unwrap()
+                .usable_shards
+                != [0, 1]
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let result = tokio::time::timeout(Duration::from_secs(120), wait_for_shards).await;
+        result.expect("timeout while waiting until both shards are usable");
+        cluster
     }
 
     /// Each test has its own loopback address, so their ports never collide.
-    async fn start_with_replicas(options: NodeOptions, replica_count: u16) -> Self {
+    async fn start_with_settings(
+        options: NodeOptions,
+        replica_count: u16,
+        settings: &[&str],
+    ) -> Self {
+        let mut tuning = Tuning::default();
+        // These tests call the API without the client, so nothing retries a request that times out.
+        for setting in ["coordinator.request_timeout=120s"].iter().chain(settings) {
+            tuning.apply_assignment(setting).unwrap();
+        }
         let host = format!(
             "127.{}.{}.1",
             rand::random_range(1..255),
@@ -118,7 +151,7 @@ impl TestCluster {
             base: Header::from_genesis_root(kiroa_reference::compute_genesis_root(&Counters)),
             genesis_digest: Hash::ZERO,
             genesis_file: None,
-            tuning: Tuning::default(),
+            tuning,
         };
         let cluster = create_cluster(directory.path(), &spec).unwrap();
         let start_node = |node| {
@@ -280,18 +313,7 @@ async fn invalid_block_ends_the_stream_after_the_earlier_results_p5() {
         .get_snapshot_piece(proto::GetSnapshotPieceRequest::default())
         .await;
     assert_eq!(error.unwrap_err().code(), Code::InvalidArgument);
-    assert_eq!(
-        cluster
-            .query
-            .get_status()
-            .await
-            .unwrap()
-            .1
-            .committed
-            .version
-            .height,
-        1
-    );
+    assert_eq!(cluster.get_committed_height().await, 1);
 }
 
 #[tokio::test]
@@ -344,18 +366,7 @@ async fn query_credentials_change_nothing() {
         errors.map(|error| error.map(|error| error.code())),
         [Some(Code::PermissionDenied); 7]
     );
-    assert_eq!(
-        cluster
-            .query
-            .get_status()
-            .await
-            .unwrap()
-            .1
-            .committed
-            .version
-            .height,
-        0
-    );
+    assert_eq!(cluster.get_committed_height().await, 0);
     cluster
         .admin
         .block_peers(SHARD, &[COORDINATOR], &[])
@@ -485,6 +496,11 @@ fn create_large_block(height: u64, key_byte: u8) -> Block {
 }
 
 impl TestCluster {
+    async fn get_committed_height(&self) -> u64 {
+        let (_, status) = self.query.get_status().await.unwrap();
+        status.committed.version.height
+    }
+
     async fn read_counter(&self, key_byte: u8) -> u64 {
         let keys = [derive_key(&[key_byte])];
         let (_, records) = self.query.get_records(&keys, None).await.unwrap();
@@ -526,7 +542,7 @@ fn frame_request(blocks: &[&[u8]]) -> Vec<u8> {
 
 #[tokio::test]
 async fn large_blocks_and_proposals_are_forwarded_unless_committed_p1() {
-    let cluster = TestCluster::start(NodeOptions::default()).await;
+    let cluster = TestCluster::start_with_usable_shards().await;
     let (first, second) = (create_large_block(1, 7), create_large_block(2, 7));
     for _ in 0..2 {
         let hash = cluster
@@ -555,7 +571,7 @@ async fn large_blocks_and_proposals_are_forwarded_unless_committed_p1() {
 
 #[tokio::test]
 async fn slices_of_a_truncated_invalid_or_replaced_block_are_not_executed_p1_p4() {
-    let cluster = TestCluster::start(NodeOptions::default()).await;
+    let cluster = TestCluster::start_with_usable_shards().await;
     let (rejected, accepted) = (create_large_block(1, 7), create_large_block(1, 8));
     let mut truncated = frame_request(&[rejected.as_bytes()]);
     truncated.pop();
@@ -715,7 +731,7 @@ async fn blocks_and_queries_above_each_limit_are_refused_p5() {
 /// A replica that copied a peer's state has only the latest receipts.
 #[tokio::test]
 async fn receipts_come_from_any_replica_that_retains_them() {
-    let mut cluster = TestCluster::start_with_replicas(NodeOptions::default(), 3).await;
+    let mut cluster = TestCluster::start_with_settings(NodeOptions::default(), 3, &[]).await;
     let blocks = (1..=300).map(|height| encode_block(height, &[vec![1]]));
     assert_eq!(
         submit_blocks(&cluster.admin, blocks.collect())

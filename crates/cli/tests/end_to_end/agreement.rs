@@ -13,7 +13,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Fixture, Process, Vector, assert_refused, create_command, parse_lines, run_successfully,
+    Fixture, LONG_SHARD_TIMEOUTS, Process, Vector, assert_refused, create_command, parse_lines,
+    run_successfully,
 };
 
 const BLOCK_FLAGS: &str = "--workload skewed --transactions 60";
@@ -129,7 +130,8 @@ fn bench_commits_the_batches_of_external_feeders_and_falls_back_without_them() {
         line.as_object_mut().unwrap().remove("block_hash");
     }
     write_lines(&expected_path, &lines);
-    let fixture = start_validator(directory.path(), "--shards 3 --partitions 2");
+    let init_arguments = format!("--shards 3 --partitions 2 {LONG_SHARD_TIMEOUTS}");
+    let fixture = start_validator(directory.path(), &init_arguments);
     let run_bench = |block_count: u64| {
         let mut command = fixture.create_command(&format!(
             "bench --json --preload --external-feeders --blocks {block_count} {BLOCK_FLAGS} --expected"

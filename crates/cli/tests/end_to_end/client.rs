@@ -2,13 +2,15 @@
 
 use futures::{StreamExt, TryStreamExt};
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
-use kiroa_client::{ApiError, Client, ClientError, Commit, Submission, SubmitOptions};
+use kiroa_client::{
+    ApiError, Client, ClientError, ClientOptions, Commit, Submission, SubmitOptions,
+};
 use kiroa_ledger::RecordId;
 use kiroa_protocol::api::BlockContent;
 use kiroa_types::{Block, BlockContext, Hash, NodeId};
 use serde_json::json;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, LONG_SHARD_TIMEOUTS, TIMEOUT};
 
 const CLUSTER: &str = "--shards 2 --partitions 2";
 
@@ -20,8 +22,12 @@ async fn commit_block(client: &Client, submission: Submission) -> Commit {
 
 #[tokio::test]
 async fn preloaded_block_is_resubmitted_whole_only_after_its_shards_lose_the_batches() {
-    let mut fixture = Fixture::start("dense", CLUSTER);
-    let client = fixture.open_client();
+    let mut fixture = Fixture::start("dense", &format!("{CLUSTER} {LONG_SHARD_TIMEOUTS}"));
+    let options = ClientOptions {
+        preload_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&fixture.cluster.directory, options).unwrap();
     for (height, are_batches_lost) in [(1, false), (2, true)] {
         let block = fixture.vector.blocks[height - 1].clone();
         let submission = client.preload_block(block, &[0, 1]).await;

@@ -4,9 +4,8 @@ use std::{
     fs::{self, File},
     io::{BufRead, BufReader, Lines, Write},
     path::{Path, PathBuf},
-    process::{Child, ChildStdout, Command, Output, Stdio},
+    process::{ChildStdout, Command, Stdio},
     thread,
-    time::{Duration, Instant},
 };
 
 use kiroa_client::{Client, ClientOptions};
@@ -16,9 +15,14 @@ use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockReader, NodeId};
 use serde_json::Value;
 use tempfile::TempDir;
 
+pub(crate) use crate::process::{Process, TIMEOUT, assert_refused, wait_until};
+
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_kiroa");
-/// Only a hung test reaches it.
-const TIMEOUT: Duration = Duration::from_secs(120);
+/// For tests that assert which shard does the work. With the default timeouts, the coordinator
+/// replaces a shard that gets no CPU for about 100 ms, and the client then resubmits a preloaded
+/// block whole.
+pub(crate) const LONG_SHARD_TIMEOUTS: &str =
+    "--set link.peer_timeout=60s --set coordinator.min_attempt_timeout=60s";
 
 /// Returns `kiroa` with `arguments`, which are separated by spaces.
 pub(crate) fn create_command(arguments: &str) -> Command {
@@ -45,32 +49,6 @@ pub(crate) fn run_successfully(command: &mut Command) -> Vec<u8> {
         String::from_utf8_lossy(&output.stderr)
     );
     output.stdout
-}
-
-/// Runs `command`, which must fail with an error that contains `cause`.
-#[track_caller]
-pub(crate) fn assert_refused(command: &mut Command, cause: &str) -> Output {
-    let output = command.output().unwrap();
-    let log = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        output.status.code().is_some_and(|code| code != 0),
-        "{command:?}: {}: {log}",
-        output.status
-    );
-    assert!(log.contains(cause), "expected {cause:?} in: {log}");
-    output
-}
-
-#[track_caller]
-pub(crate) fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !is_satisfied() {
-        assert!(
-            Instant::now() < deadline,
-            "timeout while waiting until {description}"
-        );
-        thread::sleep(Duration::from_millis(20));
-    }
 }
 
 pub(crate) fn encode_block_file<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Vec<u8> {
@@ -112,16 +90,6 @@ impl Vector {
             );
         }
         assert!(line["latency_ms"].as_f64().unwrap() > 0.0);
-    }
-}
-
-/// A child process that is killed when the test ends.
-pub(crate) struct Process(pub(crate) Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
     }
 }
 
