@@ -81,6 +81,10 @@ as designed. Tests that assert which shard works (these two, the per-shard repor
 both shard timeouts to 60 s and keep their assertions; the two then passed 48 of 48 runs. The API tests, which do not
 retry, raise the request timeout, which a block of the maximum size exceeded under that load.
 
+That load also found a defect: the coordinator reported receipts as gone when the replicas that held them were briefly
+unusable or had not answered within six rounds. It now waits up to half the request timeout for a voting replica,
+unless that replica has already been silent for as long.
+
 After the fixes of the findings, `kiroa simulate --seeds 0..20000` passed.
 
 ## Open

@@ -15,6 +15,7 @@ use kiroa_types::{Header, Key, KeyList, NodeId, Partitioning, limits::MAX_QUERY_
 
 use crate::{
     Coordinator,
+    replicas::to_sequence,
     requests::{Condition, Expectation},
 };
 
@@ -38,6 +39,7 @@ struct PendingQuery {
     /// The partitions that have not answered.
     questions: BTreeMap<u16, Query>,
     answers: BTreeMap<u16, QueryAnswer>,
+    started_at: Timestamp,
     round_count: u32,
     next_round: Timestamp,
     /// Number of refusals because the version is pruned.
@@ -78,6 +80,7 @@ impl Coordinator {
             purpose,
             questions,
             answers: BTreeMap::new(),
+            started_at: self.now,
             round_count: 0,
             next_round: self.now,
             pruned_count: 0,
@@ -201,11 +204,15 @@ impl Coordinator {
                 query.next_round = self.now;
             }
             let replicas = self.replicas.iter_partitions().nth(partition.into());
+            // A slow replica must not make its receipts appear lost, nor a dead one fail the request.
+            let max_wait = self.options.request_timeout / 2;
+            let min_sequence = to_sequence(self.now.saturating_sub(max_wait));
             let has_other_source = replicas.unwrap_or_default().iter().any(|replica| {
-                replica.is_usable(self.now, self.epoch)
+                replica.get_voting_status(self.epoch).is_some()
+                    && replica.get_status_since(min_sequence).is_some()
                     && !query.replicas_without_receipts.contains(&replica.node)
             });
-            if has_other_source && query.round_count <= 2 * u32::from(self.topology.replica_count) {
+            if has_other_source && self.now < query.started_at + max_wait {
                 return;
             }
         }
