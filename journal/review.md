@@ -79,7 +79,7 @@ Some process tests depended on getting CPU time. With 12 tests on 2 cores, the t
 runs: an attempt timed out after about 150 ms, its shard was quarantined, and the client resubmitted the block whole,
 as designed. Tests that assert which shard works (these two, the per-shard report and two forwarding tests) now set
 both shard timeouts to 60 s and keep their assertions; the two then passed 48 of 48 runs. The API tests, which do not
-retry, raise the request timeout, which a block of the maximum size exceeded under that load.
+retry, all raise these and the request timeout, each of which expired under heavier load.
 
 That load also found a defect: the coordinator reported receipts as gone when the replicas that held them were briefly
 unusable or had not answered within six rounds. It now waits up to half the request timeout for a voting replica,

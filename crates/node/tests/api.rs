@@ -96,16 +96,12 @@ struct TestCluster {
 
 impl TestCluster {
     async fn start(options: NodeOptions) -> Self {
-        Self::start_with_settings(options, 1, &[]).await
+        Self::start_with_replicas(options, 1).await
     }
 
-    /// The number of forwarded slices is that of the usable shards, so neither may time out.
+    /// The number of forwarded slices is that of the usable shards.
     async fn start_with_usable_shards() -> Self {
-        let settings = [
-            "link.peer_timeout=60s",
-            "coordinator.min_attempt_timeout=60s",
-        ];
-        let cluster = Self::start_with_settings(NodeOptions::default(), 1, &settings).await;
+        let cluster = Self::start(NodeOptions::default()).await;
         let wait_for_shards = async {
             while cluster
                 .admin
@@ -124,14 +120,14 @@ impl TestCluster {
     }
 
     /// Each test has its own loopback address, so their ports never collide.
-    async fn start_with_settings(
-        options: NodeOptions,
-        replica_count: u16,
-        settings: &[&str],
-    ) -> Self {
+    async fn start_with_replicas(options: NodeOptions, replica_count: u16) -> Self {
         let mut tuning = Tuning::default();
-        // These tests call the API without the client, so nothing retries a request that times out.
-        for setting in ["coordinator.request_timeout=120s"].iter().chain(settings) {
+        // These tests call the API without the client, so nothing retries after a timeout.
+        for setting in [
+            "coordinator.request_timeout=120s",
+            "coordinator.min_attempt_timeout=60s",
+            "link.peer_timeout=60s",
+        ] {
             tuning.apply_assignment(setting).unwrap();
         }
         let host = format!(
@@ -731,7 +727,7 @@ async fn blocks_and_queries_above_each_limit_are_refused_p5() {
 /// A replica that copied a peer's state has only the latest receipts.
 #[tokio::test]
 async fn receipts_come_from_any_replica_that_retains_them() {
-    let mut cluster = TestCluster::start_with_settings(NodeOptions::default(), 3, &[]).await;
+    let mut cluster = TestCluster::start_with_replicas(NodeOptions::default(), 3).await;
     let blocks = (1..=300).map(|height| encode_block(height, &[vec![1]]));
     assert_eq!(
         submit_blocks(&cluster.admin, blocks.collect())
