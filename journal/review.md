@@ -94,3 +94,4 @@ After the fixes of the findings, `kiroa simulate --seeds 0..20000` passed.
 - Anyone who reaches a port can occupy its 1,024 handshakes for 5 s each, which delays reconnections.
 - Queries within their limits still share the coordinator's lock and the replicas' background threads with other work.
 - A log sector's tag repeats after 1 TiB. A stale sector would pass only if it was never overwritten and its file is reused at exactly that distance.
+- With 36 API tests at once on 2 cores, the test of one long stream failed 2 of 6 runs with a retryable "no quorum", probably because a replica missed the fixed response window of 1 s.
