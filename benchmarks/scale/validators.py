@@ -13,6 +13,10 @@ import subprocess
 import time
 import tomllib
 from pathlib import Path
+from typing import Any
+
+Layout = dict[str, int]
+JsonObject = dict[str, Any]
 
 # (partitions, replicas), each repeated according to its share of the validators.
 STATE_LAYOUTS = [(2, 1)] * 9 + [(4, 1)] * 6 + [(1, 1), (8, 1), (1, 3), (2, 3), (2, 3)]
@@ -22,7 +26,7 @@ INTERVAL_S = 0.3
 POLL_INTERVAL_S = 0.01
 
 
-def draw_layouts(rng, validator_count, worker_count):
+def draw_layouts(rng: random.Random, validator_count: int, worker_count: int) -> list[Layout]:
     """Returns layouts whose shards and state nodes use exactly `worker_count` hosts."""
     layouts = []
     for index in range(validator_count):
@@ -48,12 +52,14 @@ def draw_layouts(rng, validator_count, worker_count):
     return layouts
 
 
-def draw_faults(rng, nodes, duration_s, mean_gap_s):
+def draw_faults(
+    rng: random.Random, nodes: list[str], duration_s: float, mean_gap_s: float
+) -> list[JsonObject]:
     """Returns pauses and kills of one validator's `nodes` that do not overlap."""
     faults = []
     offset_s = rng.uniform(0, mean_gap_s)
     while offset_s < duration_s:
-        fault = {
+        fault: JsonObject = {
             "offset_s": offset_s,
             "node": rng.choice(nodes),
             "action": rng.choice(["pause", "kill"]),
@@ -64,19 +70,23 @@ def draw_faults(rng, nodes, duration_s, mean_gap_s):
     return faults
 
 
-def assign_hosts(layout, client_host, worker_hosts):
+def assign_hosts(layout: Layout, client_host: str, worker_hosts: list[str]) -> dict[str, list[str]]:
     """Returns the hosts of each role, and removes the used ones from `worker_hosts`."""
     shard_hosts = [worker_hosts.pop(0) for _ in range(layout["shards"])]
     state_hosts = [worker_hosts.pop(0) for _ in range(layout["partitions"] * layout["replicas"])]
-    return {"coordinator": [client_host, shard_hosts[0]], "shard": shard_hosts, "state": state_hosts}
+    return {
+        "coordinator": [client_host, shard_hosts[0]],
+        "shard": shard_hosts,
+        "state": state_hosts,
+    }
 
 
-def create_plan(arguments):
+def create_plan(arguments: argparse.Namespace) -> None:
     client_hosts = arguments.client_hosts.read_text().split()
     worker_hosts = arguments.worker_hosts.read_text().split()
     layouts = draw_layouts(random.Random(arguments.seed), len(client_hosts), len(worker_hosts))
     validators = []
-    for index, (layout, client_host) in enumerate(zip(layouts, client_hosts)):
+    for index, (layout, client_host) in enumerate(zip(layouts, client_hosts, strict=True)):
         name = f"validator-{index}"
         roles = assign_hosts(layout, client_host, worker_hosts)
         command = [arguments.kiroa, "init", "--dir", arguments.plan / name]
@@ -109,26 +119,26 @@ def create_plan(arguments):
 class Node:
     """One child process, which is restarted whenever it exits."""
 
-    def __init__(self, name, command, log_path, start_time):
+    def __init__(self, name: str, command: list[str], log_path: Path, start_time: float) -> None:
         self.name, self.command, self.log_path = name, command, log_path
         self.start_time = start_time
-        self.recovery_time = None
+        self.recovery_time: float | None = None
         self.start_process()
 
-    def start_process(self):
+    def start_process(self) -> None:
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
 
-    def print_event(self, event):
+    def print_event(self, event: str) -> None:
         offset_s = round(time.time() - self.start_time, 3)
         print(json.dumps({"offset_s": offset_s, "node": self.name, "event": event}), flush=True)
 
-    def inject_fault(self, fault):
+    def inject_fault(self, fault: JsonObject) -> None:
         self.print_event(fault["action"])
         self.process.send_signal(signal.SIGSTOP if fault["action"] == "pause" else signal.SIGKILL)
         self.recovery_time = time.time() + fault["duration_s"]
 
-    def poll_process(self):
+    def poll_process(self) -> None:
         if self.recovery_time is None and self.process.poll() is not None:
             self.print_event(f"unexpected exit with status {self.process.returncode}")
             self.recovery_time = time.time() + 1
@@ -140,18 +150,20 @@ class Node:
                 self.start_process()
 
 
-def start_recorder(arguments, plan, validator):
-    start_time = datetime.datetime.fromtimestamp(arguments.start_time, datetime.timezone.utc)
+def start_recorder(
+    arguments: argparse.Namespace, plan: JsonObject, validator: JsonObject
+) -> subprocess.Popen[bytes]:
+    start_time = datetime.datetime.fromtimestamp(arguments.start_time, datetime.UTC)
     bundle = arguments.plan / validator["name"] / "bundles/client"
     command = [arguments.kiroa, "agreement", "record", "--dir", bundle, "--timeout=5m"]
     command += [f"--blocks={plan['blocks']}", f"--workload={plan['workload']}"]
     command += [f"--interval={INTERVAL_S}s", f"--start-time={start_time:%FT%TZ}"]
     path = arguments.output_directory / validator["name"]
-    with open(f"{path}.jsonl", "w") as record, open(f"{path}.log", "w") as log:
+    with Path(f"{path}.jsonl").open("w") as record, Path(f"{path}.log").open("w") as log:
         return subprocess.Popen(command, stdout=record, stderr=log)
 
 
-def run_host(arguments):
+def run_host(arguments: argparse.Namespace) -> None:
     plan = json.loads((arguments.plan / "plan.json").read_text())
     validator = next(v for v in plan["validators"] if arguments.host in v["nodes"].values())
     bundle = arguments.plan / validator["name"] / "bundles/hosts" / arguments.host
@@ -179,7 +191,7 @@ def run_host(arguments):
             process.wait()
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--kiroa", default="kiroa", help="path of the binary")
     parser.add_argument("--plan", type=Path, required=True, help="directory of the plan")
@@ -198,7 +210,9 @@ def parse_arguments():
     run.set_defaults(function=run_host)
     run.add_argument("--host", required=True)
     run.add_argument("--start-time", type=int, required=True, help="Unix time of block 1")
-    run.add_argument("--drain-timeout", type=float, default=120, help="seconds after the last block")
+    run.add_argument(
+        "--drain-timeout", type=float, default=120, help="seconds after the last block"
+    )
     run.add_argument("--output-directory", type=Path, required=True)
     return parser.parse_args()
 
