@@ -26,3 +26,10 @@ the state machines and never follows a manual, so it could not have found those 
 
 The check itself was wrong several times, for example in taking a local gRPC cancellation for the
 server's. Those corrections have had no second review.
+
+## Repeat on commit `ad81a16`
+
+On one 8-core machine, all 7 scenarios (212 faults, 2,928 blocks), 207 procedure checks and 187 of 188
+guard checks passed. The other one could not run, because that machine lacked the vectors. On three
+hosts and a client, 20 power losses, a one-way partition and a pause gave 25,256 events over 672 blocks,
+with no violation and at most 5.9 s between two commits.
