@@ -5,12 +5,14 @@ import shutil
 import socket
 import tomllib
 
+import grpc
 import pytest
 from support import run_command, wait_until
 
 import kiroa
 from kiroa._runs import RunScheduler, cut_runs
-from kiroa.v1.kiroa_pb2 import UploadRunRequest
+from kiroa.v1.kiroa_pb2 import SubmitRequest, UploadRunRequest
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 
 @pytest.fixture
@@ -88,6 +90,37 @@ def test_client_supplies_the_runs_that_restarted_shards_lost(start_cluster, chai
     monkeypatch.setattr(client._uploader, "upload_block", lambda _: manifest)
     monkeypatch.delattr(kiroa.Block, "encode")
     assert client.submit_block(blocks[0]).header.state_root.hex() == roots[0]
+
+
+def test_new_client_completes_the_block_of_an_interrupted_submitter(start_cluster, chain):
+    genesis, blocks, roots = chain
+    cluster = start_cluster(genesis=genesis)
+    with cluster.open_client() as interrupted:
+        request = SubmitRequest(block=upload_block(interrupted, blocks[0]))
+    for node in ("shard-0", "shard-1"):
+        cluster.kill_node(node)
+        cluster.start_node(node)
+    client = cluster.open_client()
+
+    def submit_manifest():
+        with client.open_channel("coordinator-0") as channel, pytest.raises(grpc.RpcError):
+            next(CoordinatorStub(channel).SubmitBlocks(iter([request]), timeout=0.5))
+        problem = client.get_status().problem
+        return problem and problem.kind == "stalled"
+
+    wait_until("the block stalls", submit_manifest)
+    assert client.wait_until_ready().committed.height == 0
+    client.prepare_uploads()
+    assert [result.header.state_root.hex() for result in client.submit_blocks(blocks)] == roots
+
+
+def test_halted_cluster_returns_committed_results(start_cluster, dense):
+    client = start_cluster("--set coordinator.halt_height=2").open_client()
+    for _ in range(2):
+        client.prepare_uploads()
+        dense.assert_results(list(client.submit_blocks(dense.blocks[:2])), range(1, 3))
+    with pytest.raises(kiroa.ApiError, match="no block above height 2"):
+        client.submit_block(dense.blocks[2])
 
 
 def test_blocks_commit_while_the_client_cannot_reach_a_shard(start_cluster, chain, tmp_path):

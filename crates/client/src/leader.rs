@@ -267,17 +267,33 @@ impl Client {
         result.unwrap_or_else(|_| Err(self.create_timeout_error()))
     }
 
-    /// Waits until the cluster can take blocks, and returns its status.
-    pub async fn wait_until_ready(&self) -> Result<ClusterStatus, ClientError> {
+    /// Returns the first status of an active coordinator without a problem that `is_blocking`.
+    async fn wait_for_status(
+        &self,
+        is_blocking: fn(&ApiError) -> bool,
+    ) -> Result<ClusterStatus, ClientError> {
         let status = self.call_leader(|mut coordinator| async move {
-            let request = proto::GetStatusRequest {};
-            let response = coordinator.get_status(request).await?;
-            let problem = response.get_ref().problem.clone();
-            match problem.map(ApiError::try_from) {
-                None => Ok(response),
-                Some(Ok(problem) | Err(problem)) => Err(kiroa_api::encode_status(problem)),
+            let response = coordinator.get_status(proto::GetStatusRequest {}).await?;
+            let status = response.get_ref();
+            match status.problem.clone().map(ApiError::try_from) {
+                Some(Ok(problem) | Err(problem)) if !status.is_active || is_blocking(&problem) => {
+                    Err(kiroa_api::encode_status(problem))
+                }
+                _ => Ok(response),
             }
         });
         parse_response(status.await?)
+    }
+
+    /// Waits until a coordinator is active, and returns its status, which may have a problem.
+    pub async fn wait_for_leader(&self) -> Result<ClusterStatus, ClientError> {
+        self.wait_for_status(|_| false).await
+    }
+
+    /// Waits until the cluster can take new blocks, and returns its status. The status may be
+    /// [`ApiError::Stalled`], because a stalled block can depend on the caller's resubmission.
+    pub async fn wait_until_ready(&self) -> Result<ClusterStatus, ClientError> {
+        self.wait_for_status(|problem| !matches!(problem, ApiError::Stalled { .. }))
+            .await
     }
 }

@@ -200,7 +200,7 @@ impl Client {
     /// the first submission starts to connect, and blocks go through the coordinator meanwhile.
     pub async fn prepare_uploads(&self) -> Result<(), ClientError> {
         let sender = self.start_sender();
-        self.wait_until_ready().await?;
+        self.wait_for_leader().await?;
         if let Some(sender) = sender {
             // The connections for manifests and relayed runs open while the shards are probed.
             let index = self.find_leader().await?.index;

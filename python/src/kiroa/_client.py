@@ -94,7 +94,8 @@ class Client:
 
     def _request_status(self, must_be_ready: bool) -> ClusterStatus:
         def find_problem(status: proto.ClusterStatus) -> ApiError | None:
-            if status.HasField("problem") and (must_be_ready or not status.is_active):
+            is_blocking = must_be_ready and status.problem.kind != "stalled"
+            if status.HasField("problem") and (is_blocking or not status.is_active):
                 return ApiError.from_message(status.problem)
             return None
 
@@ -108,13 +109,16 @@ class Client:
         return self._request_status(must_be_ready=False)
 
     def wait_until_ready(self) -> ClusterStatus:
-        """Waits until the cluster can take blocks, and returns its status."""
+        """Waits until the cluster can take new blocks, and returns its status.
+
+        Its problem may be "stalled", because a stalled block can depend on a resubmission.
+        """
         return self._request_status(must_be_ready=True)
 
     def prepare_uploads(self) -> None:
         """Connects to the shards, so that the first large block is uploaded to them too."""
         self._tracker.is_submitting = True
-        self.wait_until_ready()
+        self.get_status()
         self._uploader.warm_up()
 
     def submit_block(self, block: Block) -> BlockResult:
@@ -135,7 +139,7 @@ class Client:
         if max_pending_blocks < 1:
             raise ValueError(f"max_pending_blocks must be at least 1, not {max_pending_blocks}")
         self._tracker.is_submitting = True
-        start_height = self.wait_until_ready().committed.height
+        start_height = self.get_status().committed.height
         submitter = Submitter(self._tracker, self._uploader, max_pending_blocks, start_height)
         yield from submitter.iter_results(blocks)
 

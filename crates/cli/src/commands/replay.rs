@@ -123,7 +123,7 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     sources.sort_by_key(|source| source.first_height);
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
-    let committed = client.wait_until_ready().await?.committed;
+    let committed = client.wait_for_leader().await?.committed;
     let style = ProgressStyle::with_template("{msg:22} {wide_bar} {bytes}/{total_bytes} {eta:>4}")?;
     let byte_count = sources.iter().map(|source| source.byte_count).sum();
     let progress = create_progress_bar("skipping blocks", byte_count).with_style(style);

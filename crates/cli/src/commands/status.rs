@@ -14,9 +14,12 @@ use kiroa_client::{Client, ClientOptions, ClusterStatus};
 use kiroa_harness::format_voting_status;
 use kiroa_types::NodeId;
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::node_report::{NodeReport, collect_reports};
+
+/// Time between two polls of a cluster that takes blocks but reports a problem.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type Reports = [(NodeId, Result<NodeReport>)];
 
@@ -158,10 +161,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             );
         let (answer, reports) = tokio::join!(client.get_status(), collect_reports(&client));
         let is_ready = matches!(&answer, Ok((_, status)) if status.problem.is_none());
-        // The cluster can lose its readiness between the two calls.
+        // A stalled cluster takes blocks, and any can lose its readiness between the two calls.
         if is_ready || !was_ready || Instant::now() >= deadline {
             break (answer, reports);
         }
+        sleep(POLL_INTERVAL).await;
     };
     let (index, status) = answer?;
     let (coordinator, mut output) = (NodeId::Coordinator(index), io::stdout());

@@ -9,14 +9,16 @@ use std::{
     time::Duration,
 };
 
-use kiroa_client::{Client, ClientOptions, Commit, SubmitOptions};
-use kiroa_types::{Block, BlockReader, NodeId};
+use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
+use kiroa_client::{ApiError, Client, ClientOptions, Commit, SubmitOptions};
+use kiroa_protocol::api::{BlockContent, ManifestRun};
+use kiroa_types::{Block, BlockReader, NodeId, RunCutter};
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Fixture, Process, Vector, assert_refused, create_command, encode_block_file, parse_lines,
-    run_successfully,
+    Fixture, POLL_INTERVAL, Process, TIMEOUT, Vector, assert_refused, create_command,
+    encode_block_file, parse_lines, run_successfully,
 };
 
 /// Blocks of 70 KB, which is above the size that goes through the coordinator.
@@ -85,9 +87,7 @@ async fn upload_block(client: &Client, block: &Block) {
             client.prepare_uploads().await.unwrap();
         }
     };
-    tokio::time::timeout(crate::fixture::TIMEOUT, upload)
-        .await
-        .unwrap();
+    tokio::time::timeout(TIMEOUT, upload).await.unwrap();
 }
 
 /// P4.
@@ -241,4 +241,64 @@ fn replay_names_a_gap_a_truncated_file_and_another_chain() {
         assert_refused(&mut create_replay(&fixture, arguments, files), cause);
     }
     fixture.assert_height(2);
+}
+
+/// Leaves the state of a submitter that died between the manifest of `height` and its uploads.
+#[tokio::main(flavor = "current_thread")]
+async fn submit_manifest_without_runs(fixture: &Fixture, height: usize) {
+    let (client, block) = (fixture.open_client(), &fixture.vector.blocks[height - 1]);
+    let runs = RunCutter::new(2, 1).cut_block(block);
+    let runs = (runs.iter()).map(|run| ManifestRun::describe(run, Some(0)).unwrap());
+    let (context, runs) = (*block.context(), runs.collect());
+    let request = SubmitRequest {
+        block: Some(BlockContent::Manifest { context, runs }.into()),
+        ..SubmitRequest::default()
+    };
+    let channel = client.get_channel(NodeId::Coordinator(0)).unwrap();
+    let submit_until_stalled = async {
+        loop {
+            let requests = futures::stream::iter([request.clone()]);
+            let mut coordinator = CoordinatorClient::new(channel.clone());
+            let _results = coordinator.submit_blocks(requests).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if let Ok((_, status)) = client.get_status().await
+                && let Some(ApiError::Stalled { .. }) = status.problem
+            {
+                return;
+            }
+        }
+    };
+    (tokio::time::timeout(TIMEOUT, submit_until_stalled).await).unwrap();
+    client.wait_until_ready().await.unwrap();
+}
+
+#[test]
+fn submit_and_replay_complete_the_block_of_an_interrupted_submitter() {
+    let fixture = start_cluster(4, "--shards 2 --partitions 1");
+    submit_manifest_without_runs(&fixture, 1);
+    fixture.submit_prefix(2);
+    submit_manifest_without_runs(&fixture, 3);
+    let content = encode_block_file(&fixture.vector.blocks);
+    run_successfully(&mut create_replay(&fixture, "--timeout 60s", &[&content]));
+    fixture.assert_height(4);
+}
+
+#[test]
+fn halted_cluster_refuses_every_feeder_and_returns_committed_results() {
+    let fixture = Fixture::start(
+        "dense",
+        "--shards 1 --partitions 1 --set coordinator.halt_height=3",
+    );
+    let [all, committed] =
+        [&fixture.vector.blocks[..], &fixture.vector.blocks[..3]].map(encode_block_file);
+    std::thread::scope(|scope| {
+        for index in 0..3 {
+            let arguments = format!("--feeder-count 3 --feeder-index {index}");
+            let mut replay = create_replay(&fixture, &arguments, &[&all]);
+            scope.spawn(move || assert_refused(&mut replay, "no block above height 3"));
+        }
+    });
+    fixture.submit_prefix(3);
+    let line = run_successfully(&mut create_replay(&fixture, "", &[&committed]));
+    assert_eq!(parse_lines(&line)[0]["height"], 3);
 }

@@ -88,7 +88,13 @@ impl Service<Coordinator> {
             let answer = self.driver.send_request(Request::GetStatus, None).await;
             match answer.map_err(report_stop)? {
                 Ok(Response::Status(status)) if status.is_active => {
-                    sequencer.record_commit(status.committed.version.height)
+                    let committed_height = status.committed.version.height;
+                    sequencer.record_commit(committed_height);
+                    // After a final refusal such as `Halted`, the predecessor never arrives.
+                    let refusal = status.problem.filter(|problem| !problem.is_retryable());
+                    if let Some(refusal) = refusal.filter(|_| height > committed_height) {
+                        return Err(encode_status(refusal));
+                    }
                 }
                 _ => return Err(encode_status(ApiError::NotActive)),
             }
