@@ -135,11 +135,10 @@ impl Client {
     ) -> Result<Leader, ClientError> {
         loop {
             let cause = match self.ping_coordinator(index, lost).await {
-                Ok(ClusterStatus {
-                    is_active: true,
-                    epoch,
-                    ..
-                }) if (Leader { index, epoch }).is_successor(predecessor) => {
+                Ok(status @ ClusterStatus { epoch, .. })
+                    if status.is_accepting_submissions()
+                        && (Leader { index, epoch }).is_successor(predecessor) =>
+                {
                     let leader = Leader { index, epoch };
                     (self.shared.leader).send_if_modified(|it| it.replace(leader) != Some(leader));
                     return Ok(leader);
@@ -274,15 +273,20 @@ impl Client {
     ) -> Result<ClusterStatus, ClientError> {
         let status = self.call_leader(|mut coordinator| async move {
             let response = coordinator.get_status(proto::GetStatusRequest {}).await?;
-            let status = response.get_ref();
-            match status.problem.clone().map(ApiError::try_from) {
-                Some(Ok(problem) | Err(problem)) if !status.is_active || is_blocking(&problem) => {
-                    Err(kiroa_api::encode_status(problem))
-                }
-                _ => Ok(response),
+            let status = parse_response::<_, ClusterStatus>(response.into_inner());
+            if let Ok(
+                status @ ClusterStatus {
+                    problem: Some(problem),
+                    ..
+                },
+            ) = &status
+                && (!status.is_accepting_submissions() || is_blocking(problem))
+            {
+                return Err(kiroa_api::encode_status(problem.clone()));
             }
+            Ok(Response::new(status))
         });
-        parse_response(status.await?)
+        status.await?
     }
 
     /// Waits until a coordinator is active, and returns its status, which may have a problem.

@@ -188,6 +188,12 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Returns whether a client may send blocks to this coordinator. `problem` does not count: a
+    /// stalled block can depend on its resubmission, and a halted cluster still returns results.
+    pub fn is_accepting_submissions(&self) -> bool {
+        self.is_active
+    }
+
     /// Returns whether blocks can be taken, all `shard_count` shards are usable and every replica
     /// votes.
     pub fn is_healthy(&self, shard_count: u16) -> bool {
