@@ -52,6 +52,8 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         sequence: 1,
         voting_status: VotingStatus::Voting,
         promised_epoch: EPOCH,
+        promise_incarnation: Some(0),
+        generations: Default::default(),
         log_epoch: EPOCH,
         is_leader_silent: false,
         leader_latency: Default::default(),

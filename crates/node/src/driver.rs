@@ -16,9 +16,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiroa_config::ClusterConfig;
+use kiroa_config::{AUTHORITY_NAME, ClusterConfig};
 use kiroa_protocol::{
-    Effect, Endpoint, Frame, Job, JobClass, Machine, Metrics, RequestId, RunScheduler, Timestamp,
+    Effect, Endpoint, Frame, Generations, Job, JobClass, Machine, Metrics, RequestId, RunScheduler,
+    Timestamp,
 };
 use kiroa_transport::{Faults, PreciseTimer, SendBatch, Transport};
 use kiroa_types::NodeId;
@@ -108,6 +109,7 @@ impl<M: Machine> Driver<M> {
             resources,
         });
         driver.update_membership(config);
+        driver.update_generations(config);
         tokio::spawn(driver.clone().run_timer());
         Ok(driver)
     }
@@ -173,6 +175,18 @@ impl<M: Machine> Driver<M> {
             core.endpoint.set_peers(&peers);
             core.endpoint.handle_membership(now, shards, coordinators);
         });
+    }
+
+    /// Tells the endpoint the revocations of `config`, which the transport must already enforce.
+    pub(crate) fn update_generations(self: &Arc<Self>, config: &ClusterConfig) {
+        let get_minimum = |name: &str| config.get_credential_record(name).min_generation;
+        let nodes = config.topology.list_nodes();
+        let generations = Generations {
+            own: (self.resources.transport.get_credentials().holder()).generation,
+            authority_minimum: get_minimum(AUTHORITY_NAME),
+            minimums: (nodes.map(|node| (node, get_minimum(&node.to_string())))).collect(),
+        };
+        self.process_input(|core, _| core.endpoint.set_generations(generations));
     }
 
     pub(crate) fn collect_metrics(&self) -> Metrics {

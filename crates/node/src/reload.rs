@@ -105,6 +105,7 @@ impl<M: Machine> Reloader<M> {
             (Some(_), Ok(credentials)) => driver.resources.transport.set_credentials(credentials),
             (None, _) => {}
         }
+        driver.update_generations(&config);
         if config.nodes != self.config.nodes {
             let previous = std::mem::replace(&mut self.config, config.clone()).nodes;
             let removed =

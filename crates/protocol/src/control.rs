@@ -278,6 +278,11 @@ pub struct ReplicaStatus {
     pub voting_status: VotingStatus,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,
+    /// The coordinator incarnation that leads `promised_epoch`, or else the first that obtained the
+    /// promise. `None` if this incarnation of the replica read the promise from its disk.
+    pub promise_incarnation: Option<u64>,
+    /// The generations of the partition's credentials, as the replica has stored them.
+    pub generations: crate::ReplicaGenerations,
     /// The epoch whose `start` the log was last durably aligned with.
     pub log_epoch: u64,
     /// Whether the owner of `promised_epoch` has withheld its lease, or has been silent for

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kiroa_types::{NodeId, SessionId};
 
 use crate::{
-    Connection, Frame, Hop, Input, Job, JobClass, LinkOptions, Machine, Metrics, Outbox, RequestId,
-    Stage, Timestamp,
+    Connection, Frame, Generations, Hop, Input, Job, JobClass, LinkOptions, Machine, Metrics,
+    Outbox, RequestId, Stage, Timestamp,
     link::{Link, LinkContext, Route},
     machine::Output,
     timing::DeadlineTable,
@@ -61,6 +61,7 @@ pub struct Endpoint<M: Machine> {
     /// Once [`Self::set_peers`] has named the peers, no traffic creates a link. Its state would
     /// outlive a node that has left, or be wrong for one that joins later.
     are_peers_named: bool,
+    generations: Generations,
     link_deadlines: DeadlineTable<NodeId>,
     /// Peers whose link may have frames to transmit.
     dirty_peers: BTreeSet<NodeId>,
@@ -78,6 +79,7 @@ impl<M: Machine> Endpoint<M> {
             first_sequence: incarnation >> 8,
             links: BTreeMap::new(),
             are_peers_named: false,
+            generations: Generations::default(),
             link_deadlines: DeadlineTable::new(),
             dirty_peers: BTreeSet::new(),
             effects: VecDeque::new(),
@@ -102,6 +104,12 @@ impl<M: Machine> Endpoint<M> {
         peers.iter().for_each(|&peer| self.add_peer(peer));
     }
 
+    /// Replaces the revocations. The transport must already enforce them on direct connections.
+    pub fn set_generations(&mut self, generations: Generations) {
+        self.machine.set_generations(&generations);
+        self.generations = generations;
+    }
+
     fn add_peer(&mut self, peer: NodeId) {
         if !self.links.contains_key(&peer) {
             // Sequences also select relays, so they differ between links.
@@ -118,7 +126,11 @@ impl<M: Machine> Endpoint<M> {
     pub fn handle_frame(&mut self, now: Timestamp, peer: NodeId, frame: Frame) {
         let (from, route) = match frame.hop {
             Hop::Direct => (peer, Route::Direct),
-            Hop::FromRelay { origin } if self.links.contains_key(&origin) => {
+            // A relay that lacks a revocation of the origin may be connected to its revoked process.
+            Hop::FromRelay { origin }
+                if self.links.contains_key(&origin)
+                    && frame.revocation_count >= self.generations.count_revocations(origin) =>
+            {
                 (origin, Route::Relay(peer))
             }
             Hop::FromRelay { .. } => return,
@@ -136,17 +148,22 @@ impl<M: Machine> Endpoint<M> {
         }
     }
 
-    /// Forwards `frame` without keeping state. Bulk data for an unreachable peer is not queued.
+    /// Forwards `frame` without keeping state. Bulk data for an unreachable peer is not queued,
+    /// and nothing is forwarded while this node lacks a revocation of `destination`.
     fn relay_frame(&mut self, origin: NodeId, destination: NodeId, mut frame: Frame) {
         let is_accepted =
             |link: &Link| frame.connection == Connection::Control || link.is_reachable();
-        if self.is_stopped || !self.links.get(&destination).is_some_and(is_accepted) {
+        if self.is_stopped
+            || !self.links.get(&destination).is_some_and(is_accepted)
+            || self.generations.count_revocations(destination) < frame.revocation_count
+        {
             return;
         }
         let counters = &mut self.context.counters;
         counters.relayed_messages += u64::from(frame.message.is_some() || frame.fragment.is_some());
         counters.relayed_bytes += frame.estimate_bytes() as u64;
         frame.hop = Hop::FromRelay { origin };
+        frame.revocation_count = self.generations.count_revocations(origin);
         self.effects.push_back(Effect::Transmit {
             peer: destination,
             frame,
@@ -215,7 +232,10 @@ impl<M: Machine> Endpoint<M> {
         }
         while let Some(&peer) = self.dirty_peers.first().filter(|_| !self.is_stopped) {
             if let Some(link) = self.links.get_mut(&peer) {
-                if let Some((peer, frame)) = link.poll_frame(&mut self.context) {
+                if let Some((peer, mut frame)) = link.poll_frame(&mut self.context) {
+                    if let Hop::ToRelay { destination } = frame.hop {
+                        frame.revocation_count = self.generations.count_revocations(destination);
+                    }
                     return Some(Effect::Transmit { peer, frame });
                 }
                 // A frame may have carried the acknowledgements that the timeout was for.

@@ -59,13 +59,16 @@ pub struct Fragment {
 }
 
 /// A message, a fragment, a probe or acknowledgements. The transport may delay, reorder, duplicate
-/// or drop it. A relay changes only `hop`.
+/// or drop it. A relay changes only `hop` and `revocation_count`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame {
     /// The connection to use on every hop.
     pub connection: Connection,
     /// The position on the route.
     pub hop: Hop,
+    /// The number of revocations that the sender of this hop enforces: for the destination on the
+    /// way to a relay, and for the origin on the way from one.
+    pub revocation_count: u32,
     /// Sequences of the destination's frames that arrived on the same route.
     pub acknowledgements: Vec<u64>,
     /// Present if the destination must acknowledge this frame.

@@ -39,6 +39,7 @@ mod log;
 mod maintenance;
 mod options;
 mod output;
+mod promisees;
 mod pruning;
 mod queries;
 mod reads;

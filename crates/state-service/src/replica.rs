@@ -3,8 +3,9 @@
 mod actions;
 
 use kiroa_protocol::{
-    Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase, ReadRefusal,
-    ReplicaHeartbeat, RequestId, Timestamp, VotingStatus, get_epoch_owner,
+    Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
+    ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp, VotingStatus,
+    get_epoch_owner,
 };
 use kiroa_storage::StorageError;
 use kiroa_types::{NodeId, Topology};
@@ -19,6 +20,7 @@ use crate::{
     intake::Intake,
     lease::Lease,
     options::ReplicaOptions,
+    promisees::Promisees,
     queries::{Answer, DiskEvidence, Queries, ReplicaRequest, ReplicaResponse},
     reads::ReadResult,
     report::StatusSources,
@@ -56,7 +58,10 @@ pub struct Replica {
     topology: Topology,
     incarnation: u64,
     slot: StateSlot,
+    partition: u16,
+    generations: ReplicaGenerations,
     epochs: Epochs,
+    promisees: Promisees,
     lease: Lease,
     intake: Intake,
     queries: Queries,
@@ -81,7 +86,10 @@ impl Replica {
         Self {
             topology,
             incarnation,
+            partition: disk.identity.partition,
+            generations: ReplicaGenerations::default(),
             epochs: Epochs::default(),
+            promisees: Promisees::default(),
             lease: Lease::default(),
             intake: Intake::new(topology.partitioning, disk.identity.partition),
             queries: Queries::default(),
@@ -260,6 +268,10 @@ impl Replica {
             self.coordinators.request_status(from);
             return Ok(());
         }
+        if epoch > self.epochs.promise() || leadership.is_some() {
+            let durable_promise = self.epochs.durable_promise();
+            (self.promisees).record_promise(epoch, heartbeat.id.incarnation, durable_promise);
+        }
         self.raise_promise(now, epoch)?;
         self.lease.record_heartbeat(
             leadership
@@ -361,6 +373,9 @@ impl Replica {
                 epoch
             }
         };
+        if durable_promise > self.epochs.durable_promise() {
+            self.promisees.forget_promise(durable_promise);
+        }
         self.raise_promise(now, durable_promise)?;
         self.epochs.set_durable_promise(durable_promise);
         self.request_pass();
@@ -389,7 +404,9 @@ impl Replica {
         let sources = StatusSources {
             incarnation: self.incarnation,
             slot: &self.slot,
+            generations: &self.generations,
             epochs: &self.epochs,
+            promisees: &self.promisees,
             lease: &self.lease,
             intake: &self.intake,
             restart: &self.restart,
@@ -447,6 +464,11 @@ impl Machine for Replica {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         self.next_pass_at
+    }
+
+    fn set_generations(&mut self, generations: &Generations) {
+        self.generations =
+            generations.select_partition(self.partition, self.topology.replica_count);
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

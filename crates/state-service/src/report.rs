@@ -1,18 +1,20 @@
 //! The content of the replica's statuses.
 
-use kiroa_protocol::{ReplicaStatus, VotingStatus};
+use kiroa_protocol::{ReplicaGenerations, ReplicaStatus, VotingStatus};
 use kiroa_types::SubtreeRoot;
 
 use crate::{
-    epochs::Epochs, intake::Intake, lease::Lease, restart::Restart, slot::StateSlot,
-    state::LoadedState,
+    epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, restart::Restart,
+    slot::StateSlot, state::LoadedState,
 };
 
 /// The components that a status describes.
 pub(crate) struct StatusSources<'a> {
     pub(crate) incarnation: u64,
     pub(crate) slot: &'a StateSlot,
+    pub(crate) generations: &'a ReplicaGenerations,
     pub(crate) epochs: &'a Epochs,
+    pub(crate) promisees: &'a Promisees,
     pub(crate) lease: &'a Lease,
     pub(crate) intake: &'a Intake,
     pub(crate) restart: &'a Restart,
@@ -41,6 +43,8 @@ impl StatusSources<'_> {
             sequence: 0,
             voting_status: self.slot.get_voting_status(),
             promised_epoch: self.epochs.durable_promise(),
+            promise_incarnation: (self.promisees).get_incarnation(self.epochs.durable_promise()),
+            generations: self.generations.clone(),
             log_epoch,
             is_leader_silent: self.lease.is_expired(),
             leader_latency: self.lease.leader_latency(),

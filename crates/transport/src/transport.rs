@@ -197,6 +197,11 @@ impl Transport {
         });
     }
 
+    /// Returns the credentials that new connections use.
+    pub fn get_credentials(&self) -> Credentials {
+        self.credentials.borrow().clone()
+    }
+
     /// Uses `credentials` for new connections, and closes those whose certificate they refuse.
     pub fn set_credentials(&self, credentials: Credentials) {
         self.credentials.send_replace(credentials);
@@ -366,7 +371,8 @@ impl Transport {
         }
     }
 
-    /// Serves the newest connection that the peer has dialed.
+    /// Serves the newest connection that the peer has dialed. One with an earlier generation of
+    /// credentials never replaces an open one, so a moved peer's two processes do not alternate.
     async fn serve_accepted(
         &self,
         slot: &Slot,
@@ -375,6 +381,17 @@ impl Transport {
     ) {
         let mut next_connection = connections.recv().await;
         while let Some(mut connection) = next_connection {
+            let generation = connection.certificate.holder().generation;
+            let receive_replacement = async {
+                loop {
+                    match connections.recv().await {
+                        Some(next) if next.certificate.holder().generation < generation => {
+                            self.counters.refused_connections.add(1)
+                        }
+                        replacement => break replacement,
+                    }
+                }
+            };
             let serve_connection = async {
                 connection.register_socket()?;
                 let (stream, certificate) = (connection.stream.into(), connection.certificate);
@@ -385,7 +402,7 @@ impl Transport {
             };
             next_connection = tokio::select! {
                 _ = serve_connection => connections.recv().await,
-                replacement = connections.recv() => replacement,
+                replacement = receive_replacement => replacement,
             };
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiroa_protocol::{Connection, Fragment, Frame, Hop, Message};
+use kiroa_protocol::{Connection, Fragment, Frame, Generations, Hop, Message};
 use kiroa_types::NodeId;
 
 use crate::network::{LATENCY, NODES, Network, Packet};
@@ -385,4 +385,37 @@ fn late_traffic_does_not_recreate_the_link_to_a_removed_peer() {
     network.run_until(CADENCE * 20, get_delay);
     assert_eq!(network.get_sender_metric("link_unreachable_peers"), 0);
     assert_eq!(network.get_sender_metric("link_pending_bytes"), 0);
+}
+
+/// Sends a message each way between two nodes that are joined only by relays, of which only the
+/// second has revoked the first. Returns how many messages each received.
+fn count_relayed_messages(
+    create_generations: fn() -> Generations,
+    have_relays_revoked: bool,
+) -> [usize; 2] {
+    let mut network = Network::new(NODES.len());
+    let end = if have_relays_revoked { NODES.len() } else { 2 };
+    (network.endpoints[1..end].iter_mut()).for_each(|it| it.set_generations(create_generations()));
+    network.send_between([0, 1], Bytes::new());
+    network.send_between([1, 0], Bytes::new());
+    network.run_until(millis(900), |packet| {
+        (!packet.is_on_observed_link()).then_some(LATENCY)
+    });
+    [0, 1].map(|index| network.endpoints[index].machine().messages.len())
+}
+
+#[test]
+fn relay_without_a_revocation_carries_nothing_from_or_to_the_revoked_node() {
+    let revoke_node = || Generations {
+        minimums: [(NODES[0], 1)].into(),
+        ..Generations::default()
+    };
+    let revoke_authority = || Generations {
+        authority_minimum: 1,
+        ..Generations::default()
+    };
+    for create_generations in [revoke_node, revoke_authority] {
+        assert_eq!(count_relayed_messages(create_generations, false), [0, 0]);
+        assert_eq!(count_relayed_messages(create_generations, true), [1, 1]);
+    }
 }
