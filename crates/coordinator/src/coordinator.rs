@@ -285,9 +285,16 @@ impl Coordinator {
             }
             let (requests, context) = &mut self.borrow_requests(problem.as_ref(), outbox);
             is_step_due = requests.resolve_waiters(context);
+            // The waiters of an invalid block have their error now.
+            is_step_due |= self.pipeline.remove_invalid_proposals();
             if !is_step_due {
                 break;
             }
+        }
+        if self.pipeline.needs_new_epoch() {
+            tracing::warn!("ending the epoch in order to drop the lowest final block");
+            self.election.step_down(self.get_committed_height());
+            return self.advance_state(Change::Other, outbox);
         }
         self.send_heartbeats(outbox);
     }

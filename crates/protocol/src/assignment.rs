@@ -55,6 +55,8 @@ pub struct SlicePlacement {
     pub transaction_count: u32,
     /// Digest of the run that holds the transactions.
     pub run_digest: Hash,
+    /// Whether the block hash covers `run_digest` as the digest of a batch.
+    pub is_whole_batch: bool,
 }
 
 /// A further host of a slice.

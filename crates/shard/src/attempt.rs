@@ -259,7 +259,7 @@ impl Attempt {
         for (&slice, state) in &mut self.slices {
             let is_match = |context: &mut Arc<SliceContext>| {
                 let placement = &context.placements[usize::from(slice)];
-                placement.run_digest == *digest && run.has_size_of(placement)
+                placement.run_digest == *digest && run.matches_placement(placement)
             };
             let Some(context) = state.awaited_context.take_if(is_match) else {
                 continue;

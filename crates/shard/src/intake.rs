@@ -81,6 +81,18 @@ impl Intake {
         self.store.remove_committed(live_attempts.committed_height);
     }
 
+    /// Gives the preloaded batches of `attempt` the height of its block, if that is final. A
+    /// proposal becomes final after its assignment.
+    pub(crate) fn order_batches(&mut self, live: &LiveAttempt, attempt: &Attempt) {
+        let assignment = attempt.exchange.assignment();
+        let Some(assignment) = assignment.filter(|it| live.is_final && !it.are_runs_awaited) else {
+            return;
+        };
+        for placement in &assignment.placements {
+            (self.store).order_batch(placement.run_digest, live.session.height);
+        }
+    }
+
     /// Starts each slice that is new on this shard and whose run is stored. The others wait for
     /// their runs.
     pub(crate) fn handle_assignment(
@@ -129,7 +141,8 @@ impl Intake {
         attempt.exchange.install_assignment(assignment, scope);
         for (slice, placement) in slices {
             let digest = placement.run_digest;
-            let run = (self.store.find_run(&digest)).filter(|run| run.has_size_of(&placement));
+            let run =
+                (self.store.find_run(&digest)).filter(|run| run.matches_placement(&placement));
             if run.is_none() && !are_runs_awaited {
                 scope.report_failure(slice, SliceFailure::RunMissing);
                 continue;

@@ -72,7 +72,15 @@ impl RunStore {
         run
     }
 
-    /// Evicts the oldest preloaded batches, and the runs that are needed last.
+    /// Keeps the run with `digest` only until `height` commits, if it is an unordered batch.
+    pub(crate) fn order_batch(&mut self, digest: Hash, height: u64) {
+        if let Some(((UNORDERED_HEIGHT, _), run)) = self.runs.get(&digest) {
+            self.insert_run(digest, height, run.clone());
+        }
+    }
+
+    /// Evicts the oldest preloaded batches, and the runs of the height that is needed last. Within
+    /// a height the oldest run goes first, because abandoned proposals precede the final block.
     fn evict_runs(&mut self) {
         let boundary = (UNORDERED_HEIGHT, 0);
         while self.unordered_bytes > self.max_unordered_bytes
@@ -81,7 +89,8 @@ impl RunStore {
             self.remove_run(&digest);
         }
         while self.ordered_bytes > MAX_ORDERED_BYTES
-            && let Some((_, &digest)) = self.digests.range(..boundary).next_back()
+            && let Some((&(height, _), _)) = self.digests.range(..boundary).next_back()
+            && let Some((_, &digest)) = self.digests.range((height, 0)..).next()
         {
             self.remove_run(&digest);
         }

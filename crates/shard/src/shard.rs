@@ -158,6 +158,7 @@ impl Shard {
             if live.read_version.height <= committed_height {
                 attempt.mark_read_version_staged(now);
             }
+            self.intake.order_batches(live, attempt);
         }
         for (from, envelope) in released {
             self.handle_envelope(now, from, envelope, outbox);

@@ -16,8 +16,9 @@ const OVERHEAD_BYTES: usize = 16 << 10;
 /// references, so queued work is skipped once the last owner drops it.
 pub(crate) struct Verification {
     pub(crate) transactions: Arc<[Bytes]>,
-    /// The size of the run as its block holds it.
+    /// The size of the run as its block holds it, with the length prefix of a batch that it starts.
     pub(crate) run_bytes: u32,
+    is_whole_batch: bool,
     /// Approximate memory retained.
     pub(crate) byte_count: usize,
     chunk_size: usize,
@@ -54,7 +55,8 @@ impl Verification {
         let chunk_size = count.div_ceil(chunk_count.max(1)).max(1);
         Arc::new(Self {
             byte_count: estimate_retained_bytes(run.byte_count()) + size_of_val(&*transactions),
-            run_bytes: run.byte_count() as u32,
+            run_bytes: run.byte_count() as u32 + run.descriptor().count_prefix_bytes(),
+            is_whole_batch: run.descriptor().is_whole_batch(),
             transactions,
             chunk_size,
             queued_height: AtomicU64::new(u64::MAX),
@@ -62,8 +64,10 @@ impl Verification {
         })
     }
 
-    pub(crate) fn has_size_of(&self, placement: &SlicePlacement) -> bool {
+    /// Compares the fields of `placement` that its `run_digest` does not determine.
+    pub(crate) fn matches_placement(&self, placement: &SlicePlacement) -> bool {
         self.transactions.len() == placement.transaction_count as usize
+            && self.is_whole_batch == placement.is_whole_batch
     }
 
     /// Returns a job for each unverified chunk, unless they are already queued at `height` or below.

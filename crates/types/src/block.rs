@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Size of `height`, `fee_recipient` and `batch_count`.
-pub(crate) const BLOCK_PREFIX_BYTES: usize = 44;
+pub const BLOCK_PREFIX_BYTES: usize = 44;
 
 /// The block fields that transactions can observe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

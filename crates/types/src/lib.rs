@@ -19,8 +19,8 @@ mod varint;
 mod workers;
 
 pub use block::{
-    Block, BlockContext, BlockError, BlockParser, RunCutter, Transactions, append_batch,
-    compute_block_hash, encode_batch, split_batch,
+    BLOCK_PREFIX_BYTES, Block, BlockContext, BlockError, BlockParser, RunCutter, Transactions,
+    append_batch, compute_block_hash, encode_batch, split_batch,
 };
 pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
 pub use build::{BuildId, Rules};

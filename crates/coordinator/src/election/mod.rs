@@ -239,7 +239,8 @@ impl Election {
         (replica.get_recent_status(now)).filter(|it| it.heartbeat.sequence >= self.epoch_sequence)
     }
 
-    fn step_down(&mut self, committed_height: u64) {
+    /// Becomes a standby. The owner of the highest epoch then starts the next election at once.
+    pub(crate) fn step_down(&mut self, committed_height: u64) {
         // A candidate that lost a tie has not failed to lead, so it must not wait as long next time.
         if self.is_leading() {
             self.lease.release(committed_height);

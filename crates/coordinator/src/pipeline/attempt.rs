@@ -125,6 +125,11 @@ impl Attempt {
         check_block_bytes(self.run_bytes.values().copied())
     }
 
+    /// Returns the total size of the summarized runs.
+    pub(super) fn count_run_bytes(&self) -> usize {
+        self.run_bytes.values().map(|&count| count as usize).sum()
+    }
+
     pub(super) fn record_verification(&mut self, now: Timestamp, slice: u16, shard: u16) {
         if self.assignment.iter_hosts(slice).next() == Some(shard) {
             self.verified_at.entry(slice).or_insert(now);

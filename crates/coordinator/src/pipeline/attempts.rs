@@ -9,7 +9,7 @@ use kiroa_planner::{ChainPlanner, PlanError, is_valid_summary, plan_block};
 use kiroa_protocol::{
     Admitted, Assignment, Body, ChainAssignment, Envelope, Fence, JobClass, LiveAttempt,
     LiveAttempts, Message, Metrics, Outbox, SERIAL_SLICE, SliceFailure, Stage, Tag, Timestamp,
-    api::ApiError,
+    api::{ApiError, RunSource},
 };
 use kiroa_types::{AttemptId, Hash, NodeId, SessionId};
 
@@ -132,10 +132,17 @@ impl Attempts {
     }
 
     /// Adds `session` to its parent's chain, or else to a new one on `executor`.
+    ///
+    /// The plans of a chain wait for the summaries of its later blocks. So a manifest whose last
+    /// attempt lacked a summary starts a new chain: its sender may never supply the run.
     fn join_chain(&mut self, session: &Session, selection: &Selection, executor: u16) -> u64 {
         let base_version = session.id().base_version;
+        let is_run_missing = session.block().source == RunSource::Sender
+            && (self.retired.get(&session.id()))
+                .is_some_and(|attempt| attempt.iter_unsummarized_slices().next().is_some());
         let is_joinable = |chain: &&Chain| {
             session.is_final()
+                && !is_run_missing
                 && chain.find_read_version(base_version).is_some()
                 && chain.assignment().executor == executor
                 && self.live.values().any(|attempt| {
@@ -450,7 +457,7 @@ impl Attempts {
 /// attempts of the ancestors, since none of them is ever replaced within the chain.
 fn compute_plan_hash(live: &LiveAttempt, assignment: &Assignment, max_hops: u8) -> Hash {
     let runs: Vec<_> = (assignment.placements.iter())
-        .map(|placement| (placement.run_digest, placement.transaction_count))
+        .map(|it| (it.run_digest, it.is_whole_batch, it.transaction_count))
         .collect();
     let seed = assignment.chain.map(|chain| chain.seed);
     let plan = (

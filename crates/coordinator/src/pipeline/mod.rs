@@ -71,6 +71,8 @@ pub(crate) struct Pipeline {
     recovery: Recovery,
     /// Whether the published live attempts are outdated.
     is_revision_outdated: bool,
+    /// Whether a rival needs the height of the lowest final block.
+    is_eviction_requested: bool,
     /// When the lowest final block last made progress.
     progress_at: Timestamp,
     unexpected_message_count: u64,
@@ -89,6 +91,7 @@ impl Pipeline {
             placer: Placer::default(),
             recovery: Recovery::new(&options, incarnation),
             is_revision_outdated: false,
+            is_eviction_requested: false,
             progress_at: Timestamp::ZERO,
             unexpected_message_count: 0,
             divergent_copy_count: 0,
@@ -102,6 +105,21 @@ impl Pipeline {
         self.attempts.start_epoch(epoch, self.incarnation);
         self.recovery.clear();
         self.window = Window::default();
+        self.is_eviction_requested = false;
+    }
+
+    /// Asks for the end of the epoch, in order to drop the lowest final block.
+    pub(crate) fn request_eviction(&mut self) {
+        self.is_eviction_requested = true;
+    }
+
+    /// Returns whether the lowest final block must be dropped, which only a new epoch can do.
+    ///
+    /// A replica may have logged any final block, and an election ranks logs by epoch and height.
+    /// So one epoch must never have two final blocks at one height (P3).
+    pub(crate) fn needs_new_epoch(&self) -> bool {
+        self.is_eviction_requested
+            || (self.sessions.iter_final().next()).is_some_and(Session::is_invalid)
     }
 
     pub(crate) fn sessions(&self) -> &Sessions {
@@ -166,16 +184,44 @@ impl Pipeline {
     }
 
     /// Makes the live `version` and its ancestors final, and drops their rivals.
-    pub(crate) fn finalize_version(&mut self, now: Timestamp, version: StateVersion) {
+    pub(crate) fn finalize_version(
+        &mut self,
+        now: Timestamp,
+        version: StateVersion,
+    ) -> Result<(), ApiError> {
         if self.sessions.iter_final().next().is_none() {
             self.progress_at = now;
         }
-        self.sessions.finalize_version(version);
+        for id in self.sessions.finalize_version(version)? {
+            // Shards free the batches only of a block that they have seen as final, and it may
+            // commit before the next heartbeat.
+            if (self.attempts.get(&id)).is_some_and(|it| !it.assignment().are_runs_awaited) {
+                self.attempts.modify_hosts(&id);
+            }
+        }
         self.remove_sessions(|_| false);
+        Ok(())
     }
 
-    /// Drops the sessions that `is_removed` accepts, and returns their number.
-    pub(crate) fn remove_sessions(&mut self, is_removed: impl Fn(&Session) -> bool) -> usize {
+    /// Drops the proposals at or above `height`, and returns their number.
+    pub(crate) fn abandon_proposals(&mut self, height: u64) -> usize {
+        self.remove_sessions(|session| !session.is_final() && session.id().height >= height)
+    }
+
+    /// Drops the proposals that are invalid or have an invalid ancestor. Returns whether there were any.
+    pub(crate) fn remove_invalid_proposals(&mut self) -> bool {
+        let mut versions = Vec::new();
+        for session in self.sessions.iter().filter(|it| !it.is_final()) {
+            if session.is_invalid() || versions.contains(&session.id().base_version) {
+                versions.push(session.version());
+            }
+        }
+        !versions.is_empty() && self.remove_sessions(|it| versions.contains(&it.version())) > 0
+    }
+
+    /// Drops the sessions that `is_removed` accepts, and returns their number. It must accept no
+    /// final block that is uncommitted; see [`Self::needs_new_epoch`].
+    fn remove_sessions(&mut self, is_removed: impl Fn(&Session) -> bool) -> usize {
         let count = self.sessions.remove_sessions(is_removed);
         self.attempts.remove_attempts(&self.sessions);
         self.is_revision_outdated = true;
@@ -218,7 +264,12 @@ impl Pipeline {
             }
             Event::Refused(id, error) => self.report_content_errors(vec![(id, error)]),
             Event::Confirmed(id) => {
-                (self.sessions.find_session_mut(&id).into_iter()).for_each(Session::confirm_content)
+                if let Some((session, attempt)) =
+                    (self.sessions.find_session_mut(&id)).zip(self.attempts.get(&id))
+                {
+                    let transaction_count = attempt.live().transaction_count;
+                    session.confirm_content(transaction_count, attempt.count_run_bytes());
+                }
             }
             Event::Failed {
                 session,
@@ -371,18 +422,33 @@ impl Pipeline {
         );
     }
 
-    /// Returns the error for the final block at `height`, if no shard has shown one of its runs.
-    pub(crate) fn find_missing_run(&self, height: u64) -> Option<ApiError> {
-        let session = self.sessions.find_final(height)?;
-        let is_awaited =
-            session.block().source == RunSource::Sender && session.unconfirmed_since().is_some();
-        if !is_awaited || session.content_error().is_some() {
-            return session.content_error().cloned();
-        }
-        let attempt = self.attempts.get(&session.id())?;
+    /// Returns the error for `session` if it is a manifest, and no shard has shown one of the runs
+    /// of its current attempt.
+    pub(crate) fn find_missing_run(&self, session: &Session) -> Option<ApiError> {
+        let attempt = (self.attempts.get(&session.id()))
+            .filter(|_| session.block().source == RunSource::Sender)?;
         let slice = attempt.iter_unsummarized_slices().next()?;
-        let shard = attempt.assignment().iter_hosts(slice).last()?;
+        let (height, shard) = (
+            session.id().height,
+            attempt.assignment().iter_hosts(slice).last()?,
+        );
         Some(ApiError::RunUnavailable { height, shard })
+    }
+
+    /// Returns the lowest of `version` and its uncommitted ancestors whose content only a client
+    /// can supply, with the error that says so.
+    pub(crate) fn find_missing_content(&self, version: StateVersion) -> Option<(u64, ApiError)> {
+        let describe_session = |session: &Session| {
+            let error = (session
+                .content_error()
+                .filter(|_| !session.is_invalid())
+                .cloned())
+            .or_else(|| self.find_missing_run(session))?;
+            Some((session.id().height, error))
+        };
+        (self.sessions.iter_ancestry(version))
+            .filter_map(describe_session)
+            .last()
     }
 
     /// Returns the error for the status if the lowest final block makes no progress.

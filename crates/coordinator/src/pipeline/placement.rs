@@ -114,6 +114,7 @@ impl Placer {
                 first_transaction,
                 transaction_count: run.transaction_count,
                 run_digest: run.digest,
+                is_whole_batch: run.is_whole_batch,
             });
             first_transaction += run.transaction_count;
         }

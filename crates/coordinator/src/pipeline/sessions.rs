@@ -14,6 +14,7 @@ pub(crate) struct Session {
     id: SessionId,
     version: StateVersion,
     block: SubmittedBlock,
+    /// The sender's claim or an estimate, until the content is confirmed.
     byte_count: usize,
     is_final: bool,
     /// Whether a majority of every partition has hashed it.
@@ -21,6 +22,9 @@ pub(crate) struct Session {
     /// When the block arrived, until shards have shown that they hold all its runs. Before that,
     /// its hash is only the sender's claim.
     unconfirmed_since: Option<Timestamp>,
+    /// The number of transactions, once it is more than a sender's claim. The block hash does not
+    /// cover the count that a manifest or a reference states for a whole batch.
+    confirmed_transaction_count: Option<u32>,
     /// Why no attempt can start until the client sends the block again: a preloaded batch is out of
     /// reach, or the runs are too large.
     content_error: Option<ApiError>,
@@ -59,8 +63,16 @@ impl Session {
         self.content_error.as_ref()
     }
 
-    pub(super) fn confirm_content(&mut self) {
+    /// Returns whether the block is too large to commit in any form.
+    pub(crate) fn is_invalid(&self) -> bool {
+        matches!(self.content_error, Some(ApiError::InvalidRequest(_)))
+    }
+
+    /// Records that shards hold every run, with these totals.
+    pub(super) fn confirm_content(&mut self, transaction_count: u32, byte_count: usize) {
         self.unconfirmed_since = None;
+        self.confirmed_transaction_count = Some(transaction_count);
+        self.byte_count = byte_count;
     }
 
     pub(super) fn report_content_error(&mut self, error: ApiError) {
@@ -68,16 +80,26 @@ impl Session {
     }
 
     /// Takes the runs of a resubmission, unless the present ones are easier to supply.
-    fn replace_block(&mut self, block: SubmittedBlock) {
+    fn replace_block(&mut self, block: SubmittedBlock) -> Result<(), ApiError> {
+        let stated_count = block.count_transactions();
+        if let Some(count) = (self.confirmed_transaction_count).filter(|&it| it != stated_count) {
+            return Err(ApiError::InvalidRequest(format!(
+                "block {} has {count} transactions, but its runs or batches state {stated_count}",
+                block.hash
+            )));
+        }
         let is_kept = match (&self.block.source, &block.source) {
             (RunSource::Coordinator(_), _) | (RunSource::Sender, RunSource::Preloaded) => true,
             (RunSource::Sender | RunSource::Preloaded, _) => false,
         };
         self.content_error = None;
         if !is_kept {
-            self.byte_count = block.count_bytes();
+            if self.unconfirmed_since.is_some() {
+                self.byte_count = block.count_bytes();
+            }
             self.block = block;
         }
+        Ok(())
     }
 }
 
@@ -137,9 +159,18 @@ impl Sessions {
         (self.all.get(usize::try_from(index).ok()?)).filter(|session| session.is_final)
     }
 
-    /// Returns why the final block at `height` waits for its resubmission.
-    pub(crate) fn find_content_error(&self, height: u64) -> Option<&ApiError> {
-        self.find_final(height)?.content_error()
+    /// Iterates from the session of `version` down through its uncommitted ancestors.
+    pub(super) fn iter_ancestry(
+        &self,
+        mut version: StateVersion,
+    ) -> impl Iterator<Item = &Session> {
+        self.all.iter().rev().filter(move |session| {
+            let is_ancestor = session.version == version;
+            if is_ancestor {
+                version = session.id.base_version;
+            }
+            is_ancestor
+        })
     }
 
     /// Adds `block` on `base_version` as a proposal unless it is present, and returns its session.
@@ -158,8 +189,7 @@ impl Sessions {
         };
         assert_eq!(id.height - 1, base_version.height);
         if let Some(session) = self.find_session_mut(&id) {
-            session.replace_block(block);
-            return Ok(id);
+            return session.replace_block(block).map(|()| id);
         }
         let peers = || (self.all.iter()).filter(|session| session.is_final == is_final);
         let byte_count = block.count_bytes();
@@ -183,19 +213,28 @@ impl Sessions {
             is_final: false,
             is_executed: false,
             unconfirmed_since: Some(now),
+            confirmed_transaction_count: None,
             content_error: None,
         });
         Ok(id)
     }
 
     /// Marks `version` and its ancestors final, and drops the proposals that conflict with them.
-    pub(super) fn finalize_version(&mut self, version: StateVersion) {
-        let mut ancestor = version;
-        for session in self.all.iter_mut().rev() {
-            if session.version == ancestor {
-                session.is_final = true;
-                ancestor = session.id.base_version;
-            }
+    /// Returns the sessions that became final.
+    pub(super) fn finalize_version(
+        &mut self,
+        version: StateVersion,
+    ) -> Result<Vec<SessionId>, ApiError> {
+        let proposals = self.iter_ancestry(version).filter(|it| !it.is_final);
+        let ids: Vec<_> = proposals.map(Session::id).collect();
+        let byte_count: usize = self.iter_ancestry(version).map(Session::byte_count).sum();
+        // Only the commit of a pending final block makes room.
+        if !ids.is_empty() && self.iter_final().next().is_some() && byte_count > MAX_LIVE_BYTES {
+            let (unit, limit) = ("block bytes".to_owned(), MAX_LIVE_BYTES);
+            return Err(ApiError::Busy { unit, limit });
+        }
+        for session in &mut self.all {
+            session.is_final |= ids.contains(&session.id);
         }
         let mut parents = Vec::from_iter(self.iter_final().next_back().map(Session::version));
         self.all.retain(|session| {
@@ -203,6 +242,7 @@ impl Sessions {
             parents.extend(is_descendant.then_some(session.version));
             session.is_final || is_descendant
         });
+        Ok(ids)
     }
 
     /// Removes the sessions that `is_removed` accepts, and returns their number.
@@ -231,6 +271,7 @@ mod tests {
             hash: Hash::digest(&[name]),
             runs: vec![RunPlacement {
                 digest: Hash::ZERO,
+                is_whole_batch: false,
                 transaction_count: 1,
                 byte_count,
                 shard: None,
@@ -248,9 +289,33 @@ mod tests {
         let [parent, rival] = [1, 2].map(|name| insert(StateVersion::default(), name));
         let [child, _] = [parent, rival].map(|base| insert(base, 3));
         let grandchild = insert(child, 4);
-        sessions.finalize_version(child);
+        sessions.finalize_version(child).unwrap();
         let remaining = sessions.iter().map(|it| (it.version(), it.is_final()));
         assert!(remaining.eq([(parent, true), (child, true), (grandchild, false)]));
+    }
+
+    #[test]
+    fn finalized_proposals_count_against_the_byte_limit_of_final_blocks() {
+        let (mut sessions, mut tip) = (Sessions::default(), StateVersion::default());
+        for name in 0..9 {
+            tip = insert_proposal(&mut sessions, tip, (name, 64 << 20)).unwrap();
+            assert_eq!(sessions.finalize_version(tip).is_ok(), name < 8);
+        }
+        assert_eq!(sessions.iter_final().count(), 8);
+        sessions.remove_sessions(|session| session.id().height == 1);
+        assert!(sessions.finalize_version(tip).is_ok());
+    }
+
+    #[test]
+    fn confirmed_sizes_replace_the_stated_ones_in_the_byte_limit() {
+        let mut sessions = Sessions::default();
+        for name in 0..9 {
+            let result = insert_proposal(&mut sessions, StateVersion::default(), (name, 177));
+            assert_eq!(result.is_ok(), name < 8);
+            (sessions.all.last_mut().unwrap()).confirm_content(1, 64 << 20);
+            // A resubmission does not restore the estimate.
+            insert_proposal(&mut sessions, StateVersion::default(), (0, 177)).unwrap();
+        }
     }
 
     #[test]

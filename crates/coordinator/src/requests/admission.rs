@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{
     Stage,
-    api::{ApiError, RunSource, SubmittedBlock},
+    api::{ApiError, SubmittedBlock},
 };
 use kiroa_types::{Hash, StateVersion};
 
@@ -23,26 +23,48 @@ fn check_acknowledged(
 }
 
 /// Returns the height of `block`.
-fn validate_block(block: &SubmittedBlock, context: &RequestContext<'_>) -> Result<u64, ApiError> {
-    // Any other run can be placed anew. It may name a shard that only the previous leader knew of.
-    let runs = block
-        .runs
-        .iter()
-        .filter(|_| block.source == RunSource::Preloaded);
-    let mut shards = runs.filter_map(|run| run.shard);
-    let reason = match shards.find(|&shard| !context.health.is_known(shard)) {
-        Some(shard) => format!("shard {shard} is not one of the cluster's shards"),
-        None if block.context.height == 0 => {
-            "height 0 is the genesis; the first block has height 1".to_owned()
-        }
-        None => return Ok(block.context.height),
-    };
-    Err(ApiError::InvalidRequest(reason))
+fn validate_block(block: &SubmittedBlock) -> Result<u64, ApiError> {
+    match block.context.height {
+        0 => Err(ApiError::InvalidRequest(
+            "height 0 is the genesis; the first block has height 1".to_owned(),
+        )),
+        height => Ok(height),
+    }
+}
+
+/// Returns the retryable error for a rival of the final block at the height of `block`, if that
+/// final block will lose its height. Only the end of the epoch drops it, and only as the lowest
+/// block, so that the valid blocks below it commit first.
+fn evict_final_block(
+    block: &SubmittedBlock,
+    is_final: bool,
+    context: &mut RequestContext<'_>,
+) -> Option<ApiError> {
+    let height = block.context.height;
+    let sessions = context.pipeline.sessions();
+    let existing = sessions.find_final(height)?;
+    if (sessions.iter_final()).any(|it| it.id().height <= height && it.is_invalid()) {
+        return Some(ApiError::Stalled {
+            height,
+            detail: "an oversized block is final until the blocks below it commit".to_owned(),
+            is_batch_missing: false,
+        });
+    }
+    // A manifest whose runs never appear may name no real block, so it must not hold its height.
+    let deadline = existing.unconfirmed_since()? + context.request_timeout;
+    let missing_run = (context.pipeline.find_missing_run(existing))
+        .filter(|_| is_final && context.now >= deadline)?;
+    if height > context.commits.history().committed_height() + 1 {
+        return Some(missing_run);
+    }
+    context.pipeline.request_eviction();
+    Some(ApiError::NotActive)
 }
 
 /// Answers from the final block at the height of `block`, if there is one.
 fn match_final_block(
     block: &SubmittedBlock,
+    is_final: bool,
     context: &mut RequestContext<'_>,
 ) -> Option<Result<Condition, ApiError>> {
     let (now, height) = (context.now, block.context.height);
@@ -53,19 +75,13 @@ fn match_final_block(
     if height <= context.commits.history().committed_height() {
         return Some(Ok(condition));
     }
-    let existing = context.pipeline.sessions().find_final(height)?;
-    let id = existing.id();
+    let id = context.pipeline.sessions().find_final(height)?.id();
     if id.block_hash == block.hash {
         let session = (context.pipeline).insert_block(now, id.base_version, block.clone(), true);
         return Some(session.map(|_| condition));
     }
-    // A manifest whose runs never appear may name no real block. Nothing of it has executed, so it
-    // must not hold the height forever.
-    if (existing.unconfirmed_since()).is_some_and(|since| now >= since + context.request_timeout)
-        && context.pipeline.find_missing_run(height).is_some()
-    {
-        (context.pipeline).remove_sessions(|session| session.id().height >= height);
-        return None;
+    if let Some(error) = evict_final_block(block, is_final, context) {
+        return Some(Err(error));
     }
     Some(Err(ApiError::ConflictingBlock {
         height,
@@ -84,15 +100,15 @@ fn accept_block(
     if let Some(problem) = context.problem {
         return Err(problem.clone());
     }
+    if height > context.halt_height {
+        let halt_height = context.halt_height;
+        return Err(ApiError::Halted { halt_height });
+    }
     if height != expected_height {
         return Err(ApiError::HeightGap {
             expected_height,
             height,
         });
-    }
-    if height > context.halt_height {
-        let halt_height = context.halt_height;
-        return Err(ApiError::Halted { halt_height });
     }
     let session = (context.pipeline).insert_block(context.now, base_version, block, is_final)?;
     context.outbox.record_stage(session, Stage::Received);
@@ -105,14 +121,14 @@ pub(super) fn submit_block(
     context: &mut RequestContext<'_>,
 ) -> Result<Condition, ApiError> {
     check_acknowledged(acknowledged_height, context)?;
-    validate_block(&block, context)?;
-    if let Some(answer) = match_final_block(&block, context) {
+    validate_block(&block)?;
+    if let Some(answer) = match_final_block(&block, true, context) {
         return answer;
     }
     let tip = context.pipeline.get_final_tip(context.commits);
     let expectation = Expectation::Block(block.hash);
     let version = accept_block(tip, block, true, context)?;
-    context.pipeline.finalize_version(context.now, version);
+    context.pipeline.finalize_version(context.now, version)?;
     Ok(Condition::Committed {
         height: version.height,
         expectation,
@@ -140,12 +156,12 @@ pub(super) fn speculate_block(
     parent_lineage: Option<Hash>,
     context: &mut RequestContext<'_>,
 ) -> Result<Condition, ApiError> {
-    let height = validate_block(&block, context)?;
+    let height = validate_block(&block)?;
     let parent = parent_lineage.map(|lineage| StateVersion {
         height: height - 1,
         lineage,
     });
-    match (match_final_block(&block, context), parent) {
+    match (match_final_block(&block, false, context), parent) {
         (Some(Ok(_)), Some(parent)) => {
             return Ok(Condition::Committed {
                 height,
@@ -172,7 +188,7 @@ pub(super) fn finalize_proposal(
     if version.height > context.commits.history().committed_height() {
         (context.pipeline.sessions().find_session(version))
             .ok_or_else(|| report_unknown_version(version, context))?;
-        context.pipeline.finalize_version(context.now, version);
+        context.pipeline.finalize_version(context.now, version)?;
     }
     Ok(Condition::Committed {
         height: version.height,

@@ -23,7 +23,7 @@ use crate::{
     commits::{Commits, Requirement},
     health::Health,
     heartbeats::Heartbeats,
-    pipeline::Pipeline,
+    pipeline::{Pipeline, Session},
     replicas::Replicas,
     timeouts::HEARTBEAT_INTERVAL,
 };
@@ -248,9 +248,7 @@ impl Requests {
                 acknowledged_height,
             } => finalize_proposal(version, acknowledged_height, context),
             Request::Abandon { height } => {
-                let count = (context.pipeline).remove_sessions(|session| {
-                    !session.is_final() && session.id().height >= height
-                });
+                let count = context.pipeline.abandon_proposals(height);
                 answer_with(Response::Abandoned(count))
             }
             Request::GetPlacement { known_revision } => {
@@ -362,15 +360,7 @@ impl Requests {
                 .map(|placement| Ok(Response::Placement(placement.clone()))),
             Condition::Answered(ref answer) => Some((**answer).clone()),
         };
-        let find_cause = || {
-            let lowest_height = context.commits.history().committed_height() + 1;
-            let missing_run = (context.pipeline.find_missing_run(lowest_height))
-                .filter(|error| !waiter.is_query && error.is_retryable());
-            (context.problem.cloned())
-                .or(missing_run)
-                .unwrap_or(ApiError::Timeout)
-        };
-        answer.or_else(|| is_expired.then(|| Err(find_cause())))
+        answer.or_else(|| is_expired.then(|| Err(explain_timeout(waiter, context))))
     }
 
     fn find_result(
@@ -382,7 +372,11 @@ impl Requests {
     ) -> Option<Answer> {
         let history = context.commits.history();
         if height > history.committed_height() {
-            let error = context.pipeline.sessions().find_content_error(height)?;
+            let error = context
+                .pipeline
+                .sessions()
+                .find_final(height)?
+                .content_error()?;
             return (!matches!(expectation, Expectation::Any)).then(|| Err(error.clone()));
         }
         match history.get_result(height) {
@@ -398,6 +392,38 @@ impl Requests {
             }
         }
     }
+}
+
+/// Returns the error for `waiter` at its deadline.
+fn explain_timeout(waiter: &Waiter, context: &RequestContext<'_>) -> ApiError {
+    let pipeline = &*context.pipeline;
+    let (version, is_proposal) = match waiter.condition {
+        Condition::Executed(version)
+        | Condition::Committed {
+            expectation: Expectation::Version(version),
+            ..
+        } => (Some(version), true),
+        Condition::Committed {
+            height,
+            expectation: Expectation::Block(_),
+        } => (
+            pipeline.sessions().find_final(height).map(Session::version),
+            false,
+        ),
+        _ => (None, false),
+    };
+    let find_content_error = || match pipeline.find_missing_content(version?)? {
+        // The ancestor of a submitted block has its own submitter, which sends it again.
+        (height, error) if !is_proposal && !error.is_retryable() => Some(ApiError::Stalled {
+            height,
+            detail: error.to_string(),
+            is_batch_missing: true,
+        }),
+        (_, error) => Some(error),
+    };
+    (context.problem.cloned())
+        .or_else(find_content_error)
+        .unwrap_or(ApiError::Timeout)
 }
 
 fn find_proposal_result(version: StateVersion, context: &mut RequestContext<'_>) -> Option<Answer> {

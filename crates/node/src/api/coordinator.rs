@@ -121,7 +121,7 @@ impl Service<Coordinator> {
             let result = match received {
                 Ok(None) => break,
                 Ok(Some(received)) if received.message.is_interleaved => {
-                    self.submit_interleaved(received).await
+                    self.submit_interleaved(received, stream).await
                 }
                 Ok(Some(received)) => self.submit_block(received, stream).await,
                 Err(status) => Err(status),

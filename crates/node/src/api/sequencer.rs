@@ -106,6 +106,7 @@ impl Service<Coordinator> {
     pub(super) async fn submit_interleaved(
         &self,
         received: Received<proto::SubmitRequest>,
+        stream: u64,
     ) -> PendingResult {
         let height = received.block.context.height;
         let byte_count = received.block.count_bytes();
@@ -114,7 +115,7 @@ impl Service<Coordinator> {
         let request = Request::Submit {
             block: received.block,
             acknowledged_height: received.message.acknowledged_height,
-            stream: None,
+            stream: Some(stream),
         };
         let answer = self.send_command(request, received.byte_count).await?;
         let resources = self.driver.resources.clone();

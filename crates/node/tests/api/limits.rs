@@ -135,10 +135,8 @@ async fn blocks_and_queries_above_each_limit_are_refused_p5() {
             encode_lengths(&[1, 4 + 4 * excess_count, excess_count], 4 * excess_count),
             "500000",
         ),
-        (refer_to_batches(0, 1, 0), "256"),
         (refer_to_batches(MAX_SLICES + 1, 1, 0), "256"),
         (refer_to_batches(2, u32::MAX, 0), "500000"),
-        (refer_to_batches(1, 1, 2), "shard 2"),
         (encode_block(0, &[]), "height 0"),
     ];
     for (block, expected) in cases {

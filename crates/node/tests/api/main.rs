@@ -1,5 +1,6 @@
 //! The API of a cluster whose nodes run in this process.
 
+mod admission;
 mod cluster;
 mod forwarding;
 mod isolation;

@@ -1,8 +1,8 @@
 //! The forms in which a block reaches a coordinator, and the one form that its machine takes.
 
 use kiroa_types::{
-    Block, BlockContext, BlockError, Hash, Run, RunDescriptor, compose_batch_digests,
-    compute_block_hash,
+    BLOCK_PREFIX_BYTES, Block, BlockContext, BlockError, Hash, Run, RunDescriptor,
+    compose_batch_digests, compute_block_hash,
     limits::{MAX_BLOCK_BYTES, MAX_SLICES},
 };
 
@@ -70,6 +70,8 @@ pub enum BlockContent {
 pub struct RunPlacement {
     /// The run digest.
     pub digest: Hash,
+    /// Whether the run is exactly one batch, so that `digest` is the batch digest.
+    pub is_whole_batch: bool,
     /// Number of transactions.
     pub transaction_count: u32,
     /// The size that the sender states; an estimate for a preloaded batch.
@@ -108,10 +110,11 @@ impl From<BlockError> for ApiError {
     }
 }
 
-/// Checks that runs of `byte_counts` fit in one block.
+/// Checks that runs of `byte_counts` fit in one encoded block. Each count includes the run's
+/// [`RunDescriptor::count_prefix_bytes`].
 pub fn check_block_bytes(byte_counts: impl Iterator<Item = u32>) -> Result<(), ApiError> {
-    let (actual, limit) = (byte_counts.map(|it| it as usize).sum(), MAX_BLOCK_BYTES);
-    let unit = "bytes";
+    let actual = BLOCK_PREFIX_BYTES + byte_counts.map(|it| it as usize).sum::<usize>();
+    let (unit, limit) = ("bytes", MAX_BLOCK_BYTES);
     match actual > limit {
         true => Err(BlockError::TooLarge {
             unit,
@@ -129,6 +132,11 @@ impl SubmittedBlock {
         self.runs.iter().map(|run| run.byte_count as usize).sum()
     }
 
+    /// Returns the transactions of all runs.
+    pub fn count_transactions(&self) -> u32 {
+        self.runs.iter().map(|run| run.transaction_count).sum()
+    }
+
     /// Checks that `runs` tile a block within the limits, and composes its hash.
     pub fn from_manifest(
         context: BlockContext,
@@ -142,11 +150,15 @@ impl SubmittedBlock {
             )));
         }
         if source != RunSource::Preloaded {
-            check_block_bytes(runs.iter().map(|run| run.byte_count))?;
+            let count_bytes = |run: &ManifestRun| {
+                (run.byte_count).saturating_add(run.descriptor.count_prefix_bytes())
+            };
+            check_block_bytes(runs.iter().map(count_bytes))?;
         }
         let digests = compose_batch_digests(runs.iter().map(|run| &run.descriptor))?;
         let place_run = |run: &ManifestRun| RunPlacement {
             digest: run.descriptor.digest(),
+            is_whole_batch: run.descriptor.is_whole_batch(),
             transaction_count: run.descriptor.transaction_count(),
             byte_count: run.byte_count,
             shard: run.shard,
@@ -172,6 +184,9 @@ impl SubmittedBlock {
         context: BlockContext,
         batches: &[BatchReference],
     ) -> Result<Self, ApiError> {
+        if batches.is_empty() {
+            return Self::from_runs(context, vec![Run::default()]);
+        }
         let describe_batch = |batch: &BatchReference| {
             Ok(ManifestRun {
                 descriptor: RunDescriptor::from_batch_digest(

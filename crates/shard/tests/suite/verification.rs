@@ -37,7 +37,9 @@ fn create_small_run(number: u16) -> Run {
 fn assign_run(cluster: &mut Cluster, run: &Run, are_runs_awaited: bool) {
     cluster.are_runs_withheld = true;
     cluster.start_edited_attempt(1, |assignment| {
-        assignment.placements[0].run_digest = run.describe().unwrap().digest();
+        let descriptor = run.describe().unwrap();
+        assignment.placements[0].run_digest = descriptor.digest();
+        assignment.placements[0].is_whole_batch = descriptor.is_whole_batch();
         assignment.are_runs_awaited = are_runs_awaited;
     });
     cluster.are_runs_withheld = false;
@@ -217,4 +219,38 @@ fn flood_of_runs_queues_a_bounded_number_of_jobs_and_bytes_p5() {
     assign_run(&mut cluster, &run, false);
     assert_eq!(cluster.jobs.len(), 1024 + 3);
     cluster.finish_attempt("run of the lowest height");
+}
+
+#[test]
+fn run_displaces_the_older_runs_of_its_height_in_a_full_store() {
+    let mut cluster = create_cluster();
+    for number in 0..40_000 {
+        cluster.upload_run(Some(2), &create_small_run(number));
+    }
+    let run = get_whole_run(&cluster);
+    cluster.upload_run(Some(2), &run);
+    assign_run(&mut cluster, &run, true);
+    cluster.finish_attempt("run after abandoned proposals");
+}
+
+#[test]
+fn batch_of_a_proposal_is_freed_only_if_that_became_final() {
+    for is_finalized in [false, true] {
+        let mut cluster = create_cluster();
+        cluster.upload_run(None, &get_whole_run(&cluster));
+        cluster.are_runs_withheld = true;
+        cluster.start_edited_attempt(1, |assignment| assignment.are_runs_awaited = false);
+        cluster.live_attempts.attempts[0].is_final = false;
+        cluster.queue_live_attempts(false);
+        cluster.packets.swap_remove(0);
+        cluster.run_shards();
+        cluster.finish_attempt("proposal");
+        cluster.live_attempts.attempts[0].is_final = is_finalized;
+        cluster.queue_live_attempts(false);
+        cluster.run_shards();
+        cluster.live_attempts.committed_height = 2;
+        retire_attempt(&mut cluster);
+        assert_eq!(cluster.sum_metric("preloaded_bytes") == 0, is_finalized);
+        assert_eq!(cluster.sum_metric("run_bytes"), 0);
+    }
 }

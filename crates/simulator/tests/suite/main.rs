@@ -2,6 +2,7 @@
 
 mod decoder_checks;
 mod decoders;
+mod eviction;
 mod membership;
 mod partial_failures;
 mod production_cases;

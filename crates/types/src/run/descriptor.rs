@@ -160,6 +160,14 @@ fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
     })
 }
 
+/// Returns the batch digest if the descriptor `encoded` has one entry, which is a whole batch.
+fn find_batch_digest(mut encoded: &[u8]) -> Option<Hash> {
+    match take_entry(&mut encoded)?.content {
+        Content::Whole(digest) if encoded.is_empty() => Some(digest),
+        _ => None,
+    }
+}
+
 impl RunDescriptor {
     /// Checks the syntax of `encoded`.
     pub fn decode(encoded: Bytes) -> Result<Self, BlockError> {
@@ -169,11 +177,8 @@ impl RunDescriptor {
             transaction_count += entry.transaction_count;
             check_limit("transactions", transaction_count, MAX_BLOCK_TRANSACTIONS)?;
         }
-        let mut rest = &encoded[..];
-        let digest = match take_entry(&mut rest).map(|entry| entry.content) {
-            Some(Content::Whole(batch_digest)) if rest.is_empty() => batch_digest,
-            _ => Hash(blake3::keyed_hash(DIGEST_KEY, &encoded).into()),
-        };
+        let digest = find_batch_digest(&encoded)
+            .unwrap_or_else(|| Hash(blake3::keyed_hash(DIGEST_KEY, &encoded).into()));
         Ok(Self {
             digest,
             encoded,
@@ -197,7 +202,8 @@ impl RunDescriptor {
     }
 
     /// Returns the run digest: the keyed hash of the encoding, or the batch digest if the run is
-    /// exactly one batch. A shard also compares the transaction count, which the latter omits.
+    /// exactly one batch. A shard also compares the transaction count, which the latter omits, and
+    /// [`Self::is_whole_batch`], because a sender can state any digest as that of a batch.
     pub fn digest(&self) -> Hash {
         self.digest
     }
@@ -205,6 +211,21 @@ impl RunDescriptor {
     /// Returns the number of transactions in the run.
     pub fn transaction_count(&self) -> u32 {
         self.transaction_count
+    }
+
+    /// Returns whether the run is exactly one batch.
+    pub fn is_whole_batch(&self) -> bool {
+        find_batch_digest(&self.encoded).is_some()
+    }
+
+    /// Returns the size of the length prefix that the block has directly before the run: 4 if the
+    /// run starts a batch, and otherwise 0.
+    pub fn count_prefix_bytes(&self) -> u32 {
+        match self.iter_entries().next().map(|entry| entry.content) {
+            Some(Content::Part(part)) if part.range.start > 0 => 0,
+            Some(_) => size_of::<u32>() as u32,
+            None => 0,
+        }
     }
 
     fn iter_entries(&self) -> impl Iterator<Item = Entry<'_>> {

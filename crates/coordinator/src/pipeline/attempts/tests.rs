@@ -33,6 +33,7 @@ fn create_attempts() -> Attempts {
             first_transaction: 0,
             transaction_count: 0,
             run_digest: Hash::ZERO,
+            is_whole_batch: false,
         }],
         backups: [1, 2].map(|shard| Backup { slice: 0, shard }).into(),
         chain: None,
@@ -93,7 +94,7 @@ fn p5_only_a_host_supplies_a_summary() {
 fn p5_runs_above_the_block_limit_are_refused_whatever_their_sender_stated() {
     let deliver =
         |run_bytes| deliver_sized_summary(&mut create_attempts(), 0, create_summary(0), run_bytes);
-    let limit = kiroa_types::limits::MAX_BLOCK_BYTES as u32;
+    let limit = (kiroa_types::limits::MAX_BLOCK_BYTES - kiroa_types::BLOCK_PREFIX_BYTES) as u32;
     assert!(matches!(deliver(limit), Some(Event::Confirmed(_))));
     assert!(matches!(
         deliver(limit + 1),

@@ -203,7 +203,9 @@ impl Cluster {
         let runs = self.block.cut_runs_at(first_indexes);
         for (placement, run) in placements.iter_mut().zip(runs) {
             placement.shard %= self.topology.shard_count;
-            placement.run_digest = run.describe().unwrap().digest();
+            let descriptor = run.describe().unwrap();
+            placement.run_digest = descriptor.digest();
+            placement.is_whole_batch = descriptor.is_whole_batch();
             if !self.are_runs_withheld {
                 self.queue_run(COORDINATOR, placement.shard, run);
             }

@@ -22,6 +22,7 @@ pub(crate) fn cut_slices(transaction_count: usize, slice_count: usize) -> Vec<Sl
         first_transaction: get_start(slice),
         transaction_count: get_start(slice + 1) - get_start(slice),
         run_digest: kiroa_types::Hash::ZERO,
+        is_whole_batch: false,
     };
     (0..slice_count).map(create_placement).collect()
 }
