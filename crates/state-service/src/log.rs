@@ -27,6 +27,7 @@ pub(crate) struct Log {
 #[derive(Default)]
 struct InFlightBatch {
     promised_epoch: Option<u64>,
+    first_header_height: Option<u64>,
     /// The versions whose block or whose further build is in the batch.
     versions: Vec<StateVersion>,
 }
@@ -88,10 +89,32 @@ impl Log {
         self.unlogged_headers.push(header);
     }
 
+    fn get_first_unlogged_height(&self) -> Option<u64> {
+        (self.unlogged_headers.first()).map(CommittedHeader::get_height)
+    }
+
+    /// Returns whether every header up to `height`, which is not above the watermark, is synced.
+    pub(crate) fn is_header_durable(&self, height: u64) -> bool {
+        (self.in_flight.as_ref())
+            .and_then(|batch| batch.first_header_height)
+            .or(self.get_first_unlogged_height())
+            .is_none_or(|first_height| first_height > height)
+    }
+
+    /// Makes the unlogged headers due at once if one of them is at or below `height`.
+    pub(crate) fn request_flush(&mut self, height: u64) {
+        if (self.get_first_unlogged_height()).is_some_and(|first_height| first_height <= height) {
+            self.flush_deadline = Timestamp::ZERO;
+        }
+    }
+
     /// Reserves the log for another job's appends until [`Self::finish_append`]. Returns the
     /// headers that the job must append first.
     pub(crate) fn begin_external_append(&mut self) -> Vec<CommittedHeader> {
-        let previous = self.in_flight.replace(InFlightBatch::default());
+        let previous = self.in_flight.replace(InFlightBatch {
+            first_header_height: self.get_first_unlogged_height(),
+            ..InFlightBatch::default()
+        });
         assert!(previous.is_none(), "one batch is in flight at a time");
         std::mem::take(&mut self.unlogged_headers)
     }
@@ -148,6 +171,7 @@ impl Log {
         let promised_epoch = Some(batch.epoch);
         self.in_flight = Some(InFlightBatch {
             promised_epoch,
+            first_header_height: self.get_first_unlogged_height(),
             versions,
         });
         batch.headers = std::mem::take(&mut self.unlogged_headers);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiroa_protocol::{Metrics, VotingStatus};
 use kiroa_storage::{CommittedHeader, Recovered, TransferReceiver};
-use kiroa_types::GenesisSource;
+use kiroa_types::{GenesisSource, StateVersion};
 
 use crate::{
     chain::Chain,
@@ -28,6 +28,10 @@ pub(crate) struct StateSlot {
     options: ReplicaOptions,
     content: Content,
     load_count: u64,
+    /// The version of the replacement that a voter is installing.
+    voting_replacement: Option<StateVersion>,
+    /// The height of the last replacement. No commit relies on a higher block of an earlier state.
+    replaced_height: u64,
 }
 
 impl StateSlot {
@@ -37,6 +41,8 @@ impl StateSlot {
             options,
             content: Content::Created(disk.genesis),
             load_count: 0,
+            voting_replacement: None,
+            replaced_height: 0,
         }
     }
 
@@ -96,6 +102,9 @@ impl StateSlot {
         let Content::Loaded(state) = std::mem::replace(&mut self.content, Content::Loading) else {
             unreachable!("only a loaded state has a replacement");
         };
+        let version = receiver.get_final_version();
+        self.voting_replacement = version.filter(|_| state.is_voting());
+        self.replaced_height = (self.replaced_height).max(version.map_or(0, |it| it.height));
         let loader = self.loader.clone();
         move || {
             let storage = state.storage().clone();
@@ -109,11 +118,16 @@ impl StateSlot {
         let version = recovered.committed.header.version;
         tracing::info!(%version, uncommitted_count = recovered.uncommitted.len(), "loaded state");
         self.load_count += 1;
-        self.content = Content::Loaded(LoadedState::new(recovered, headers, self.options).into());
+        let mut state = LoadedState::new(recovered, headers, self.replaced_height, self.options);
+        // A failed installation loads the old files, whose watermark is another version.
+        if self.voting_replacement.take() == Some(version) {
+            state.resume_voting();
+        }
+        self.content = Content::Loaded(state.into());
     }
 
     pub(crate) fn mark_empty(&mut self) {
-        self.content = Content::Empty;
+        (self.content, self.voting_replacement) = (Content::Empty, None);
     }
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {

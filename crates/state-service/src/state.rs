@@ -51,6 +51,8 @@ pub(crate) enum StateAction {
 pub(crate) struct LoadedState {
     min_replay_block_count: usize,
     is_voting: bool,
+    /// Bound on the blocks that this process acknowledged with a state that it no longer has.
+    min_admission_height: u64,
     /// Whether a job is moving the store and the log past the chain's watermark.
     is_replaying: bool,
     storage: Arc<Storage>,
@@ -77,6 +79,7 @@ impl LoadedState {
     pub(crate) fn new(
         recovered: Recovered,
         headers: Vec<CommittedHeader>,
+        min_admission_height: u64,
         options: ReplicaOptions,
     ) -> Self {
         let headers = Headers::new(headers, options.count_retained_headers());
@@ -84,6 +87,7 @@ impl LoadedState {
         Self {
             min_replay_block_count: options.min_replay_block_count,
             is_voting: false,
+            min_admission_height,
             is_replaying: false,
             storage: recovered.storage,
             collected: CollectedOutputs::default(),
@@ -331,6 +335,11 @@ impl LoadedState {
             self.log.push_header(deadlines.now(), header);
             self.maintenance.record_commit(&self.chain);
         }
+        if let Some(height) = self.get_admission_height(epochs)
+            && height <= self.chain.get_watermark().height
+        {
+            self.log.request_flush(height);
+        }
         self.drop_unusable_inputs();
         // While a replay is due or running, no other job may begin to stage, prune or checkpoint.
         let is_replay_pending = self.start_replay(epochs);
@@ -461,14 +470,23 @@ impl LoadedState {
         }
     }
 
-    /// Makes an admitted replica voting once it holds all that its earlier incarnations may have
-    /// acknowledged. The watermark covers only blocks that are durable, hashed and verified.
+    /// Returns the height that a replica must commit in order to vote, if it is admitted and does
+    /// not vote yet.
+    fn get_admission_height(&self, epochs: &Epochs) -> Option<u64> {
+        let height = epochs.leader()?.admission_height?;
+        (!self.is_voting).then_some(height.max(self.min_admission_height))
+    }
+
+    /// Makes an admitted replica voting once its disk proves all that its earlier incarnations may
+    /// have acknowledged. The records alone do not, because they may lack the build that committed,
+    /// so the headers must be synced too (P3).
     pub(crate) fn grant_vote(&mut self, epochs: &Epochs) {
         let Some(leader) = epochs.leader().filter(|_| !self.is_voting) else {
             return;
         };
         let version = self.chain.get_watermark();
-        self.is_voting = (leader.admission_height).is_some_and(|height| height <= version.height)
+        self.is_voting = (self.get_admission_height(epochs))
+            .is_some_and(|height| height <= version.height && self.log.is_header_durable(height))
             && epochs.is_promise_durable()
             && self.log.durable_epoch() == epochs.promise()
             && self.chain.is_durable(leader.start);

@@ -479,6 +479,39 @@ fn replica_that_copies_a_snapshot_keeps_its_state_while_another_disk_is_lost() {
     }
 }
 
+/// A voter installs a snapshot during an election, while a second replica's disk hangs. No quorum
+/// remains that could admit that voter again.
+#[test]
+fn voter_that_copies_a_snapshot_stays_in_the_quorum() {
+    let [lagging, hung] = [0, 1].map(|replica| name_replica(0, replica));
+    let (start, lasting) = (millis(1500), Fault::WHOLE_PHASE);
+    let stall_jobs = |class| FaultKind::StallJobs(Some(class));
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let faults = vec![
+        Fault::new(millis(0), start, lagging, FaultKind::isolate_nodes()),
+        Fault::new(
+            start,
+            millis(1500),
+            lagging,
+            stall_jobs(JobClass::Background),
+        ),
+        Fault::new(start, lasting, NodeSet::ActiveCoordinator, crash),
+        Fault::new(start, lasting, hung, stall_jobs(JobClass::Log)),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 1, 3), millis(1800), faults);
+    scenario.phases[1].required_block_count = 4;
+    scenario.client.interval = millis(10);
+    scenario.job_delay = millis(4);
+    let storage = &mut scenario.options.replica.storage;
+    storage.retained_block_count = 0;
+    storage.min_checkpoint_log_bytes = 4 << 10;
+    scenario.options.replica.checkpoint_step_interval = millis(1);
+    assert_scenario_passes(
+        scenario,
+        &["node.catch_up_snapshots", "check.progress_under_faults"],
+    );
+}
+
 /// P5: the replicas forget recent headers, so the standby's are the only ones.
 #[test]
 fn standby_supplies_the_headers_that_all_replicas_lost_with_their_power() {

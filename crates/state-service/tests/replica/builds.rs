@@ -1,6 +1,6 @@
 //! The builds that a version is attributed to, and the copies of backup slices.
 
-use kiroa_protocol::{Body, JobClass};
+use kiroa_protocol::{Body, JobClass, VotingStatus};
 use kiroa_types::{BuildId, NodeId, UpdateListBuilder};
 
 use crate::{
@@ -150,4 +150,25 @@ fn p1_adopted_build_with_another_outcome_stops_the_node() {
     cluster.leader.adopted_builds[0].outcome = Some(outcome);
     cluster.publish_live_attempts();
     cluster.assert_stopped(0, "results disagree");
+}
+
+#[test]
+fn p3_admitted_replica_votes_only_after_its_disk_proves_the_commit() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.watermark_flush_delay = std::time::Duration::from_secs(600);
+    cluster.start_nodes();
+    let attempt = execute_with_build(&mut cluster, 1, true);
+    cluster.nodes[0].is_isolated = true;
+    execute_with_build(&mut cluster, 2, true);
+    cluster.commit_block(&attempt);
+    cluster.nodes[0].is_isolated = false;
+    cluster.restart_node(0);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Log];
+    cluster.publish_live_attempts();
+    assert_eq!(cluster.get_metric(0, "committed_height"), 1);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    cluster.release_jobs(0);
+    cluster.assert_current(0);
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 1);
 }

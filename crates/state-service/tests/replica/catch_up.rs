@@ -231,6 +231,61 @@ fn p3_replica_keeps_its_state_and_its_vote_until_the_replacement_has_arrived() {
     assert!(!has_replacement(&cluster));
 }
 
+/// Returns a cluster whose replica 0 has received a whole replacement, and defers its installation.
+fn create_installing_cluster(is_voting: bool) -> Cluster {
+    let mut cluster = create_replacing_cluster();
+    if !is_voting {
+        cluster.nodes[0].deferred_classes.clear();
+        cluster.restart_node(0);
+        cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+        cluster.run_heartbeats(600);
+    }
+    while cluster.get_voting_status(0) != VotingStatus::Loading {
+        run_deferred_jobs(&mut cluster, 1);
+    }
+    cluster
+}
+
+#[test]
+fn only_a_voter_votes_after_a_replacement_without_an_admission() {
+    for (is_voting, expected) in [
+        (true, VotingStatus::Voting),
+        (false, VotingStatus::Unverified),
+    ] {
+        let mut cluster = create_installing_cluster(is_voting);
+        let epoch = create_epoch(4);
+        cluster.send_phase(NodeId::Coordinator(0), 0, Phase::Elect { epoch });
+        cluster.release_jobs(0);
+        let status = cluster.probe_status(0);
+        assert_eq!(status.headers.last(), cluster.leader.headers.last());
+        assert_eq!(
+            (status.voting_status, status.promised_epoch),
+            (expected, epoch)
+        );
+    }
+}
+
+#[test]
+fn p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission() {
+    let mut cluster = create_installing_cluster(true);
+    let mut files = cluster.nodes[0].disk.export_files();
+    for (name, bytes) in &mut files {
+        if name.starts_with("replacement.") && name.contains("checkpoint") {
+            let index = bytes.len() / 2;
+            bytes[index] ^= 1;
+        }
+    }
+    cluster.nodes[0].disk.replace_files(files);
+    cluster.peer_filter = Box::new(|_, message| *message = None);
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(500);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 2);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.run_heartbeats(3000);
+    cluster.assert_current(0);
+}
+
 #[test]
 fn replacement_is_discarded_when_a_log_supplies_the_blocks() {
     let mut cluster = create_replacing_cluster();
