@@ -72,6 +72,8 @@ pub(crate) enum Connection {
     Default,
     /// Status polls and placements.
     Control,
+    /// Calls that wait for a commit, which can occupy every stream of their connection.
+    Waiting,
     /// Blocks and runs.
     Bulk(u8),
 }

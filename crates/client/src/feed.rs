@@ -1,7 +1,7 @@
 //! The change feed: each partition's changes, polled from its replicas and joined by height.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -15,7 +15,7 @@ use kiroa_protocol::api::BlockResult;
 use kiroa_types::{Hash, Header, Key, NodeId, StateVersion};
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, ClientError, error::parse_response, nodes::call_node};
+use crate::{Client, ClientError, error::parse_response, nodes::call_node, task::run_in_task};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After this many empty answers the next replica is asked, because this one may be cut off.
@@ -65,43 +65,50 @@ impl PartitionFeed {
         };
         let mut service = StateClient::new(client.get_channel(node)?)
             .max_decoding_message_size(2 * MAX_MESSAGE_BYTES);
-        let call = service.get_changes(proto::GetChangesRequest { start_height });
-        self.blocks = call_node(node, timeout, call).await?.blocks.into();
+        let call = async move {
+            let call = service.get_changes(proto::GetChangesRequest { start_height });
+            call_node(node, timeout, call).await
+        };
+        self.blocks = run_in_task(call).await?.blocks.into();
         Ok(())
     }
 
     /// Waits until the block at `height` has arrived. It fails once every replica has refused, or
-    /// none has answered for the client's timeout.
+    /// each has been asked and none has answered for the client's timeout.
     async fn wait_for_block(&mut self, client: &Client, height: u64) -> Result<(), ClientError> {
         let (replica_count, timeout) = (
             client.topology().replica_count,
             client.shared.options.timeout,
         );
-        let (mut answered_at, mut refusing_replicas) = (Instant::now(), BTreeSet::new());
-        let (mut empty_count, mut failure_count, mut refusal) = (0, 0, None);
+        let (mut answered_at, mut refusals) = (Instant::now(), BTreeMap::new());
+        let (mut empty_count, mut failure_count, mut outage) = (0, 0, None);
         while self.blocks.is_empty() {
             let call_timeout = timeout.min(CALL_TIMEOUT_STEP * (failure_count + 1));
             match self.request_blocks(client, height, call_timeout).await {
                 Ok(()) if !self.blocks.is_empty() => break,
                 Ok(()) => {
-                    (answered_at, failure_count, refusal) = (Instant::now(), 0, None);
-                    refusing_replicas.clear();
+                    (answered_at, failure_count, outage) = (Instant::now(), 0, None);
+                    refusals.clear();
                     empty_count += 1;
                 }
                 Err(error) => {
                     (empty_count, failure_count) = (0, failure_count + 1);
-                    let last_cause = error.to_string();
-                    if !error.is_retryable() {
-                        refusing_replicas.insert(self.replica);
-                        refusal = Some(error);
+                    match error.is_retryable() {
+                        true => outage = Some(error.to_string()),
+                        false => drop(refusals.insert(self.replica, error)),
                     }
-                    if refusing_replicas.len() == usize::from(replica_count)
-                        || answered_at.elapsed() >= timeout
-                    {
-                        return Err(refusal.unwrap_or(ClientError::Timeout {
-                            timeout,
-                            last_cause,
-                        }));
+                    let is_refused = refusals.len() == usize::from(replica_count);
+                    let is_late = failure_count >= u32::from(replica_count)
+                        && answered_at.elapsed() >= timeout;
+                    if is_refused || is_late {
+                        // A replica that did not answer may have the block.
+                        let is_final = |it: &ClientError| is_refused || it.is_permission_denied();
+                        return Err(refusals.into_values().find(is_final).unwrap_or(
+                            ClientError::Timeout {
+                                timeout,
+                                last_cause: outage.unwrap_or_default(),
+                            },
+                        ));
                     }
                 }
             }

@@ -20,7 +20,7 @@ use tonic::{Response, Status, transport::Channel};
 
 use crate::{
     Client, ClientError, client::Connection, error::parse_response, nodes::call_node,
-    preload::needs_whole_block,
+    preload::needs_whole_block, task::run_in_task,
 };
 
 /// Time between status polls of one coordinator, and between retries of a request.
@@ -188,22 +188,28 @@ impl Client {
         }
     }
 
+    /// Polls in a task, so that a caller who is not polled does not keep the lock from the others.
+    async fn find_successor(&self, predecessor: Option<Leader>) -> Result<Leader, ClientError> {
+        let client = self.clone();
+        run_in_task(async move { client.poll_coordinators(predecessor).await }).await
+    }
+
     /// Returns the cached leader, or waits for a coordinator to become active.
     pub(crate) async fn find_leader(&self) -> Result<Leader, ClientError> {
         if let Some(leader) = *self.shared.leader.borrow() {
             return Ok(leader);
         }
-        self.poll_coordinators(None).await
+        self.find_successor(None).await
     }
 
     /// Completes when another coordinator leads a later epoch than `leader`. A paused or cut-off
     /// coordinator leaves its connections open, so this is the only prompt sign of its failure.
     pub(crate) async fn wait_for_successor(&self, leader: Leader) -> ClientError {
         sleep(POLL_INTERVAL).await;
-        while self.topology().coordinator_count == 1 {
+        while self.list_coordinators() == [leader.index] {
             sleep(SILENCE_TIMEOUT).await;
         }
-        (self.poll_coordinators(Some(leader)).await)
+        (self.find_successor(Some(leader)).await)
             .map_or_else(|cause| cause, |_| ApiError::NotActive.into())
     }
 
@@ -236,12 +242,24 @@ impl Client {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
+        self.call_leader_on(Connection::Default, call).await
+    }
+
+    /// Like [`Self::call_leader`], on the given `connection`.
+    pub(crate) async fn call_leader_on<T, F>(
+        &self,
+        connection: Connection,
+        call: impl Fn(CoordinatorClient<Channel>) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
         let attempts = async {
             let mut backoff = Backoff::new(rand::random());
             loop {
                 let leader = self.find_leader().await?;
                 let cause = tokio::select! {
-                    response = call(self.connect_coordinator(leader.index, Connection::Default)?) => match response {
+                    response = call(self.connect_coordinator(leader.index, connection)?) => match response {
                         Ok(response) => return Ok(response.into_inner()),
                         Err(status) => leader.convert_status(&status),
                     },

@@ -32,6 +32,7 @@ mod request_body;
 mod sender;
 mod speculation;
 mod submitter;
+mod task;
 
 pub use client::{Client, ClientOptions};
 pub use error::ClientError;

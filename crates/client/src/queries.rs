@@ -5,7 +5,7 @@ use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult, Record};
 use kiroa_types::{Hash, Header, Key, Value};
 
-use crate::{Client, ClientError, error::parse_response};
+use crate::{Client, ClientError, client::Connection, error::parse_response};
 
 /// Converts `message` and checks that it is the result of `height` with matching receipts.
 pub(crate) fn parse_result(
@@ -48,8 +48,13 @@ impl Client {
         is_waiting: bool,
     ) -> Result<BlockResult, ClientError> {
         let request = proto::GetResultRequest { height, is_waiting };
-        let call = self
-            .call_leader(|mut coordinator| async move { coordinator.get_result(request).await });
+        let connection = match is_waiting {
+            true => Connection::Waiting,
+            false => Connection::Default,
+        };
+        let call = self.call_leader_on(connection, |mut coordinator| async move {
+            coordinator.get_result(request).await
+        });
         let result = parse_result(call.await?, height)?;
         self.acknowledge_height(height);
         Ok(result)

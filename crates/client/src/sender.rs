@@ -6,6 +6,7 @@ mod tracker;
 mod upload;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -40,6 +41,7 @@ struct HeldBlock {
     bytes: Bytes,
     runs: Vec<Run>,
     manifest: Vec<ManifestRun>,
+    held_since: Instant,
 }
 
 /// The height and the address of a block's buffer, which clones of the block share.
@@ -75,13 +77,20 @@ impl State {
             .find_map(|(entry, run)| (entry.descriptor.digest() == *digest).then(|| run.clone()))
     }
 
+    /// Above [`MAX_HELD_BYTES`], evicts the oldest block of the height with the most bytes, which
+    /// is where abandoned proposals accumulate.
     fn hold_block(&mut self, key: BlockKey, block: HeldBlock) {
         self.blocks.insert(key, block);
-        let mut byte_count: usize = self.blocks.values().map(|it| it.bytes.len()).sum();
-        while byte_count > MAX_HELD_BYTES
-            && let Some((_, evicted)) = self.blocks.pop_last()
-        {
-            byte_count -= evicted.bytes.len();
+        while self.blocks.values().map(|it| it.bytes.len()).sum::<usize>() > MAX_HELD_BYTES {
+            let mut byte_counts = BTreeMap::<u64, usize>::new();
+            for (&(height, _), block) in &self.blocks {
+                *byte_counts.entry(height).or_default() += block.bytes.len();
+            }
+            let ranks = (self.blocks.iter())
+                .map(|(&key, it)| (byte_counts[&key.0], key.0, Reverse(it.held_since), key));
+            if let Some((.., evicted_key)) = ranks.max() {
+                self.blocks.remove(&evicted_key);
+            }
         }
     }
 }
@@ -184,6 +193,7 @@ impl Sender {
             bytes: block.as_bytes().clone(),
             runs: runs.clone(),
             manifest: manifest.clone(),
+            held_since: Instant::now(),
         };
         self.state.lock().hold_block(get_key(block), held);
         let digests = manifest.iter().map(|entry| entry.descriptor.digest());
@@ -245,5 +255,33 @@ impl Client {
             Some(runs) => BlockContent::Manifest { context, runs }.into(),
             None => submission.encode_whole(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn abandoned_proposals_are_evicted_before_later_blocks() {
+        let mut state = State {
+            placement: None,
+            tracker: UploadTracker::new(0),
+            blocks: BTreeMap::new(),
+            open_uploads: BTreeSet::new(),
+        };
+        let (bytes, start) = (Bytes::from(vec![0; MAX_HELD_BYTES / 16]), Instant::now());
+        let heights = [1].into_iter().chain([2; 20]).chain([3]);
+        for (index, height) in heights.enumerate() {
+            let block = HeldBlock {
+                bytes: bytes.clone(),
+                runs: Vec::new(),
+                manifest: Vec::new(),
+                held_since: start + Duration::from_secs(index as u64),
+            };
+            state.hold_block((height, index), block);
+        }
+        let indexes = state.blocks.keys().map(|key| key.1);
+        assert!(indexes.eq([0].into_iter().chain(7..=21)));
     }
 }

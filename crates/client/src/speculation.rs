@@ -2,7 +2,7 @@
 
 use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult};
-use kiroa_types::{Hash, StateVersion};
+use kiroa_types::{Block, Hash, StateVersion};
 use tonic::Response;
 
 use crate::{
@@ -73,8 +73,44 @@ impl Client {
         Ok(result)
     }
 
+    /// Fails unless `block`, if submitted now, can commit only as `version`. A submission does not
+    /// name its parent, so the parent must be committed. With `is_parent_due`, it waits for that commit.
+    async fn check_parent(
+        &self,
+        version: StateVersion,
+        block: &Block,
+        is_parent_due: bool,
+    ) -> Result<(), ClientError> {
+        let height = block.context().height;
+        if height != version.height {
+            let reason = format!("the block has height {height}, but its version is {version}");
+            return Err(ApiError::InvalidRequest(reason).into());
+        }
+        let mut committed = self.wait_for_leader().await?.committed.version;
+        if committed.height + 1 < height && is_parent_due {
+            committed = self.wait_for_result(height - 1).await?.header.version;
+        }
+        let expected_height = committed.height + 1;
+        if height > expected_height {
+            return Err(ApiError::HeightGap {
+                expected_height,
+                height,
+            }
+            .into());
+        }
+        if height == expected_height && committed.derive_child(&block.compute_hash()) != version {
+            return Err(ApiError::UnknownVersion {
+                version,
+                has_final_rival: true,
+            }
+            .into());
+        }
+        Ok(())
+    }
+
     /// Commits a final block whose parent is committed and whose version is `version`. The block
-    /// is sent and executed only if it is not a live proposal.
+    /// is sent and executed only if it is not a live proposal. If it would not have `version` on the
+    /// committed parent, nothing is sent, and the error is `ApiError::UnknownVersion`.
     pub async fn finalize_block(
         &self,
         version: StateVersion,
@@ -82,10 +118,23 @@ impl Client {
     ) -> Result<FinalizedBlock, ClientError> {
         let (result, is_submitted) = match self.finalize_version(version).await {
             Err(ClientError::Api(
-                ApiError::UnknownVersion { .. }
+                cause @ (ApiError::UnknownVersion { .. }
                 | ApiError::BatchUnavailable { .. }
-                | ApiError::RunUnavailable { .. },
-            )) => (self.commit_block(submission).await?, true),
+                | ApiError::RunUnavailable { .. }),
+            )) => {
+                let submission = submission.into();
+                // If the missing content is this block's own, its ancestors are final and complete.
+                let is_parent_due = match cause {
+                    ApiError::RunUnavailable { height, .. } => height == version.height,
+                    ApiError::BatchUnavailable { digest, .. } => (submission.references.iter())
+                        .flatten()
+                        .any(|reference| reference.digest == digest),
+                    _ => false,
+                };
+                self.check_parent(version, &submission.block, is_parent_due)
+                    .await?;
+                (self.commit_block(submission).await?, true)
+            }
             result => (result?, false),
         };
         if result.header.version != version {

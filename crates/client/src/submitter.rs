@@ -239,9 +239,15 @@ impl Submitter {
         self.send_blocks(0, &requests);
         let request_stream = stream::poll_fn(move |context| receiver.poll_recv(context));
         let mut responses = pin!(open_submit_stream(channel, request_stream));
-        let mut successor = pin!(client.wait_for_successor(leader));
+        let mut successor = None;
         while self.is_input_open || !self.pending.is_empty() {
             let pending_count = self.pending.len();
+            // An idle submitter polls no coordinator, so it causes no election.
+            successor.take_if(|_| pending_count == 0);
+            let wait_for_successor = async {
+                let start_polls = || Box::pin(client.wait_for_successor(leader));
+                successor.get_or_insert_with(start_polls).await
+            };
             let is_accepting = self.is_accepting();
             let receive_block = async {
                 if let Some(sender) = client.start_sender().filter(|_| pending_count > 0) {
@@ -264,7 +270,7 @@ impl Submitter {
                     }
                     None => self.is_input_open = false,
                 },
-                cause = &mut successor, if pending_count > 0 => return Err(cause),
+                cause = wait_for_successor, if pending_count > 0 => return Err(cause),
                 () = sleep_until(self.deadline), if pending_count > 0 => {
                     return Err(client.create_timeout_error());
                 }

@@ -1,9 +1,10 @@
 //! `kiroa replay`.
 
+mod files;
+
 use std::{
-    fs::File,
-    io::{self, BufReader, Write},
-    path::{Path, PathBuf},
+    io::{self, Write},
+    path::PathBuf,
     time::Duration,
 };
 
@@ -12,10 +13,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use kiroa_client::Client;
 use kiroa_harness::{
     BlockLine, BlockRecord, LoadArguments, ShareArguments, create_progress_bar, drive_load,
-    read_ahead, run_interruptible,
+    read_ahead, run_blocking, run_interruptible,
 };
-use kiroa_types::{Block, BlockReader, Header};
+use kiroa_types::Block;
 use tokio::time::Instant;
+
+use self::files::{SkippedBlock, Source, check_new_blocks, inspect_files, list_skipped_blocks};
 
 /// Bring a cluster up to date from block files, as fast as it commits.
 ///
@@ -40,103 +43,81 @@ pub(crate) struct Arguments {
     share: ShareArguments,
 }
 
-/// A block file that is not empty.
-struct Source {
-    first_height: u64,
-    byte_count: u64,
-    path: PathBuf,
-}
-
-fn describe_failure(path: &Path) -> String {
-    format!("cannot read the blocks of {}", path.display())
-}
-
-fn inspect_file(path: &Path) -> Result<Option<Source>> {
-    let metadata = path.metadata()?;
-    ensure!(
-        metadata.is_file(),
-        "not a regular file; `kiroa submit` reads pipes"
-    );
-    let first_block = BlockReader::new(BufReader::new(File::open(path)?))?.next();
-    Ok(first_block.transpose()?.map(|block| Source {
-        first_height: block.context().height,
-        byte_count: metadata.len(),
-        path: path.to_owned(),
-    }))
-}
-
-/// Reads this process's share of the blocks above a committed header.
-struct Scanner {
-    committed: Header,
-    share: ShareArguments,
-    /// The lowest height that is neither committed nor in an earlier file.
-    next_height: u64,
-    progress: ProgressBar,
-}
-
-impl Scanner {
-    /// Passes the blocks of `source` to `send_block`, which fails once they are no longer needed.
-    fn scan_file(
-        &mut self,
-        source: &Source,
-        send_block: &dyn Fn(Block) -> Result<()>,
-    ) -> Result<()> {
-        let (start_height, committed_height) = (self.next_height, self.committed.version.height);
-        ensure!(
-            source.first_height <= start_height,
-            "height gap: the file starts at height {}, but no file has height {start_height}",
-            source.first_height
+/// Fails unless the files continue the chain of the cluster, which is at `committed_height`.
+async fn check_chain(
+    client: &Client,
+    sources: Vec<Source>,
+    committed_height: u64,
+) -> Result<Vec<Source>> {
+    let base_height = client.cluster().config.base.version.height;
+    let (skipped_blocks, sources) = run_blocking(move || {
+        let blocks = list_skipped_blocks(&sources, base_height, committed_height)?;
+        Ok((blocks, sources))
+    })
+    .await?;
+    if skipped_blocks.is_empty() && committed_height > 0 {
+        tracing::warn!(
+            "no file has a height from {base_height} to {committed_height}, so nothing shows that the files continue this chain"
         );
-        let mut reader = BlockReader::new(BufReader::new(File::open(&source.path)?))?;
-        let is_selected = |height| {
-            height == committed_height || (height >= start_height && self.share.has_height(height))
-        };
-        let start_position = self.progress.position();
-        while let Some(block) = reader.find_block(is_selected)? {
-            self.progress.set_position(start_position + reader.offset());
-            if block.context().height > committed_height {
-                send_block(block)?;
-                continue;
-            }
-            let (actual, expected) = (block.compute_hash(), self.committed.block_hash);
-            ensure!(
-                actual == expected,
-                "the file belongs to another chain: its block at height {committed_height} is {actual}, but the cluster has {expected}"
-            );
-            self.progress.reset_eta();
-        }
-        self.progress
-            .set_position(start_position + source.byte_count);
-        let end_height = reader.last_height().map_or(0, |it| it.saturating_add(1));
-        self.next_height = start_height.max(end_height);
-        Ok(())
     }
+    for SkippedBlock { height, hash, path } in skipped_blocks {
+        let expected = client.get_result(height).await?.header.block_hash;
+        ensure!(
+            hash == expected,
+            "{} belongs to another chain: its block at height {height} is {hash}, but the cluster has {expected}",
+            path.display()
+        );
+    }
+    run_blocking(move || check_new_blocks(&sources, committed_height).map(|()| sources)).await
+}
+
+/// Passes this process's share of the blocks above `committed_height` to `send_block`, which fails
+/// once they are no longer needed.
+fn read_new_blocks(
+    sources: &[Source],
+    committed_height: u64,
+    share: ShareArguments,
+    progress: &ProgressBar,
+    send_block: &dyn Fn(Block) -> Result<()>,
+) -> Result<()> {
+    let (mut last_height, mut is_skipping) = (committed_height, true);
+    for source in sources {
+        let start_position = progress.position();
+        let is_selected = |height| height > last_height && share.has_height(height);
+        source.visit_blocks(is_selected, |block, offset| {
+            progress.set_position(start_position + offset);
+            if std::mem::take(&mut is_skipping) {
+                progress.reset_eta();
+            }
+            send_block(block)
+        })?;
+        progress.set_position(start_position + source.byte_count);
+        last_height = last_height.max(source.last_height);
+    }
+    Ok(())
 }
 
 async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let share = arguments.share;
     share.check_index()?;
-    let mut sources = Vec::new();
-    for path in &arguments.blocks {
-        sources.extend(inspect_file(path).with_context(|| describe_failure(path))?);
-    }
-    sources.sort_by_key(|source| source.first_height);
+    let sources = run_blocking(move || inspect_files(&arguments.blocks)).await?;
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let committed = client.wait_for_leader().await?.committed;
+    let committed_height = committed.version.height;
+    let sources = check_chain(&client, sources, committed_height).await?;
     let style = ProgressStyle::with_template("{msg:22} {wide_bar} {bytes}/{total_bytes} {eta:>4}")?;
     let byte_count = sources.iter().map(|source| source.byte_count).sum();
     let progress = create_progress_bar("skipping blocks", byte_count).with_style(style);
-    let mut scanner = Scanner {
-        committed,
-        share,
-        next_height: committed.version.height + 1,
-        progress: progress.clone(),
-    };
+    let reader_progress = progress.clone();
     let blocks = read_ahead(move |send_block| {
-        sources.iter().try_for_each(|source| {
-            (scanner.scan_file(source, send_block)).with_context(|| describe_failure(&source.path))
-        })
+        read_new_blocks(
+            &sources,
+            committed_height,
+            share,
+            &reader_progress,
+            send_block,
+        )
     });
     let (started_at, mut header, mut block_count, mut transaction_count) =
         (Instant::now(), committed, 0, 0);

@@ -1,6 +1,8 @@
 //! The client library against a running cluster.
 
-use futures::{StreamExt, TryStreamExt};
+use std::{pin::pin, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, poll};
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{
     ApiError, Client, ClientError, ClientOptions, Commit, Submission, SubmitOptions,
@@ -9,8 +11,9 @@ use kiroa_ledger::RecordId;
 use kiroa_protocol::api::BlockContent;
 use kiroa_types::{Block, BlockContext, Hash, NodeId};
 use serde_json::json;
+use tokio::{net::TcpListener, time::timeout};
 
-use crate::fixture::{Fixture, TIMEOUT, wait_until};
+use crate::fixture::{Fixture, TIMEOUT, run_successfully, wait_until};
 
 const CLUSTER: &str = "--shards 2 --partitions 2";
 
@@ -142,4 +145,100 @@ async fn no_block_commits_after_a_refusal_on_its_stream() {
     let block = Block::from_batches(context, &[] as &[&[u8]]).unwrap();
     let commit = commit_block(&fixture.open_client(), block.into()).await;
     assert_eq!(commit.result.header.version.height, 4);
+}
+
+#[tokio::test]
+async fn result_stream_that_is_not_polled_blocks_no_other_call() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    let client = fixture.open_client();
+    let mut results = pin!(client.stream_results(1));
+    assert!(poll!(results.next()).is_pending());
+    let result = client.commit_block(fixture.vector.blocks[0].clone()).await;
+    assert_eq!(result.unwrap(), results.next().await.unwrap().unwrap());
+}
+
+/// No request ends by the coordinator's timeout, after which a client polls every coordinator.
+const NO_REQUEST_TIMEOUT: &str = "--shards 1 --partitions 1 --set coordinator.request_timeout=10m";
+
+#[tokio::test]
+async fn waiting_result_streams_block_no_other_call() {
+    let fixture = Fixture::start("tiny", NO_REQUEST_TIMEOUT);
+    let client = fixture.open_client();
+    client.wait_until_ready().await.unwrap();
+    let mut calls = pin!(futures::future::join_all(
+        (0..300).map(|_| client.wait_for_result(1))
+    ));
+    let speculate = async {
+        // Each call lets the waiting ones open more streams.
+        for _ in 0..20 {
+            client.wait_until_ready().await.unwrap();
+        }
+        client
+            .speculate_block(fixture.vector.blocks[0].clone(), None)
+            .await
+    };
+    tokio::select! {
+        biased;
+        _ = &mut calls => panic!("no block has committed"),
+        result = speculate => drop(result.unwrap()),
+    }
+}
+
+/// Listens at the address of coordinator 1, which must not be running.
+async fn bind_standby_address(client: &Client) -> TcpListener {
+    let address = client.get_config().nodes[&NodeId::Coordinator(1)].to_string();
+    TcpListener::bind(address).await.unwrap()
+}
+
+/// Waits for more failed polls than can be left over from an earlier call.
+async fn wait_for_polls(standby: &TcpListener) {
+    for _ in 0..10 {
+        timeout(TIMEOUT, standby.accept()).await.unwrap().unwrap();
+    }
+}
+
+/// Asserts that `client` polls `standby` while a call waits for `height`.
+async fn assert_standby_is_polled(client: &Client, standby: &TcpListener, height: u64) {
+    tokio::select! {
+        result = client.wait_for_result(height) => panic!("no poll before {result:?}"),
+        () = wait_for_polls(standby) => {}
+    }
+}
+
+#[tokio::test]
+async fn idle_submitter_lets_other_calls_poll_the_standby() {
+    let mut fixture = Fixture::create("tiny", &format!("{NO_REQUEST_TIMEOUT} --coordinators 2"));
+    let nodes = fixture.list_nodes().into_iter();
+    let nodes = nodes.filter(|&node| node != NodeId::Coordinator(1));
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    let client = fixture.open_client();
+    client.wait_until_ready().await.unwrap();
+    let standby = bind_standby_address(&client).await;
+    // The block stays pending until the submitter polls for a successor.
+    let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
+    let replica = NodeId::State {
+        partition: 0,
+        replica: 0,
+    };
+    fixture.supervisor.pause_node(replica).unwrap();
+    blocks
+        .send(fixture.vector.blocks[0].clone().into())
+        .await
+        .unwrap();
+    wait_for_polls(&standby).await;
+    fixture.supervisor.resume_node(replica).unwrap();
+    commits.recv().await.unwrap().unwrap();
+    assert_standby_is_polled(&client, &standby, 2).await;
+}
+
+#[tokio::test]
+async fn client_polls_a_standby_that_was_added_after_its_start() {
+    let fixture = Fixture::start("tiny", NO_REQUEST_TIMEOUT);
+    let client = fixture.open_client();
+    client.wait_until_ready().await.unwrap();
+    run_successfully(&mut fixture.create_command("cluster add coordinator --host 127.0.0.1"));
+    while client.get_config().list_coordinators().len() == 1 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_standby_is_polled(&client, &bind_standby_address(&client).await, 1).await;
 }

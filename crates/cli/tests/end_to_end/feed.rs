@@ -1,9 +1,9 @@
 //! The change feed of the client library.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt};
-use kiroa_client::{ApiError, BlockChanges, ClientError};
+use futures::{StreamExt, TryStreamExt, future::join_all};
+use kiroa_client::{ApiError, BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
 use kiroa_types::{NodeId, Value};
@@ -73,4 +73,37 @@ async fn feed_reproduces_every_state_while_each_replica_fails_in_turn() {
             Err(ClientError::Api(ApiError::NotRetained { height: 0 }))
         ));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    fixture.submit_prefix(1);
+    let options = ClientOptions {
+        timeout: Duration::from_secs(5),
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&fixture.cluster.directory, options).unwrap();
+    for partition in 0..2 {
+        let node = NodeId::State {
+            partition,
+            replica: 0,
+        };
+        fixture.supervisor.pause_node(node).unwrap();
+    }
+    let read_block = async |height| {
+        Box::pin(client.stream_changes(height))
+            .next()
+            .await
+            .unwrap()
+    };
+    // Each feed starts at a random replica.
+    let (results, refusal) = tokio::join!(join_all((0..20).map(|_| read_block(1))), read_block(0));
+    for result in results {
+        assert_eq!(result.unwrap().header.version.height, 1);
+    }
+    assert!(
+        matches!(refusal, Err(ClientError::Timeout { .. })),
+        "{refusal:?}"
+    );
 }

@@ -289,3 +289,33 @@ async fn standby_commits_a_proposal_of_the_killed_coordinator() {
     assert!(finalized.is_submitted);
     assert_eq!(finalized.result, proposal.expected);
 }
+
+#[tokio::test]
+async fn finalizing_a_block_whose_parent_lost_commits_nothing() {
+    let (fixture, client, genesis) = start_cluster(CLUSTER);
+    let chain = speculate_chain(&fixture, &genesis, 1, 3).await;
+    let rival = Proposal::build(&fixture, &genesis, 2);
+    client.commit_block(rival.block).await.unwrap();
+    let versions = Vec::from_iter(chain.iter().map(|it| it.expected.header.version));
+    let finalize =
+        |index: usize| client.finalize_block(versions[index], chain[index].block.clone());
+    let expected = ApiError::UnknownVersion {
+        version: versions[1],
+        has_final_rival: true,
+    };
+    assert_eq!(get_refusal(finalize(1).await), expected);
+    let expected = ApiError::HeightGap {
+        expected_height: 2,
+        height: 3,
+    };
+    assert_eq!(get_refusal(finalize(2).await), expected);
+    let other_height = client.finalize_block(versions[2], chain[1].block.clone());
+    assert!(matches!(
+        get_refusal(other_height.await),
+        ApiError::InvalidRequest(_)
+    ));
+    // Height 2 is still free.
+    let successor = Proposal::build(&fixture, &rival.state, 2);
+    let finalized = client.finalize_block(successor.expected.header.version, successor.block);
+    assert_eq!(finalized.await.unwrap().result, successor.expected);
+}

@@ -12,7 +12,7 @@ use std::{
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{ApiError, Client, ClientOptions, Commit, SubmitOptions};
 use kiroa_protocol::api::{BlockContent, ManifestRun};
-use kiroa_types::{Block, BlockReader, NodeId, RunCutter};
+use kiroa_types::{Block, BlockContext, BlockReader, NodeId, RunCutter};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -241,6 +241,39 @@ fn replay_names_a_gap_a_truncated_file_and_another_chain() {
         assert_refused(&mut create_replay(&fixture, arguments, files), cause);
     }
     fixture.assert_height(2);
+}
+
+#[test]
+fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    fixture.submit_prefix(3);
+    let blocks = &fixture.vector.blocks;
+    let other_blocks = Vec::from_iter(blocks.iter().map(|block| {
+        let context = BlockContext {
+            fee_recipient: [7; 32],
+            ..*block.context()
+        };
+        Block::from_batches(context, &Vec::from_iter(block.iter_batches())).unwrap()
+    }));
+    let (other_chain, different_chains) = ("belongs to another chain", "different chains");
+    for (files, cause) in [
+        (vec![&other_blocks[..2]], other_chain),
+        (vec![&other_blocks[..2], &other_blocks[3..]], other_chain),
+        (vec![&blocks[..], &other_blocks[1..]], other_chain),
+        (vec![&other_blocks[3..7], &blocks[6..]], different_chains),
+        (
+            vec![&blocks[..], &blocks[4..5], &other_blocks[6..7]],
+            different_chains,
+        ),
+    ] {
+        let files = Vec::from_iter(files.into_iter().map(encode_block_file));
+        let files = Vec::from_iter(files.iter().map(Vec::as_slice));
+        assert_refused(&mut create_replay(&fixture, "", &files), cause);
+        fixture.assert_height(3);
+    }
+    let files = [&blocks[..2], &blocks[3..]].map(encode_block_file);
+    run_successfully(&mut create_replay(&fixture, "", &[&files[0], &files[1]]));
+    fixture.assert_height(blocks.len());
 }
 
 /// Leaves the state of a submitter that died between the manifest of `height` and its uploads.
