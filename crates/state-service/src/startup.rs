@@ -10,6 +10,9 @@ use kiroa_types::GenesisSource;
 
 use crate::error::{ReplicaError, Result};
 
+// A start that is refused for a damaged header changes no file, because recovery has checked it.
+const _: () = assert!(RECENT_HEADER_COUNT as u64 <= kiroa_storage::REQUIRED_HEADER_COUNT);
+
 /// A replica's data directory and what is needed to open it.
 pub struct ReplicaDisk {
     /// The directory.
@@ -81,7 +84,7 @@ impl Loader {
     /// Opens the directory. If it is damaged and the partition has peers, moves its files aside.
     pub(crate) fn load_directory(&self, genesis: Option<&dyn GenesisSource>) -> Result<Loaded> {
         let loaded = match self.open_directory(genesis) {
-            Err(error) if error.is_damage() && self.has_peers => {
+            Err(error) if error.is_unreadable() && self.has_peers => {
                 tracing::error!(%error, "moving the damaged files aside to copy a peer's state");
                 kiroa_storage::quarantine_damaged_files(self.disk.clone())?;
                 self.open_directory(genesis)?

@@ -81,6 +81,14 @@ impl Directory {
         self.open_or_create(name, false)
     }
 
+    /// Opens `name`; `None` if it is missing.
+    pub(crate) fn find_file(&self, name: &str) -> Result<Option<NamedFile>> {
+        match self.open_file(name) {
+            Err(error) if error.is_damage() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Opens `name`, creating it if necessary. Existing contents are kept.
     pub(crate) fn create_file(&self, name: &str) -> Result<NamedFile> {
         self.open_or_create(name, true)
@@ -102,9 +110,14 @@ impl Directory {
         result.map_err(|cause| convert_error("rename", self.format_path(from), cause))
     }
 
+    /// Removes the file `name`, if it exists.
     pub(crate) fn remove_file(&self, name: &str) -> Result<()> {
-        let result = self.disk.remove_file(&self.qualify_name(name));
-        result.map_err(|cause| convert_error("remove", self.format_path(name), cause))
+        match self.disk.remove_file(&self.qualify_name(name)) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                Err(convert_error("remove", self.format_path(name), cause))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Durably removes the files whose name `is_selected` accepts.
@@ -176,6 +189,10 @@ impl NamedFile {
 
     pub(crate) fn evict_cache(&self) -> Result<()> {
         self.convert("evict", self.file.evict_cache())
+    }
+
+    pub(crate) fn sync_write_time(&self) -> Result<()> {
+        self.convert("sync", self.file.sync_write_time())
     }
 
     pub(crate) fn get_age(&self) -> Result<Duration> {

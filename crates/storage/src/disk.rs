@@ -58,6 +58,11 @@ pub trait DiskFile: Send + Sync {
         Ok(())
     }
 
+    /// Makes the time of the last write durable, which [`Self::sync_data`] does not.
+    fn sync_write_time(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Returns the time since the last write; zero on a disk without a clock.
     fn get_age(&self) -> io::Result<Duration> {
         Ok(Duration::ZERO)

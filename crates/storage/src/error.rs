@@ -81,13 +81,14 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    /// Returns whether the replica can continue by quarantining its files and copying a peer's state.
+    /// Returns whether stored data is missing or corrupt.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. })
     }
 
-    /// Returns whether stored data is damaged, or the device failed to read it.
-    pub(crate) fn is_unreadable(&self) -> bool {
+    /// Returns whether stored data is damaged, or the device failed to read it. The replica can
+    /// then continue by quarantining its files and copying a peer's state.
+    pub fn is_unreadable(&self) -> bool {
         self.is_damage()
             || matches!(
                 self,

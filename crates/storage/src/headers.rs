@@ -72,6 +72,13 @@ impl HeaderFile {
         Ok(())
     }
 
+    /// Reads the header in the first slot, whatever its height.
+    pub(crate) fn read_first_header(&self) -> Result<CommittedHeader> {
+        let file = self.directory.open_file(HEADER_FILE_NAME)?;
+        decode_slot(&file.read_range(0, SLOT_BYTES as u64)?)
+            .ok_or_else(|| file.report_damage("the first header is invalid"))
+    }
+
     /// Reads the written headers at `heights`.
     pub(crate) fn read_headers(&self, heights: Range<u64>) -> Result<Vec<CommittedHeader>> {
         self.read_slots(heights)?.into_iter().collect()
@@ -86,18 +93,35 @@ impl HeaderFile {
         let file_length = file.get_length()?;
         let [start, end] =
             [heights.start, heights.end].map(|height| self.compute_offset(height).min(file_length));
-        let bytes = file.read_range(start, end - start)?;
-        let mut slots = bytes.chunks_exact(SLOT_BYTES);
-        let decode_slot = |height| {
-            (slots.next().and_then(strip_checksum))
-                .and_then(|body| postcard::from_bytes::<CommittedHeader>(body).ok())
+        let parse_slot = |height, slot: Option<&[u8]>| {
+            (slot.and_then(decode_slot))
                 .filter(|header| header.get_height() == height)
                 .ok_or_else(|| {
                     file.report_damage(format!("the header of height {height} is invalid"))
                 })
         };
-        Ok(heights.map(decode_slot).collect())
+        match file.read_range(start, end - start) {
+            Ok(bytes) => {
+                let mut slots = bytes.chunks_exact(SLOT_BYTES);
+                Ok(heights
+                    .map(|height| parse_slot(height, slots.next()))
+                    .collect())
+            }
+            // One unreadable sector fails the whole read.
+            Err(error) if error.is_unreadable() => {
+                let read_slot = |height| {
+                    let slot = file.read_range(self.compute_offset(height), SLOT_BYTES as u64)?;
+                    parse_slot(height, Some(&slot))
+                };
+                Ok(heights.map(read_slot).collect())
+            }
+            Err(error) => Err(error),
+        }
     }
+}
+
+fn decode_slot(slot: &[u8]) -> Option<CommittedHeader> {
+    postcard::from_bytes(strip_checksum(slot)?).ok()
 }
 
 fn encode_slot(header: &CommittedHeader) -> Vec<u8> {

@@ -22,7 +22,7 @@ pub struct Identity {
 }
 
 /// The version of the data directories that this build writes.
-pub const DIRECTORY_VERSION: u32 = 2;
+pub const DIRECTORY_VERSION: u32 = 3;
 
 impl SealedFile for Identity {
     const NAME: &'static str = "identity";

@@ -14,6 +14,7 @@ mod identity;
 mod log;
 mod manifest;
 mod options;
+mod ownership;
 mod recovery;
 mod replacement;
 mod sealed;
@@ -30,7 +31,7 @@ pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
 pub use identity::{DIRECTORY_VERSION, Identity};
 pub use log::{BlockRecord, LogEntry};
 pub use options::Options;
-pub use recovery::{RECOVERED_HEADER_COUNT, Recovered, UncommittedBlock};
+pub use recovery::{RECOVERED_HEADER_COUNT, REQUIRED_HEADER_COUNT, Recovered, UncommittedBlock};
 pub use shutdown::ShutdownToken;
 pub use snapshot::{
     BASE_SNAPSHOT_NAME, Export, ExportLayout, ExportTarget, LogTail, PieceSource, Progress,

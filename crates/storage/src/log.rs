@@ -12,8 +12,8 @@ mod writer;
 pub use entry::{BlockRecord, LogEntry};
 pub(crate) use index::{BlockLocation, LogIndex};
 pub(crate) use scan::scan_log;
-pub(crate) use scrub::{LogCheck, check_sectors};
-pub(crate) use writer::LogWriter;
+pub(crate) use scrub::{LogCheck, check_sectors, check_spare_sectors};
+pub(crate) use writer::{LogWriter, Spare};
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::{directory::Directory, error::Result};
 
 const SEGMENT_PREFIX: &str = "log-";
 
-fn format_segment_name(position: u64) -> String {
+pub(crate) fn format_segment_name(position: u64) -> String {
     format!("{SEGMENT_PREFIX}{position:016x}")
 }
 
@@ -51,10 +51,8 @@ pub(crate) fn find_first_recent_segment(
         return Ok(u64::MAX);
     }
     for segment in list_segments(directory, log_start)? {
-        if directory
-            .open_file(&format_segment_name(segment))?
-            .get_age()?
-            < duration
+        if let Some(file) = directory.find_file(&format_segment_name(segment))?
+            && file.get_age()? < duration
         {
             return Ok(segment);
         }

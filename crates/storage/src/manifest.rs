@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{checkpoint::Checkpoint, sealed::SealedFile};
+use crate::{Identity, checkpoint::Checkpoint, sealed::SealedFile};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -19,9 +19,20 @@ pub(crate) struct Manifest {
     pub(crate) log_synced_end: u64,
     pub(crate) promised_epoch: u64,
     pub(crate) log_epoch: u64,
+    /// The identity under which the state was written. Version 1 has none.
+    pub(crate) owner: Option<Identity>,
 }
 
 impl SealedFile for Manifest {
     const NAME: &'static str = "manifest";
     const MAGIC: &'static [u8; 8] = b"KIROAMAN";
+    const VERSION: u32 = 2;
+
+    fn decode_body(version: u32, body: &[u8]) -> postcard::Result<Self> {
+        const ABSENT_OWNER: &[u8] = &[0];
+        match version {
+            1 => postcard::from_bytes(&[body, ABSENT_OWNER].concat()),
+            _ => postcard::from_bytes(body),
+        }
+    }
 }

@@ -21,6 +21,9 @@ use crate::{
 /// Maximum length of [`Recovered::recent_headers`].
 pub const RECOVERED_HEADER_COUNT: u64 = 64;
 
+/// Number of headers, up to the committed one, without which a state does not open.
+pub const REQUIRED_HEADER_COUNT: u64 = 2 * kiroa_types::limits::MAX_LIVE_SESSIONS as u64;
+
 /// Size of the blocks that are replayed between two joins of the threads. Parsing expands them
 /// about sevenfold. See `journal/log-format.md`.
 const REPLAY_BATCH_BYTES: usize = 8 << 20;
@@ -73,13 +76,15 @@ pub(crate) fn recover(
         .filter(|&end| end > base_height && manifest.checkpoint.has_all_segments())
         .ok_or_else(|| directory.report_damage("the manifest lacks headers or segments"))?;
     let header_file = HeaderFile::new(directory, base_height);
-    let first_height = header_end
-        .saturating_sub(RECOVERED_HEADER_COUNT)
-        .max(base_height);
-    let mut recent_headers = header_file.read_headers(first_height..header_end)?;
-    let last_filed_header = recent_headers[recent_headers.len() - 1];
+    let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
     let (index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+    let committed = index.get_committed();
+    let first_height = (committed.get_height())
+        .saturating_sub(REQUIRED_HEADER_COUNT - 1)
+        .clamp(base_height, header_end - 1);
+    let required_headers = header_file.read_headers(first_height..header_end)?;
 
+    let mut recent_headers = required_headers.clone();
     recent_headers.extend(index.get_headers().iter().skip(1));
     recent_headers.drain(
         ..recent_headers
@@ -87,7 +92,6 @@ pub(crate) fn recover(
             .saturating_sub(RECOVERED_HEADER_COUNT as usize),
     );
 
-    let committed = index.get_committed();
     let store = match loaded_store {
         Some(store) => store,
         None => load_store(context, &manifest.checkpoint, &index)?,
@@ -109,7 +113,14 @@ pub(crate) fn recover(
     let shutdown_tokens = read_shutdown_tokens(directory, index.end)?;
     let writer = tail.repair(directory, options)?;
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
-    let storage = Storage::new(context.clone(), manifest, header_file, writer, index);
+    let storage = Storage::new(
+        context.clone(),
+        manifest,
+        header_file,
+        writer,
+        index,
+        required_headers,
+    );
     Ok(Recovered {
         storage: storage.into(),
         store: store.into(),

@@ -32,9 +32,14 @@ pub(crate) fn remove_replacement(directory: &Directory) -> Result<()> {
 /// Returns the replacement's manifest; `None` if it is absent or damaged.
 fn read_manifest(replacement: &Directory) -> Result<Option<Manifest>> {
     match Manifest::read_from(replacement) {
-        Err(error) if error.is_damage() => Ok(None),
+        Err(error) if error.is_unreadable() => Ok(None),
         result => result,
     }
+}
+
+/// As [`read_manifest`], for the replacement beside the state in `directory`.
+pub(crate) fn read_replacement_manifest(directory: &Directory) -> Result<Option<Manifest>> {
+    read_manifest(&directory.with_prefix(REPLACEMENT_PREFIX))
 }
 
 /// Moves a complete replacement into the position of the old state, and returns its manifest. It
@@ -70,7 +75,7 @@ impl Storage {
         };
         let manifest = read_manifest(&context.directory)?.unwrap_or_default();
         match TransferReceiver::resume(context.clone(), manifest) {
-            Err(error) if error.is_damage() => {
+            Err(error) if error.is_unreadable() => {
                 self.discard_replacement()?;
                 TransferReceiver::resume(context, Manifest::default())
             }

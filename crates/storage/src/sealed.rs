@@ -40,13 +40,22 @@ pub(crate) fn unseal_value<T: DeserializeOwned>(
     bytes: &[u8],
     file: &NamedFile,
 ) -> Result<T> {
+    let (_, body) = unseal_body(magic, max_version, bytes, file)?;
+    postcard::from_bytes(body).map_err(|error| file.report_damage(error))
+}
+
+/// Returns the version and the encoded value in the result of [`seal_value`].
+fn unseal_body<'a>(
+    magic: &[u8; 8],
+    max_version: u32,
+    bytes: &'a [u8],
+    file: &NamedFile,
+) -> Result<(u32, &'a [u8])> {
     let (version, body) = strip_checksum(bytes)
         .and_then(|rest| rest.strip_prefix(magic)?.split_first_chunk())
         .ok_or_else(|| file.report_damage("wrong checksum or magic number"))?;
     match u32::from_le_bytes(*version) {
-        found if (1..=max_version).contains(&found) => {
-            postcard::from_bytes(body).map_err(|error| file.report_damage(error))
-        }
+        found if (1..=max_version).contains(&found) => Ok((found, body)),
         found => Err(StorageError::UnsupportedVersion {
             path: file.get_path(),
             expected: max_version,
@@ -59,6 +68,11 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
     const NAME: &'static str;
     const MAGIC: &'static [u8; 8];
     const VERSION: u32 = 1;
+
+    /// Decodes the `body` of a file of any version up to [`Self::VERSION`].
+    fn decode_body(_version: u32, body: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(body)
+    }
 
     /// Durably replaces the file. After a crash it is either the old or the new one.
     fn write_to(&self, directory: &Directory) -> Result<()> {
@@ -87,6 +101,9 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
             return Ok(None);
         }
         let file = directory.open_file(Self::NAME)?;
-        unseal_value(Self::MAGIC, Self::VERSION, &file.read_all()?, &file).map(Some)
+        let bytes = file.read_all()?;
+        let (version, body) = unseal_body(Self::MAGIC, Self::VERSION, &bytes, &file)?;
+        let value = Self::decode_body(version, body).map_err(|error| file.report_damage(error))?;
+        Ok(Some(value))
     }
 }

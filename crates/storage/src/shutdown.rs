@@ -27,7 +27,7 @@ pub(crate) fn read_shutdown_tokens(
 ) -> Result<Vec<ShutdownToken>> {
     match ShutdownRecord::read_from(directory) {
         Ok(Some(record)) if record.log_end <= log_end => Ok(record.tokens),
-        Err(error) if !error.is_damage() => Err(error),
+        Err(error) if !error.is_unreadable() => Err(error),
         _ => Ok(Vec::new()),
     }
 }

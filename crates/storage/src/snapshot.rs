@@ -10,6 +10,7 @@ use std::{
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use kiroa_trie::{Layout, Store, StoreBuilder, decode_records, fold_roots, fold_subtree_roots};
@@ -71,6 +72,9 @@ pub enum SnapshotError {
         /// The file's partition count.
         count: usize,
     },
+    /// A node was given a file with the records of other partitions, but not the whole state.
+    #[error("{BASE_SNAPSHOT_NAME} holds records of another partition, and is no whole snapshot")]
+    ForeignRecords,
     /// The requested height is above the cluster's.
     #[error("height {height} is above the committed height {committed_height}")]
     NotCommitted {
@@ -96,6 +100,8 @@ pub enum SnapshotError {
 pub struct Snapshot {
     /// In key order, with equal metadata; never empty.
     files: Vec<SnapshotFile>,
+    /// The result of [`Self::compute_range_roots`].
+    range_roots: OnceLock<Vec<SubtreeRoot>>,
 }
 
 fn wrap_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StorageError {
@@ -147,7 +153,7 @@ impl Snapshot {
     pub fn open(path: &Path) -> Result<Self> {
         if !fs::metadata(path).map_err(wrap_io("open", path))?.is_dir() {
             let files = vec![SnapshotFile::open(path)?];
-            return Ok(Self { files });
+            return Ok(Self::from_files(files));
         }
         let mut files: Vec<SnapshotFile> = Vec::new();
         for partition in 0..MAX_PARTITIONS as u16 {
@@ -174,12 +180,16 @@ impl Snapshot {
             let cause = io::Error::other("it has no file partition-N.snapshot");
             return Err(wrap_io("open", path)(cause));
         }
-        Ok(Self { files })
+        Ok(Self::from_files(files))
+    }
+
+    fn from_files(files: Vec<SnapshotFile>) -> Self {
+        let range_roots = OnceLock::new();
+        Self { files, range_roots }
     }
 
     pub(crate) fn read_index(file: NamedFile) -> Result<Self> {
-        let files = vec![SnapshotFile::read_index(file)?];
-        Ok(Self { files })
+        Ok(Self::from_files(vec![SnapshotFile::read_index(file)?]))
     }
 
     fn get_metadata(&self) -> &Metadata {
@@ -264,7 +274,7 @@ impl Snapshot {
             file,
         ) = (self.get_metadata(), &self.files[0]);
         if partition_roots.is_empty() {
-            return Ok(self.load_partition(layout)?);
+            return self.load_unlisted_partition(layout);
         }
         let (partition, count) = (file.index.partition, partition_roots.len());
         if (file.partitioning, partition) != (layout.partitioning(), layout.partition()) {
@@ -274,6 +284,28 @@ impl Snapshot {
         roots[usize::from(partition)] =
             (store.compute_root(header.version)).map_err(StorageError::from)?;
         check_root(header, &roots).map(|()| store)
+    }
+
+    /// As [`Self::load_base_partition`], for a file that lists no roots: a whole snapshot, or one
+    /// partition's file from the import of an earlier release. Only the coordinator can check the
+    /// root of the latter.
+    fn load_unlisted_partition(&self, layout: Layout) -> Result<Store, SnapshotError> {
+        let header = self.get_header();
+        let own_chunks =
+            self.iter_chunks(list_key_bytes(layout.partitioning(), layout.partition()));
+        if own_chunks.count() < self.files[0].index.chunks.len() {
+            self.verify(&header, &|_, _, _| {})
+                .map_err(|error| match error {
+                    SnapshotError::WrongRoot { .. } => SnapshotError::ForeignRecords,
+                    error => error,
+                })?;
+        }
+        let store = self.load_partition(layout)?;
+        if layout.partitioning().partition_count() == 1 {
+            let root = store.compute_root(header.version);
+            check_root(&header, &[root.map_err(StorageError::from)?])?;
+        }
+        Ok(store)
     }
 
     /// Checks that the snapshot has the `trusted` header and that its records have that header's
@@ -295,6 +327,16 @@ impl Snapshot {
                 });
             }
         }
+        let roots = self.compute_partition_roots(self.get_partitioning(), report_progress)?;
+        check_root(&header, &roots)
+    }
+
+    /// Returns the root of each 256th of the state that the files cover. It hashes only once.
+    fn compute_range_roots(&self, report_progress: &Progress<'_>) -> Result<&[SubtreeRoot]> {
+        if let Some(range_roots) = self.range_roots.get() {
+            return Ok(range_roots);
+        }
+        let header = self.get_header();
         let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
         let compute_root = |&partition: &u16| -> Result<_> {
             let store = self.load_partition(Layout::new(partitioning, partition, 1)?)?;
@@ -318,20 +360,39 @@ impl Snapshot {
                 key_bytes.len() as u64,
             );
         }
-        let mut roots = self.get_metadata().partition_roots.clone();
-        roots.resize(
-            self.get_partitioning().partition_count().into(),
-            SubtreeRoot::Empty,
-        );
-        let file_roots = range_roots.chunks(range_roots.len() / self.files.len());
-        for (file, file_roots) in self.files.iter().zip(file_roots) {
-            roots[usize::from(file.index.partition)] =
-                fold_subtree_roots(file_roots).expect("a file covers a power of two of the ranges");
-        }
-        check_root(&header, &roots)
+        Ok(self.range_roots.get_or_init(|| range_roots))
     }
 
-    /// Writes a new snapshot file at `path` with only the records of `partition`.
+    /// Returns the root of each partition of `partitioning`: computed from its records, or as
+    /// listed if its file is missing.
+    fn compute_partition_roots(
+        &self,
+        partitioning: Partitioning,
+        report_progress: &Progress<'_>,
+    ) -> Result<Vec<SubtreeRoot>> {
+        let missing_partitions = self.list_missing_partitions();
+        assert!(
+            missing_partitions.is_empty() || partitioning == self.get_partitioning(),
+            "a snapshot with missing partitions {missing_partitions:?} keeps its partitioning"
+        );
+        let range_count = list_key_bytes(partitioning, 0).len();
+        let mut range_roots = self
+            .compute_range_roots(report_progress)?
+            .chunks(range_count);
+        let compute_root = |partition: u16| match missing_partitions.contains(&partition) {
+            true => self.get_metadata().partition_roots[usize::from(partition)],
+            false => (range_roots.next())
+                .and_then(|roots| fold_subtree_roots(roots).ok())
+                .expect("the files cover a power of two of the ranges for each other partition"),
+        };
+        Ok((0..partitioning.partition_count())
+            .map(compute_root)
+            .collect())
+    }
+
+    /// Writes a new snapshot file at `path` with only the records of `partition`, and with the root
+    /// of every partition. If partitions are [missing](Self::list_missing_partitions),
+    /// `partitioning` must be the snapshot's.
     pub fn write_partition(
         &self,
         partitioning: Partitioning,
@@ -342,10 +403,14 @@ impl Snapshot {
         for (file, chunk) in self.iter_chunks(list_key_bytes(partitioning, partition)) {
             writer.append_records(&file.read_chunk(chunk)?)?;
         }
+        let partition_roots = match partitioning.partition_count() {
+            1 => Vec::new(),
+            _ => self.compute_partition_roots(partitioning, &|_, _, _| {})?,
+        };
         let metadata = Metadata {
-            partition_roots: Vec::new(),
+            partition_roots,
             ..self.get_metadata().clone()
         };
-        Ok(writer.finish(metadata, 0)?)
+        Ok(writer.finish(metadata, partition)?)
     }
 }

@@ -14,6 +14,7 @@ use crate::{
     headers::{HEADER_FILE_NAME, HeaderFile},
     log::{LogWriter, parse_segment_name},
     manifest::Manifest,
+    ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
     replacement::{install_complete_replacement, remove_replacement},
     sealed::SealedFile,
@@ -22,7 +23,7 @@ use crate::{
 };
 
 /// An empty file that permits one load of the base state.
-const MARKER_NAME: &str = "bootstrap";
+pub(crate) const MARKER_NAME: &str = "bootstrap";
 const QUARANTINE_PREFIX: &str = "damaged.";
 /// No log shares the disk during a bootstrap, so its writes are large.
 const BOOTSTRAP_STEP_BYTES: usize = 64 << 20;
@@ -58,11 +59,7 @@ fn report_bootstrap_error(directory: &Directory, reason: impl ToString) -> Stora
 fn claim_directory(directory: &Directory, identity: &Identity) -> Result<()> {
     identity.create_layout(1)?;
     match Identity::read_from(directory)? {
-        Some(stored) => {
-            identity.check_against(&stored, directory)?;
-            // An earlier release then refuses the directory. It would take new log frames for damage.
-            identity.upgrade_in(directory)
-        }
+        Some(stored) => identity.check_against(&stored, directory),
         None if directory
             .list_files()?
             .iter()
@@ -120,30 +117,58 @@ pub fn open(
         options: *options,
     };
     let directory = &context.directory;
-    claim_directory(directory, identity)?;
+    let has_marker = directory.contains_file(MARKER_NAME)?;
+    claim_directory(directory, identity).map_err(|error| match has_marker {
+        true if error.is_unreadable() => {
+            report_bootstrap_error(directory, format!("{error}; install the host bundle again"))
+        }
+        _ => error,
+    })?;
+    // Beside a marker, only files with this identity may be quarantined or called foreign.
+    let convert_error = |error: StorageError| match error {
+        StorageError::Foreign { .. } if has_marker => report_marker_conflict(directory, error),
+        _ if has_marker && error.is_unreadable() => report_marker_conflict(directory, error),
+        _ => error,
+    };
+    check_ownership(&context, has_marker).map_err(convert_error)?;
     // A killed process can leave renames unsynced, which must not be undone once relied on.
     directory.sync_entries()?;
     install_complete_replacement(directory)?;
-    let names = directory.list_files()?;
-    let has_marker = names.iter().any(|name| name == MARKER_NAME);
-    let (manifest, store) = match Manifest::read_from(directory)? {
+    let (mut manifest, store) = match Manifest::read_from(directory)? {
         Some(manifest) => (manifest, None),
         None if has_marker => {
             let (manifest, store) = write_base_state(&context, genesis)?;
             (manifest, Some(store))
         }
-        None if names.iter().any(|name| is_data_file(name)) => {
+        None if directory
+            .list_files()?
+            .iter()
+            .any(|name| is_data_file(name)) =>
+        {
             return Err(directory.report_damage("the manifest is missing"));
         }
         None => (Manifest::default(), None),
     };
+    let is_owner_missing = manifest.owner.replace(*identity).is_none();
+    let recovered = (manifest.is_complete)
+        .then(|| recover(&context, manifest.clone(), store))
+        .transpose()
+        .map_err(|error| match is_owner_missing {
+            true => convert_error(error),
+            false => error,
+        })?;
+    // An earlier release then refuses the directory. It would take new log frames for damage.
+    identity.upgrade_in(directory)?;
+    if is_owner_missing && directory.contains_file(Manifest::NAME)? {
+        manifest.write_to(directory)?;
+    }
     if has_marker {
         directory.remove_files(|name| name == BASE_SNAPSHOT_NAME)?;
         directory.remove_files(|name| name == MARKER_NAME)?;
     }
-    Ok(match manifest.is_complete {
-        true => Opened::Recovered(recover(&context, manifest, store)?.into()),
-        false => {
+    Ok(match recovered {
+        Some(recovered) => Opened::Recovered(recovered.into()),
+        None => {
             remove_replacement(directory)?;
             Opened::Empty(TransferReceiver::resume(context, manifest)?.into())
         }
@@ -163,7 +188,17 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
         layout.map(|layout| layout.with_records_per_bucket(options.records_per_bucket))
     };
     if directory.contains_file(BASE_SNAPSHOT_NAME)? {
-        let snapshot = Snapshot::read_index(directory.open_file(BASE_SNAPSHOT_NAME)?)?;
+        // Damage must not lead to a quarantine: every replica may have the same bad copy.
+        let convert_error = |error| match error {
+            SnapshotError::Storage(error) if !error.is_unreadable() => error,
+            error => report_bootstrap_error(
+                directory,
+                format!("{error}; replace {BASE_SNAPSHOT_NAME} with this partition's file"),
+            ),
+        };
+        let snapshot = (directory.open_file(BASE_SNAPSHOT_NAME))
+            .and_then(Snapshot::read_index)
+            .map_err(|error| convert_error(error.into()))?;
         if snapshot.get_header() != identity.base {
             let reason = format!(
                 "{BASE_SNAPSHOT_NAME} is not of version {}",
@@ -172,10 +207,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
             return Err(report_bootstrap_error(directory, reason));
         }
         let result = snapshot.load_base_partition(create_layout(snapshot.count_records())?);
-        return result.map_err(|error| match error {
-            SnapshotError::Storage(error) => error,
-            error => report_bootstrap_error(directory, error),
-        });
+        return result.map_err(convert_error);
     }
     let genesis =
         genesis.ok_or_else(|| report_bootstrap_error(directory, "no genesis is given"))?;
@@ -225,6 +257,7 @@ fn write_base_state(
         is_complete: true,
         checkpoint,
         header_count: 1,
+        owner: Some(*identity),
         ..Manifest::default()
     };
     manifest.write_to(directory)?;

@@ -19,12 +19,12 @@ pub use scrub::ScrubCursor;
 
 use crate::{
     BlockRecord, CheckpointProgress, CommittedHeader, Identity, LogEntry, MAX_HEADER_RANGE,
-    Options, StorageError, TransferPiece,
+    Options, REQUIRED_HEADER_COUNT, StorageError, TransferPiece,
     checkpoint::{Checkpoint, export_segments},
     directory::Directory,
     error::Result,
     headers::HeaderFile,
-    log::{self, LogIndex, LogWriter, parse_segment_name},
+    log::{self, LogIndex, LogWriter, Spare, parse_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
     transfer::FragmentCache,
@@ -70,6 +70,8 @@ pub struct Storage {
 struct Checkpoints {
     manifest: Manifest,
     unfinished: Option<Checkpoint>,
+    /// The last headers of the header file, which include all that the next start needs.
+    required_headers: Vec<CommittedHeader>,
 }
 
 impl std::fmt::Debug for Storage {
@@ -92,6 +94,7 @@ impl Storage {
         header_file: HeaderFile,
         writer: LogWriter,
         index: LogIndex,
+        required_headers: Vec<CommittedHeader>,
     ) -> Self {
         let due_position = compute_due_position(&manifest.checkpoint, &context.options);
         Self {
@@ -102,6 +105,7 @@ impl Storage {
             checkpoints: Mutex::new(Checkpoints {
                 manifest,
                 unfinished: None,
+                required_headers,
             }),
             writer: writer.into(),
             index: index.into(),
@@ -271,8 +275,11 @@ impl Storage {
             if checkpoint.get_height_bounds().1 > self.get_committed().get_height() {
                 return Ok(CheckpointProgress::AwaitingHeader);
             }
-            checkpoints.manifest =
-                self.complete_checkpoint(checkpoint.clone(), checkpoints.manifest.log_start)?;
+            checkpoints.manifest = self.complete_checkpoint(
+                checkpoint.clone(),
+                checkpoints.manifest.log_start,
+                &mut checkpoints.required_headers,
+            )?;
             checkpoints.unfinished = None;
             Ok(CheckpointProgress::Completed)
         })
@@ -332,6 +339,7 @@ impl Storage {
             log_synced_end: writer.get_end(),
             promised_epoch: index.promised_epoch,
             log_epoch: index.log_epoch,
+            owner: Some(self.context.identity),
         };
         Ok((
             manifest,
@@ -339,7 +347,12 @@ impl Storage {
         ))
     }
 
-    fn complete_checkpoint(&self, checkpoint: Checkpoint, log_start: u64) -> Result<Manifest> {
+    fn complete_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        log_start: u64,
+        required_headers: &mut Vec<CommittedHeader>,
+    ) -> Result<Manifest> {
         let Context {
             directory, options, ..
         } = &self.context;
@@ -349,6 +362,9 @@ impl Storage {
         directory.sync_entries()?;
         manifest.write_to(directory)?;
 
+        let max_count = REQUIRED_HEADER_COUNT as usize;
+        required_headers.extend(&headers[headers.len().saturating_sub(max_count)..]);
+        required_headers.drain(..required_headers.len().saturating_sub(max_count));
         let filed_height = self.context.get_base_height() + manifest.header_count - 1;
         self.index
             .write()
@@ -364,7 +380,11 @@ impl Storage {
                 parse_segment_name(name).is_some_and(|position| position < manifest.log_start)
             })?;
         }
-        let excess_names = self.writer.lock().release_segments(manifest.log_start);
+        let released = self.writer.lock().release_segments(manifest.log_start);
+        let spares = (released.into_iter())
+            .filter_map(|positions| Spare::prepare_file(directory, options, positions).transpose())
+            .collect::<Result<_>>()?;
+        let excess_names = self.writer.lock().add_spares(spares);
         excess_names
             .iter()
             .try_for_each(|name| directory.remove_file(name))?;

@@ -209,6 +209,103 @@ fn get_fixture_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/snapshot-v2.bin")
 }
 
+/// Returns the file of one partition as the import of an earlier release wrote it.
+fn remove_partition_roots(bytes: &[u8]) -> Vec<u8> {
+    let (content, index_offset) = bytes.split_last_chunk().unwrap();
+    let (records, index) = content.split_at(u64::from_le_bytes(*index_offset) as usize);
+    let ((header, runtime, _, _), chunks) =
+        postcard::take_from_bytes::<(Header, Option<String>, Vec<SubtreeRoot>, u16)>(
+            &index[12..index.len() - 4],
+        )
+        .unwrap();
+    let metadata = (header, runtime, Vec::<SubtreeRoot>::new(), 0u16);
+    let index = [
+        &index[..12],
+        &postcard::to_stdvec(&metadata).unwrap(),
+        chunks,
+    ]
+    .concat();
+    let checksum = crc32fast::hash(&index).to_le_bytes();
+    [records, &index, &checksum, index_offset].concat()
+}
+
+/// Opens a marked directory whose base snapshot has `bytes`, and returns its root. A refusal must
+/// not be damage, and must change nothing.
+fn load_base_file(identity: Identity, bytes: &[u8]) -> Result<SubtreeRoot, String> {
+    let disk = MemoryDisk::new();
+    disk.replace_files([(BASE_SNAPSHOT_NAME.to_owned(), bytes.to_vec())].into());
+    write_bootstrap_marker(Arc::new(disk.clone()), &identity).unwrap();
+    let files = disk.export_files();
+    match open(
+        Arc::new(disk.clone()),
+        &identity,
+        &Options::for_tests(),
+        None,
+    ) {
+        Ok(Opened::Recovered(recovered)) => Ok(recovered.committed.subtree_root),
+        Err(error @ StorageError::Bootstrap { .. }) if disk.export_files() == files => {
+            Err(error.to_string())
+        }
+        result => panic!("expected a state or an unchanged directory, got {result:?}"),
+    }
+}
+
+#[test]
+fn imported_file_is_loaded_only_by_its_own_partition() {
+    let directory = tempfile::tempdir().unwrap();
+    let (snapshot, partitioning) = (
+        Snapshot::open(&get_fixture_path()).unwrap(),
+        Partitioning::new(2).unwrap(),
+    );
+    let header = snapshot.get_header();
+    let load_file = |partition, bytes: &[u8]| {
+        load_base_file(create_identity(partitioning, partition, header), bytes)
+    };
+    let roots = [0, 1].map(|partition| {
+        let path = directory.path().join(partition.to_string());
+        snapshot
+            .write_partition(partitioning, partition, &path)
+            .unwrap();
+        let bytes = fs::read(path).unwrap();
+        let root = load_file(partition, &bytes).unwrap();
+        let message = load_file(1 - partition, &bytes).unwrap_err();
+        assert!(
+            message.contains(&format!("holds partition {partition} of 2")),
+            "{message}"
+        );
+
+        let bytes = remove_partition_roots(&bytes);
+        assert_eq!(load_file(partition, &bytes), Ok(root));
+        let message = load_file(1 - partition, &bytes).unwrap_err();
+        assert!(
+            message.contains("records of another partition"),
+            "{message}"
+        );
+        let whole = create_identity(Partitioning::new(1).unwrap(), 0, header);
+        let message = load_base_file(whole, &bytes).unwrap_err();
+        assert!(message.contains("the records have state root"), "{message}");
+
+        for name in ["snapshot-v1.bin", "snapshot-v2.bin"] {
+            let bytes = fs::read(get_fixture_path().with_file_name(name)).unwrap();
+            assert_eq!(load_file(partition, &bytes), Ok(root));
+        }
+        root
+    });
+    assert_eq!(fold_roots(&roots).unwrap(), header.state_root);
+}
+
+#[test]
+fn damaged_base_snapshot_is_refused_and_keeps_the_marker() {
+    let header = Snapshot::open(&get_fixture_path()).unwrap().get_header();
+    let identity = create_identity(Partitioning::new(1).unwrap(), 0, header);
+    let mut bytes = fs::read(get_fixture_path()).unwrap();
+    bytes[20] ^= 1;
+    for bytes in [&bytes[..], &bytes[..bytes.len() / 2]] {
+        let message = load_base_file(identity, bytes).unwrap_err();
+        assert!(message.contains("base.snapshot is damaged"), "{message}");
+    }
+}
+
 #[test]
 fn snapshot_of_a_moving_cluster_bootstraps_any_partition_count() {
     for (old_count, new_count) in [(1, 4), (4, 1), (2, 16)] {
@@ -295,6 +392,7 @@ fn file_with_valid_checksums_but_missing_records_is_refused() {
     snapshot
         .write_partition(Partitioning::new(2).unwrap(), 0, &path)
         .unwrap();
+    fs::write(&path, remove_partition_roots(&fs::read(&path).unwrap())).unwrap();
     let result = verify_file(&path, snapshot.get_header());
     assert!(matches!(result, Err(SnapshotError::WrongRoot { .. })));
 }

@@ -118,6 +118,10 @@ impl DiskFile for File {
         )?)
     }
 
+    fn sync_write_time(&self) -> io::Result<()> {
+        self.sync_all()
+    }
+
     fn get_age(&self) -> io::Result<Duration> {
         Ok(self.metadata()?.modified()?.elapsed().unwrap_or_default())
     }

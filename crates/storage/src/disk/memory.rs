@@ -1,6 +1,10 @@
 //! A deterministic in-memory disk with fault injection.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
@@ -44,6 +48,8 @@ struct Inode {
     bytes: Vec<u8>,
     durable_bytes: Vec<u8>,
     unsynced_changes: Vec<DataChange>,
+    /// The offsets of the bytes whose read fails until they are overwritten.
+    unreadable_offsets: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -86,6 +92,10 @@ impl DataChange {
 impl Inode {
     fn record_change(&mut self, change: DataChange) {
         change.apply_to(&mut self.bytes, || true);
+        self.unreadable_offsets.retain(|other| match &change {
+            DataChange::Write { offset, bytes } => !(*offset..offset + bytes.len()).contains(other),
+            DataChange::SetLength(length) => other < length,
+        });
         self.unsynced_changes.push(change);
     }
 
@@ -217,6 +227,18 @@ impl MemoryDisk {
         }
     }
 
+    /// Sets whether the reads fail that include the byte at `offset` of the file `name`. A write of
+    /// that byte makes it readable too.
+    pub fn set_unreadable(&self, name: &str, offset: usize, is_unreadable: bool) {
+        if let Some(inode) = self.state.lock().names.get(name) {
+            let offsets = &mut inode.lock().unreadable_offsets;
+            match is_unreadable {
+                true => offsets.insert(offset),
+                false => offsets.remove(&offset),
+            };
+        }
+    }
+
     /// Returns an independent disk with the current contents, all durable: an old disk for later.
     #[must_use]
     pub fn copy_contents(&self) -> Self {
@@ -257,7 +279,7 @@ impl MemoryDisk {
         let create_inode = |bytes: Vec<u8>| Inode {
             durable_bytes: bytes.clone(),
             bytes,
-            unsynced_changes: Vec::new(),
+            ..Inode::default()
         };
         let mut state = self.state.lock();
         state.names = files
@@ -362,6 +384,10 @@ impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let _state = self.lock_disk()?;
         let inode = self.inode.lock();
+        let offsets = offset as usize..(offset as usize).saturating_add(buffer.len());
+        if inode.unreadable_offsets.range(offsets).next().is_some() {
+            return Err(io::Error::other("injected read failure"));
+        }
         let rest = inode.bytes.get(offset as usize..).unwrap_or_default();
         io::Read::read_exact(&mut &*rest, buffer)
     }

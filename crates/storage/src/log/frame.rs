@@ -20,6 +20,9 @@ const CONTENT_BYTES: usize = SECTOR_BYTES - 8;
 /// A frame's contents begin with `version u32, content_length u64, synced_end u64`.
 pub(super) const FRAME_HEADER_BYTES: usize = 20;
 
+/// Sectors whose positions differ by a multiple of this, 1 TiB, have the same tag.
+pub(super) const TAG_PERIOD_BYTES: u64 = (SECTOR_BYTES as u64) << 31;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FrameHeader {
     pub(super) format_version: u32,

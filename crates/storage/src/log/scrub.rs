@@ -71,3 +71,26 @@ pub(crate) fn check_sectors(
         damage,
     })
 }
+
+/// Checks about `max_bytes` from `offset` on in the file of the `spare` segment, and returns the
+/// offset at which to continue, if any. Recovery reads these sectors once the file is reused.
+pub(crate) fn check_spare_sectors(
+    directory: &Directory,
+    spare: u64,
+    offset: u64,
+    max_bytes: usize,
+) -> Result<Option<u64>> {
+    let file = directory.open_file(&format_segment_name(spare))?;
+    if offset == 0 {
+        file.evict_cache()?;
+    }
+    let length = file.get_length()?;
+    let end = length.min(offset + max_bytes.next_multiple_of(SECTOR_BYTES) as u64);
+    let bytes = file.read_range(offset, end.saturating_sub(offset))?;
+    // A partial sector is corrupt too, and stays so when a write extends the file.
+    let is_corrupt = |sector| matches!(classify_sector(sector, 0), Sector::Corrupt);
+    if bytes.chunks(SECTOR_BYTES).any(is_corrupt) {
+        return Err(file.report_damage(format!("a sector from offset {offset} on is invalid")));
+    }
+    Ok((end < length).then_some(end))
+}

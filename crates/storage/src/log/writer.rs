@@ -1,8 +1,10 @@
 //! Appending, rotation and recycling of log segments.
 
+use std::ops::Range;
+
 use super::{
     format_segment_name,
-    frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, encode_frame},
+    frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame},
     index::IndexEntry,
 };
 use crate::{
@@ -11,6 +13,31 @@ use crate::{
     error::Result,
     sealed::append_encoding,
 };
+
+/// The position of an unused segment whose file holds only sectors from that position on.
+pub(crate) struct Spare(u64);
+
+impl Spare {
+    /// Durably cuts the file of the unused segment at `positions` to them and to the size of a
+    /// segment. So one large frame does not enlarge it for ever, and no sector of an earlier use
+    /// remains until its tag is valid again. Returns `None` if the file is missing.
+    pub(crate) fn prepare_file(
+        directory: &Directory,
+        options: &Options,
+        positions: Range<u64>,
+    ) -> Result<Option<Self>> {
+        let Some(file) = directory.find_file(&format_segment_name(positions.start))? else {
+            return Ok(None);
+        };
+        let segment_bytes = (options.log_segment_bytes).next_multiple_of(FRAME_ALIGNMENT as u64);
+        let max_length = segment_bytes.min(positions.end - positions.start);
+        if file.get_length()? > max_length {
+            file.set_length(max_length)?;
+            file.sync_data()?;
+        }
+        Ok(Some(Self(positions.start)))
+    }
+}
 
 /// Must be dropped after any error.
 pub(crate) struct LogWriter {
@@ -120,10 +147,11 @@ impl LogWriter {
     /// The next segment appears only after this one is durable, so only the last can be torn.
     pub(crate) fn rotate_segment(&mut self) -> Result<()> {
         self.sync_frames()?;
+        // Retention by time takes a segment's age from its file.
+        self.file.sync_write_time()?;
         let name = format_segment_name(self.end);
-        if let Some(spare) = self.spare_segments.pop() {
-            self.directory
-                .rename_file(&format_segment_name(spare), &name)?;
+        if let Some(spare_name) = self.take_usable_spare()? {
+            self.directory.rename_file(&spare_name, &name)?;
             self.file = self.directory.open_file(&name)?;
             self.written_end = self.end + self.file.get_length()?;
         } else {
@@ -137,20 +165,111 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Returns the name of a spare that exists, and whose sectors do not pass as written at the
+    /// end of the log.
+    fn take_usable_spare(&mut self) -> Result<Option<String>> {
+        while let Some(spare) = self.spare_segments.pop() {
+            let name = format_segment_name(spare);
+            if (self.end - spare).is_multiple_of(TAG_PERIOD_BYTES) {
+                self.directory.remove_file(&name)?;
+            } else if self.directory.find_file(&name)?.is_some() {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the first spare from `position` on.
+    pub(crate) fn find_spare(&self, position: u64) -> Option<u64> {
+        let spares = self.spare_segments.iter().copied();
+        spares.filter(|&spare| spare >= position).min()
+    }
+
+    /// Forgets the spare at `position`, for the caller to remove. Returns false if it is in use again.
+    pub(crate) fn abandon_spare(&mut self, position: u64) -> bool {
+        let initial_count = self.spare_segments.len();
+        self.spare_segments.retain(|&spare| spare != position);
+        self.spare_segments.len() < initial_count
+    }
+
     /// Forgets the segments before `log_start` and all spares, for the caller to remove.
     pub(crate) fn abandon_segments(&mut self, log_start: u64) {
         self.sealed_segments.retain(|&segment| segment >= log_start);
         self.spare_segments.clear();
     }
 
-    /// Makes the segments before `log_start` spare. Returns the names of the earlier spares that
-    /// are in excess, for the caller to remove without blocking appends.
-    pub(crate) fn release_segments(&mut self, log_start: u64) -> Vec<String> {
+    /// Forgets the segments before `log_start`, and returns the positions of each.
+    pub(crate) fn release_segments(&mut self, log_start: u64) -> Vec<Range<u64>> {
         let segments = &mut self.sealed_segments;
         let released_count = segments.partition_point(|&segment| segment < log_start);
-        self.spare_segments.extend(segments.drain(..released_count));
-        let kept_count = self.spare_segments.len().min(released_count + 2);
-        let excess = self.spare_segments.drain(kept_count..);
+        let ends = segments.iter().skip(1).chain([&self.segment]);
+        let ranges = segments.iter().zip(ends).map(|(&start, &end)| start..end);
+        let released = ranges.take(released_count).collect();
+        segments.drain(..released_count);
+        released
+    }
+
+    /// Adds `spares`. Returns the names of those that are in excess, for the caller to remove
+    /// without blocking appends.
+    pub(crate) fn add_spares(&mut self, spares: Vec<Spare>) -> Vec<String> {
+        let max_count = spares.len() + 2;
+        (self.spare_segments).extend(spares.into_iter().map(|Spare(position)| position));
+        let excess = (self.spare_segments).drain(self.spare_segments.len().min(max_count)..);
         excess.map(format_segment_name).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{CommittedHeader, MemoryDisk, log::scan_log, manifest::Manifest};
+
+    const FRAME_BYTES: u64 = FRAME_ALIGNMENT as u64;
+
+    /// Continues the log with a segment of one frame that ends at `end`, and reuses the file of the
+    /// segment at `positions` for the segment after it.
+    fn reuse_segment(directory: &Directory, positions: Range<u64>, end: u64) -> LogWriter {
+        let (options, segment) = (Options::for_tests(), end - FRAME_BYTES);
+        (directory.create_file(&format_segment_name(segment))).unwrap();
+        let mut writer =
+            LogWriter::open(directory, &options, Vec::new(), segment, segment).unwrap();
+        writer.write_frame(&[LogEntry::LogEpoch(1)]).unwrap();
+        let spare = Spare::prepare_file(directory, &options, positions).unwrap();
+        writer.add_spares(Vec::from_iter(spare));
+        writer.rotate_segment().unwrap();
+        writer
+    }
+
+    #[test]
+    fn sector_that_was_written_one_tag_period_earlier_is_not_recovered() {
+        for is_reused_between in [false, true] {
+            let directory = Directory::new(Arc::new(MemoryDisk::new()));
+            let mut writer = LogWriter::create(&directory, &Options::for_tests()).unwrap();
+            for _ in 0..4 {
+                writer.write_frame(&[LogEntry::LogEpoch(9)]).unwrap();
+            }
+            let mut positions = 0..writer.get_end();
+            if is_reused_between {
+                // This use overwrites only the first frame.
+                let mut writer = reuse_segment(&directory, positions, 1 << 30);
+                writer.write_frame(&[LogEntry::LogEpoch(2)]).unwrap();
+                positions = 1 << 30..writer.get_end();
+            }
+            let mut writer = reuse_segment(&directory, positions, TAG_PERIOD_BYTES);
+            writer.write_frame(&[LogEntry::LogEpoch(3)]).unwrap();
+
+            let manifest = Manifest {
+                log_start: TAG_PERIOD_BYTES,
+                ..Manifest::default()
+            };
+            let header = CommittedHeader {
+                header: kiroa_types::Header::from_genesis_root(kiroa_types::Hash::ZERO),
+                subtree_root: kiroa_types::SubtreeRoot::Empty,
+            };
+            let (index, _) = scan_log(&directory, &manifest, header).unwrap();
+            assert_eq!((index.log_epoch, index.end), (3, writer.get_end()));
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! Finding and repairing damage in the files of a running replica. See `journal/scrubbing.md`.
 //!
-//! The identity and the manifest are rewritten from memory. A new checkpoint replaces a damaged
-//! one, and makes a damaged log segment unnecessary. Only headers must be supplied.
+//! The identity, the manifest and the headers that a start needs are rewritten from memory. A new
+//! checkpoint replaces a damaged one, and makes a damaged log segment unnecessary. Only older
+//! headers must be supplied.
 
 use std::{ops::Range, sync::atomic::Ordering::SeqCst};
 
@@ -11,7 +12,7 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::{HEADER_FILE_NAME, SLOT_BYTES},
-    log::{LogCheck, check_sectors},
+    log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
 };
@@ -35,6 +36,14 @@ enum Stage {
     },
     Log {
         position: u64,
+        /// The end of the log when the stage began. The log may grow faster than it is checked.
+        end: u64,
+    },
+    Spare {
+        segment: u64,
+        offset: u64,
+        /// As in [`Self::Log`]; later segments wait for the next pass.
+        end: u64,
     },
 }
 
@@ -86,12 +95,14 @@ impl Storage {
         let Checkpoints {
             manifest,
             unfinished,
+            required_headers,
         } = &mut *self.checkpoints.lock();
         self.check_open()?;
         let stage = match cursor.0 {
             Stage::SealedFiles => {
                 self.scrub_sealed_file(&self.context.identity)?;
                 self.scrub_sealed_file(manifest)?;
+                self.scrub_required_headers(required_headers)?;
                 let height = self.context.get_base_height();
                 Some(Stage::Headers { height })
             }
@@ -100,7 +111,12 @@ impl Storage {
             Stage::UnfinishedCheckpoint { index } => {
                 Some(self.scrub_unfinished(unfinished, index)?)
             }
-            Stage::Log { position } => self.scrub_log(manifest, position)?,
+            Stage::Log { position, end } => self.scrub_log(manifest, position, end)?,
+            Stage::Spare {
+                segment,
+                offset,
+                end,
+            } => self.scrub_spare(segment, offset, end)?,
         };
         Ok(stage.map(ScrubCursor))
     }
@@ -119,14 +135,33 @@ impl Storage {
     }
 
     fn evict_file(&self, name: &str) -> Result<()> {
-        match self.context.directory.open_file(name) {
-            // The read that follows reports it.
-            Err(error) if error.is_damage() => Ok(()),
-            file => file?.evict_cache(),
-        }
+        // The read that follows reports a missing file.
+        let file = self.context.directory.find_file(name)?;
+        file.map_or(Ok(()), |file| file.evict_cache())
     }
 
-    /// Reads the header file at `heights` up to the first failure, which it records if it is damage.
+    /// Rewrites the consecutive headers `expected` unless the file has them, whatever other damage
+    /// it has.
+    fn scrub_required_headers(&self, expected: &[CommittedHeader]) -> Result<()> {
+        self.evict_file(HEADER_FILE_NAME)?;
+        let start = expected[0].get_height();
+        match (self.header_file).read_headers(start..start + expected.len() as u64) {
+            Ok(stored) if stored == expected => return Ok(()),
+            Err(error) if !error.is_unreadable() => return Err(error),
+            _ => self.damage.lock().found_count += 1,
+        }
+        self.rewrite_headers(expected)
+    }
+
+    fn rewrite_headers(&self, headers: &[CommittedHeader]) -> Result<()> {
+        self.guard_write(|| {
+            self.header_file.write_headers(headers)?;
+            self.context.directory.sync_entries()
+        })
+    }
+
+    /// Reads the header file at `heights` up to the first failure, which it records if it is
+    /// damage. It forgets recorded damage at a height that is intact now.
     pub(super) fn read_filed_headers(
         &self,
         heights: Range<u64>,
@@ -136,8 +171,11 @@ impl Storage {
         let result = slots.and_then(|slots| {
             (slots.into_iter()).try_for_each(|slot| slot.map(|header| headers.push(header)))
         });
+        let height = heights.start + headers.len() as u64;
+        let intact_heights = heights.start..height;
+        (self.damage.lock().header)
+            .take_if(|(known_height, _)| intact_heights.contains(known_height));
         if let Some(error) = result.as_ref().err().filter(|error| error.is_unreadable()) {
-            let height = heights.start + headers.len() as u64;
             let last_filed_height = self.index.read().get_headers()[0].get_height();
             let mut damage = self.damage.lock();
             // Recovery reads the end of the file, which a checkpoint moves away from the damage.
@@ -161,9 +199,6 @@ impl Storage {
     }
 
     fn scrub_headers(&self, manifest: &Manifest, height: u64) -> Result<Stage> {
-        if height == self.context.get_base_height() {
-            self.evict_file(HEADER_FILE_NAME)?;
-        }
         let filed_end = self.get_filed_end(manifest);
         let end =
             filed_end.min(height + self.context.options.step_bytes.div_ceil(SLOT_BYTES) as u64);
@@ -196,10 +231,7 @@ impl Storage {
         if intact.any(|(stored, header)| stored != header) {
             return Ok(0);
         }
-        self.guard_write(|| {
-            self.header_file.write_headers(headers)?;
-            self.context.directory.sync_entries()
-        })?;
+        self.rewrite_headers(headers)?;
         self.damage.lock().header = None;
         // Damage often continues, and the next pass may be far away.
         self.read_filed_headers(end..filed_end.min(end + MAX_HEADER_RANGE));
@@ -259,17 +291,26 @@ impl Storage {
             }
             Err(error) => return Err(error),
         }
-        Ok(Stage::Log { position: 0 })
+        Ok(Stage::Log {
+            position: 0,
+            end: self.count_log_bytes(),
+        })
     }
 
-    fn scrub_log(&self, manifest: &Manifest, position: u64) -> Result<Option<Stage>> {
+    fn scrub_log(&self, manifest: &Manifest, position: u64, end: u64) -> Result<Option<Stage>> {
         let Context {
             directory, options, ..
         } = &self.context;
         let (log_start, position) = (manifest.log_start, position.max(manifest.log_start));
         let check_log = || {
-            let end = self.count_log_bytes();
-            check_sectors(directory, log_start, position, end, options.step_bytes)
+            let written_end = self.count_log_bytes();
+            check_sectors(
+                directory,
+                log_start,
+                position,
+                written_end,
+                options.step_bytes,
+            )
         };
         let mut check = check_log()?;
         if check.damage.is_some() {
@@ -284,7 +325,47 @@ impl Storage {
         if let Some((position, error)) = damage {
             self.retire_log_segment(position, &error)?;
         }
-        Ok(next_position.map(|position| Stage::Log { position }))
+        Ok(match next_position.filter(|&position| position <= end) {
+            Some(position) => Some(Stage::Log { position, end }),
+            None => self.find_spare_stage(0, end),
+        })
+    }
+
+    /// Returns the stage for the first spare segment in `position..end`.
+    fn find_spare_stage(&self, position: u64, end: u64) -> Option<Stage> {
+        let segment = self.writer.lock().find_spare(position)?;
+        (segment < end).then_some(Stage::Spare {
+            segment,
+            offset: 0,
+            end,
+        })
+    }
+
+    /// Removes a damaged spare segment before it is reused.
+    fn scrub_spare(&self, segment: u64, offset: u64, end: u64) -> Result<Option<Stage>> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        match check_spare_sectors(directory, segment, offset, options.step_bytes) {
+            Ok(Some(offset)) => {
+                return Ok(Some(Stage::Spare {
+                    segment,
+                    offset,
+                    end,
+                }));
+            }
+            Ok(None) => {}
+            Err(error) if error.is_unreadable() => {
+                // The writer may have taken the file, which then is part of the log.
+                let is_spare = self.writer.lock().abandon_spare(segment);
+                if is_spare {
+                    self.damage.lock().found_count += 1;
+                    self.guard_write(|| directory.remove_file(&format_segment_name(segment)))?;
+                }
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(self.find_spare_stage(segment + 1, end))
     }
 
     /// Arranges for the next checkpoints to remove the log through the segment at `position`.

@@ -69,9 +69,10 @@ impl std::fmt::Debug for TransferReceiver {
 impl TransferReceiver {
     /// Continues the transfer that the incomplete `manifest` describes.
     pub(crate) fn resume(context: Context, manifest: Manifest) -> Result<Self> {
+        let owner = Some(context.identity);
         let mut receiver = Self {
             context,
-            manifest,
+            manifest: Manifest { owner, ..manifest },
             last_header: None,
             phase: Phase::Headers,
         };

@@ -136,3 +136,24 @@ fn quarantine_survives_a_power_loss_at_every_operation_and_keeps_one_copy() {
         assert_eq!(names, expected_names);
     }
 }
+
+#[test]
+fn refused_start_changes_no_file_whichever_required_header_is_damaged() {
+    let (disk, _) = create_replica(300);
+    for height in [44, 45, 150, 280] {
+        let copy = disk.copy_contents();
+        copy.corrupt_bit("headers", (height * 256 + 9) * 8);
+        let files = copy.export_files();
+        let is_refused = open_disk(&copy).is_err_and(|error| error.is_damage());
+        assert_eq!(is_refused, height > 300 - REQUIRED_HEADER_COUNT);
+        assert!(!is_refused || copy.export_files() == files);
+    }
+}
+
+#[test]
+fn refused_start_does_not_upgrade_the_directory() {
+    let disk = MemoryDisk::new();
+    disk.replace_files(crate::formats::read_fixture(2));
+    disk.corrupt_bit("checkpoint-1", 100);
+    assert!(is_damage_reported(&disk, 2));
+}

@@ -1,4 +1,4 @@
-//! The stored formats match the files in `tests/fixtures/directory-v2`, and `directory-v1` opens.
+//! The stored formats match the files in `tests/fixtures/directory-v3`, and the earlier ones open.
 //!
 //! After a deliberate change of format, add a new version's fixture instead of replacing this one.
 
@@ -10,7 +10,7 @@ use kiroa_types::BuildId;
 
 use crate::harness::*;
 
-fn read_fixture(version: u32) -> BTreeMap<String, Vec<u8>> {
+pub(crate) fn read_fixture(version: u32) -> BTreeMap<String, Vec<u8>> {
     let path =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/directory-v{version}"));
     let read_file = |entry: fs::DirEntry| {
@@ -50,7 +50,7 @@ fn written_files_equal_the_fixture() {
         create_build_entry(),
     ];
     replica.0.storage.append(&entries, true).unwrap();
-    assert!(disk.export_files() == read_fixture(2));
+    assert!(disk.export_files() == read_fixture(3));
 }
 
 #[test]
@@ -58,6 +58,7 @@ fn fixture_of_each_version_is_recovered_with_its_builds() {
     for (version, builds) in [
         (1, vec![BuildId::UNKNOWN]),
         (2, vec![BuildId(7), BuildId(8)]),
+        (3, vec![BuildId(7), BuildId(8)]),
     ] {
         let disk = MemoryDisk::new();
         disk.replace_files(read_fixture(version));
@@ -90,7 +91,7 @@ fn directory_of_version_1_is_upgraded_and_its_log_continues() {
     let disk = MemoryDisk::new();
     disk.replace_files(read_fixture(1));
     let storage = recover_disk(&disk).storage;
-    assert_eq!(disk.export_files()["identity"], read_fixture(2)["identity"]);
+    assert_eq!(disk.export_files()["identity"], read_fixture(3)["identity"]);
     storage
         .append(&[create_build_entry(), create_block_entry(4)], true)
         .unwrap();
@@ -108,17 +109,37 @@ fn directory_of_version_1_is_upgraded_and_its_log_continues() {
 }
 
 #[test]
+fn directory_of_version_2_is_upgraded_through_a_power_loss_at_every_operation_and_continues() {
+    for operation_count in 0.. {
+        let disk = MemoryDisk::new();
+        disk.replace_files(read_fixture(2));
+        disk.fail_after(operation_count);
+        let is_finished = open_disk(&disk).is_ok();
+        disk.lose_power(operation_count);
+        let replica = Replica(recover_disk(&disk));
+        for name in ["identity", "manifest"] {
+            assert_eq!(disk.export_files()[name], read_fixture(3)[name]);
+        }
+        replica.commit_through(30).unwrap();
+        assert_eq!(Replica::open(&disk).unwrap().get_height(), 30);
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
 fn later_format_version_is_refused_and_is_not_damage() {
-    let mut files = read_fixture(2);
+    let mut files = read_fixture(3);
     let identity = files.get_mut("identity").unwrap();
-    identity[8] = 3;
+    identity[8] = 4;
     identity.truncate(identity.len() - 4);
     identity.extend(crc32fast::hash(identity).to_le_bytes());
     let disk = MemoryDisk::new();
     disk.replace_files(files);
     let error = open_disk(&disk).unwrap_err();
     assert!(
-        matches!(error, StorageError::UnsupportedVersion { found: 3, .. }),
+        matches!(error, StorageError::UnsupportedVersion { found: 4, .. }),
         "{error}"
     );
 }

@@ -38,7 +38,7 @@ pub(crate) struct Chain {
     pub(crate) rivals: Vec<BlockRecord>,
 }
 
-pub(crate) static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::generate(220));
+pub(crate) static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::generate(300));
 
 fn create_key(index: u32) -> Key {
     let mut key = Hash::digest(&index.to_le_bytes());

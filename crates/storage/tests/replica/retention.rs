@@ -1,12 +1,15 @@
 //! Which blocks a replica retains, and that a transfer keeps them.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
+    io,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use kiroa_storage::*;
+use parking_lot::Mutex;
 
 use crate::harness::*;
 
@@ -65,6 +68,97 @@ fn retained_blocks_survive_repeated_transfers() {
             source.complete_checkpoint();
         }
         let blocks = source.0.storage.read_blocks(21..221, usize::MAX).unwrap();
-        assert!(blocks == CHAIN.blocks[21..]);
+        assert!(blocks == CHAIN.blocks[21..221]);
     }
+}
+
+/// A disk that reports ages as after a power loss with the mount option `lazytime`: a file is old
+/// unless the time of its last write is synced.
+struct LazyTimeDisk {
+    disk: MemoryDisk,
+    synced_names: Arc<Mutex<BTreeSet<String>>>,
+}
+
+struct LazyTimeFile {
+    file: Arc<dyn DiskFile>,
+    name: String,
+    synced_names: Arc<Mutex<BTreeSet<String>>>,
+}
+
+impl Disk for LazyTimeDisk {
+    fn describe_location(&self) -> String {
+        self.disk.describe_location()
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.disk.list_files()
+    }
+
+    fn open_file(&self, name: &str, should_create: bool) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(LazyTimeFile {
+            file: self.disk.open_file(name, should_create)?,
+            name: name.to_owned(),
+            synced_names: self.synced_names.clone(),
+        }))
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename_file(from, to)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.disk.sync_directory()
+    }
+}
+
+impl DiskFile for LazyTimeFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.synced_names.lock().remove(&self.name);
+        self.file.write_at(offset, bytes)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_length(length)
+    }
+
+    fn allocate_space(&self, length: u64) -> io::Result<()> {
+        self.file.allocate_space(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn sync_write_time(&self) -> io::Result<()> {
+        self.synced_names.lock().insert(self.name.clone());
+        Ok(())
+    }
+
+    fn get_age(&self) -> io::Result<Duration> {
+        let is_synced = self.synced_names.lock().contains(&self.name);
+        Ok(if is_synced { Duration::ZERO } else { 2 * HOUR })
+    }
+}
+
+#[test]
+fn retention_by_time_relies_only_on_synced_write_times() {
+    let disk = Arc::new(LazyTimeDisk {
+        disk: create_marked_disk(),
+        synced_names: Arc::default(),
+    });
+    let replica = Replica::open_with(disk, &create_options(1, HOUR)).unwrap();
+    replica.commit_through(20).unwrap();
+    assert_eq!(get_first_height(&replica), 1);
 }

@@ -4,7 +4,7 @@ use kiroa_storage::*;
 
 use crate::harness::*;
 
-fn run_scrub_pass(replica: &Replica) -> Result<()> {
+pub(crate) fn run_scrub_pass(replica: &Replica) -> Result<()> {
     let mut cursor = Some(ScrubCursor::default());
     while let Some(current) = cursor {
         cursor = replica.0.storage.step_scrub(current)?;
@@ -27,7 +27,7 @@ fn scrub_and_repair(replica: &Replica) -> Result<()> {
 
 /// Asserts that `replica` repairs `disk`, and that later blocks, which reuse files, are durable.
 #[track_caller]
-fn assert_repaired(disk: &MemoryDisk, replica: &Replica) {
+pub(crate) fn assert_repaired(disk: &MemoryDisk, replica: &Replica) {
     let height = replica.get_height();
     for last_height in [height, height + 15] {
         replica.commit_through(last_height).unwrap();
@@ -72,12 +72,7 @@ fn flipped_bit_in_any_file_is_repaired() {
 
 #[test]
 fn removed_or_halved_file_is_repaired() {
-    let open_replica = || {
-        let (disk, _) = create_replica(30);
-        // Recovery removes the spare segments, whose loss would stop the node.
-        let replica = Replica::open(&disk).unwrap();
-        (disk, replica)
-    };
+    let open_replica = || create_replica(30);
     for (name, bytes) in open_replica().0.export_files() {
         let (disk, replica) = open_replica();
         disk.remove_file(&name).unwrap();
@@ -154,5 +149,66 @@ fn power_loss_at_every_operation_of_a_repair_loses_no_block() {
         if is_finished {
             break;
         }
+    }
+}
+
+#[test]
+fn pass_ends_while_the_log_grows_faster_than_it_is_checked() {
+    let options = Options {
+        step_bytes: 2048,
+        ..Options::for_tests()
+    };
+    let disk = create_marked_disk();
+    let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+    replica.commit_through(20).unwrap();
+    // Each block adds at least 8,192 bytes to the log.
+    let last_cursor = (21..=220).try_fold(ScrubCursor::default(), |cursor, height| {
+        replica.commit_through(height).unwrap();
+        replica.0.storage.step_scrub(cursor).unwrap()
+    });
+    assert_eq!(last_cursor, None);
+}
+
+#[test]
+fn headers_that_a_start_needs_are_repaired_without_a_peer_beside_older_damage() {
+    let faults: [fn(&MemoryDisk); 2] = [
+        |disk| disk.corrupt_bit("headers", (200 * 256 + 9) * 8),
+        |disk| disk.remove_file("headers").unwrap(),
+    ];
+    for inject_fault in faults {
+        let (disk, replica) = create_replica(300);
+        replica.complete_checkpoint();
+        disk.corrupt_bit("headers", (5 * 256 + 9) * 8);
+        run_scrub_pass(&replica).unwrap();
+        inject_fault(&disk);
+        run_scrub_pass(&replica).unwrap();
+        assert!(replica.0.storage.get_damaged_header_height() <= Some(5));
+        let Ok(Opened::Recovered(recovered)) = open_disk(&disk.copy_contents()) else {
+            panic!("expected a state");
+        };
+        let headers = recovered.storage.read_headers(45..u64::MAX).unwrap();
+        assert!(headers == CHAIN.headers[45..=300]);
+    }
+}
+
+#[test]
+fn unreadable_header_ends_a_read_at_its_own_height_and_is_repaired() {
+    let (disk, replica) = create_replica(300);
+    let storage = &replica.0.storage;
+    disk.set_unreadable("headers", 20 * 256, true);
+    assert!(storage.read_headers(0..99).unwrap() == CHAIN.headers[..20]);
+    assert_eq!(storage.get_damaged_header_height(), Some(20));
+    assert_eq!(storage.repair_headers(&CHAIN.headers[20..]).unwrap(), 1);
+    assert_eq!(storage.list_damage(), [""; 0]);
+}
+
+#[test]
+fn transient_read_error_is_reported_only_until_the_next_pass() {
+    let (disk, replica) = create_replica(300);
+    for is_unreadable in [true, false] {
+        disk.set_unreadable("headers", 20 * 256, is_unreadable);
+        run_scrub_pass(&replica).unwrap();
+        let damage = replica.0.storage.list_damage();
+        assert_eq!(damage.len(), usize::from(is_unreadable));
     }
 }
