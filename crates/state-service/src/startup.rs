@@ -89,6 +89,18 @@ impl Loader {
                 kiroa_storage::quarantine_damaged_files(self.disk.clone())?;
                 self.open_directory(genesis)?
             }
+            Err(
+                error @ StorageError::Bootstrap {
+                    is_snapshot_invalid: true,
+                    ..
+                },
+            ) if self.has_peers => {
+                tracing::error!(%error, "refusing the base snapshot; copying a peer's state if one has any");
+                let (disk, identity) = (self.disk.clone(), &self.identity);
+                Loaded::Empty(
+                    kiroa_storage::open_without_base(disk, identity, &self.options)?.into(),
+                )
+            }
             Err(error) if error.is_damage() => return Err(ReplicaError::DamagedWithoutPeer(error)),
             result => result?,
         };

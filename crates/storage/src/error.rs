@@ -60,6 +60,9 @@ pub enum StorageError {
         path: String,
         /// The cause.
         reason: String,
+        /// Whether the cause is the content of the base snapshot. The directory is then unchanged,
+        /// and [`open_without_base`](crate::open_without_base) can copy a peer's state.
+        is_snapshot_invalid: bool,
     },
     /// An entry does not continue the log. Nothing of its batch was written.
     #[error("invalid log entry: {0}")]

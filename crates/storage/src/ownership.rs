@@ -30,6 +30,7 @@ pub(crate) fn report_marker_conflict(
              bundle again. Only if these files belong to the cluster of the bundle, delete \
              `{MARKER_NAME}` and any `{BASE_SNAPSHOT_NAME}` instead"
         ),
+        is_snapshot_invalid: false,
     }
 }
 
@@ -38,8 +39,7 @@ pub(crate) fn report_marker_conflict(
 pub(crate) fn check_ownership(context: &Context, has_marker: bool) -> Result<()> {
     let directory = &context.directory;
     let manifest = match Manifest::read_from(directory) {
-        // The installation of a replacement may yet remove it.
-        Err(error) if error.is_unreadable() && !has_marker => None,
+        Err(error) if error.is_unreadable() => None,
         result => result?,
     };
     let manifests = [manifest, read_replacement_manifest(directory)?];

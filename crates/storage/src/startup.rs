@@ -52,7 +52,27 @@ fn report_bootstrap_error(directory: &Directory, reason: impl ToString) -> Stora
     StorageError::Bootstrap {
         path: directory.get_path(),
         reason: reason.to_string(),
+        is_snapshot_invalid: false,
     }
+}
+
+fn report_invalid_snapshot(directory: &Directory, cause: impl std::fmt::Display) -> StorageError {
+    StorageError::Bootstrap {
+        path: directory.get_path(),
+        reason: format!(
+            "{cause}; replace {BASE_SNAPSHOT_NAME} with this partition's file and start the node again"
+        ),
+        is_snapshot_invalid: true,
+    }
+}
+
+/// Removes the marker and the base snapshot, if the directory has the marker.
+pub(crate) fn remove_bootstrap_files(directory: &Directory) -> Result<()> {
+    if directory.contains_file(MARKER_NAME)? {
+        directory.remove_files(|name| name == BASE_SNAPSHOT_NAME)?;
+        directory.remove_files(|name| name == MARKER_NAME)?;
+    }
+    Ok(())
 }
 
 /// Checks the stored identity, or stores `identity` if the directory has neither one nor a state.
@@ -118,12 +138,6 @@ pub fn open(
     };
     let directory = &context.directory;
     let has_marker = directory.contains_file(MARKER_NAME)?;
-    claim_directory(directory, identity).map_err(|error| match has_marker {
-        true if error.is_unreadable() => {
-            report_bootstrap_error(directory, format!("{error}; install the host bundle again"))
-        }
-        _ => error,
-    })?;
     // Beside a marker, only files with this identity may be quarantined or called foreign.
     let convert_error = |error: StorageError| match error {
         StorageError::Foreign { .. } if has_marker => report_marker_conflict(directory, error),
@@ -131,13 +145,23 @@ pub fn open(
         _ => error,
     };
     check_ownership(&context, has_marker).map_err(convert_error)?;
+    claim_directory(directory, identity)?;
     // A killed process can leave renames unsynced, which must not be undone once relied on.
     directory.sync_entries()?;
     install_complete_replacement(directory)?;
     let (mut manifest, store) = match Manifest::read_from(directory)? {
+        // The replica has only made promises since it refused its base snapshot.
+        Some(manifest)
+            if has_marker
+                && manifest.header_count == 0
+                && directory.contains_file(BASE_SNAPSHOT_NAME)? =>
+        {
+            let (manifest, store) = write_base_state(&context, None, manifest.promised_epoch)?;
+            (manifest, Some(store))
+        }
         Some(manifest) => (manifest, None),
         None if has_marker => {
-            let (manifest, store) = write_base_state(&context, genesis)?;
+            let (manifest, store) = write_base_state(&context, genesis, 0)?;
             (manifest, Some(store))
         }
         None if directory
@@ -162,10 +186,7 @@ pub fn open(
     if is_owner_missing && directory.contains_file(Manifest::NAME)? {
         manifest.write_to(directory)?;
     }
-    if has_marker {
-        directory.remove_files(|name| name == BASE_SNAPSHOT_NAME)?;
-        directory.remove_files(|name| name == MARKER_NAME)?;
-    }
+    remove_bootstrap_files(directory)?;
     Ok(match recovered {
         Some(recovered) => Opened::Recovered(recovered.into()),
         None => {
@@ -173,6 +194,23 @@ pub fn open(
             Opened::Empty(TransferReceiver::resume(context, manifest)?.into())
         }
     })
+}
+
+/// Opens as empty a directory whose base snapshot [`open`] has just refused. The marker stays until
+/// a peer's state begins to arrive, so that a later start can load a corrected file.
+pub fn open_without_base(
+    disk: Arc<dyn Disk>,
+    identity: &Identity,
+    options: &Options,
+) -> Result<TransferReceiver> {
+    let context = Context {
+        directory: Directory::new(disk),
+        identity: *identity,
+        options: *options,
+    };
+    identity.upgrade_in(&context.directory)?;
+    let manifest = Manifest::read_from(&context.directory)?;
+    TransferReceiver::resume(context, manifest.unwrap_or_default())
 }
 
 /// Loads the directory's base snapshot if it has one, or else `genesis`.
@@ -191,10 +229,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
         // Damage must not lead to a quarantine: every replica may have the same bad copy.
         let convert_error = |error| match error {
             SnapshotError::Storage(error) if !error.is_unreadable() => error,
-            error => report_bootstrap_error(
-                directory,
-                format!("{error}; replace {BASE_SNAPSHOT_NAME} with this partition's file"),
-            ),
+            error => report_invalid_snapshot(directory, error),
         };
         let snapshot = (directory.open_file(BASE_SNAPSHOT_NAME))
             .and_then(Snapshot::read_index)
@@ -204,7 +239,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
                 "{BASE_SNAPSHOT_NAME} is not of version {}",
                 identity.base.version
             );
-            return Err(report_bootstrap_error(directory, reason));
+            return Err(report_invalid_snapshot(directory, reason));
         }
         let result = snapshot.load_base_partition(create_layout(snapshot.count_records())?);
         return result.map_err(convert_error);
@@ -223,6 +258,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
 fn write_base_state(
     context: &Context,
     genesis: Option<&dyn GenesisSource>,
+    promised_epoch: u64,
 ) -> Result<(Manifest, Store)> {
     let Context {
         directory,
@@ -257,6 +293,7 @@ fn write_base_state(
         is_complete: true,
         checkpoint,
         header_count: 1,
+        promised_epoch,
         owner: Some(*identity),
         ..Manifest::default()
     };

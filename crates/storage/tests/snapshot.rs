@@ -243,9 +243,12 @@ fn load_base_file(identity: Identity, bytes: &[u8]) -> Result<SubtreeRoot, Strin
         None,
     ) {
         Ok(Opened::Recovered(recovered)) => Ok(recovered.committed.subtree_root),
-        Err(error @ StorageError::Bootstrap { .. }) if disk.export_files() == files => {
-            Err(error.to_string())
-        }
+        Err(
+            error @ StorageError::Bootstrap {
+                is_snapshot_invalid: true,
+                ..
+            },
+        ) if disk.export_files() == files => Err(error.to_string()),
         result => panic!("expected a state or an unchanged directory, got {result:?}"),
     }
 }
@@ -304,6 +307,34 @@ fn damaged_base_snapshot_is_refused_and_keeps_the_marker() {
         let message = load_base_file(identity, bytes).unwrap_err();
         assert!(message.contains("base.snapshot is damaged"), "{message}");
     }
+}
+
+#[test]
+fn corrected_base_snapshot_is_loaded_with_the_promise_made_meanwhile() {
+    let header = Snapshot::open(&get_fixture_path()).unwrap().get_header();
+    let identity = create_identity(Partitioning::new(1).unwrap(), 0, header);
+    let (memory_disk, options) = (MemoryDisk::new(), Options::for_tests());
+    memory_disk.replace_files([(BASE_SNAPSHOT_NAME.to_owned(), vec![1])].into());
+    let disk: Arc<dyn Disk> = Arc::new(memory_disk.clone());
+    write_bootstrap_marker(disk.clone(), &identity).unwrap();
+    for epoch in [4, 5] {
+        open(disk.clone(), &identity, &options, None).unwrap_err();
+        let mut receiver = open_without_base(disk.clone(), &identity, &options).unwrap();
+        receiver.promise_epoch(epoch).unwrap();
+    }
+    let mut files = memory_disk.export_files();
+    files.insert(
+        BASE_SNAPSHOT_NAME.to_owned(),
+        fs::read(get_fixture_path()).unwrap(),
+    );
+    memory_disk.replace_files(files);
+    let Ok(Opened::Recovered(recovered)) = open(disk, &identity, &options, None) else {
+        panic!("expected the base state");
+    };
+    assert_eq!(
+        (recovered.committed.header, recovered.promised_epoch),
+        (header, 5)
+    );
 }
 
 #[test]

@@ -147,3 +147,37 @@ fn p3_full_disk_stops_the_node_without_an_acknowledgement() {
     cluster.assert_stopped(0, "cannot write");
     assert_eq!(cluster.take_statuses(0), []);
 }
+
+#[test]
+fn replica_with_an_unreadable_sector_moves_its_files_aside_and_copies_a_snapshot() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.nodes[0]
+        .disk
+        .set_unreadable("checkpoint-0", 100, true);
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn replica_with_an_invalid_base_snapshot_keeps_it_until_a_peer_supplies_the_state() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    let mut files = cluster.nodes[0].disk.export_files();
+    files.retain(|name, _| name == "identity");
+    let names = ["bootstrap", "base.snapshot"];
+    files.extend(names.map(|name| (name.to_owned(), Vec::new())));
+    cluster.nodes[0].disk.replace_files(files);
+    let find_files = |cluster: &Cluster| {
+        let files = cluster.nodes[0].disk.export_files();
+        names.map(|name| files.contains_key(name))
+    };
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
+    assert_eq!(find_files(&cluster), [true; 2]);
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
+    assert_eq!(find_files(&cluster), [false; 2]);
+}

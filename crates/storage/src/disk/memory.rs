@@ -247,6 +247,24 @@ impl MemoryDisk {
         copy
     }
 
+    /// Returns an independent disk with only the contents that survive every power loss.
+    #[must_use]
+    pub fn copy_synced_contents(&self) -> Self {
+        let copy = Self::new();
+        let read_file = |(name, inode): (&String, &SharedInode)| {
+            (name.clone(), inode.lock().durable_bytes.clone())
+        };
+        copy.replace_files(
+            self.state
+                .lock()
+                .durable_names
+                .iter()
+                .map(read_file)
+                .collect(),
+        );
+        copy
+    }
+
     /// Removes every file, as a replaced disk would.
     pub fn wipe_contents(&self) {
         self.replace_files(BTreeMap::new());

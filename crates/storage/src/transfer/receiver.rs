@@ -13,7 +13,7 @@ use crate::{
     manifest::Manifest,
     recovery::recover,
     sealed::SealedFile,
-    startup::is_data_file,
+    startup::{is_data_file, remove_bootstrap_files},
     storage::Context,
 };
 
@@ -245,6 +245,7 @@ impl TransferReceiver {
         if self.last_header.is_none() {
             // Data files without a manifest would open as damage.
             self.manifest.write_to(directory)?;
+            remove_bootstrap_files(directory)?;
         }
         HeaderFile::new(directory, self.context.get_base_height()).write_headers(headers)?;
         directory.create_file(self.manifest.checkpoint.get_file_name())?;

@@ -100,10 +100,3 @@ fn bundle_of_the_same_cluster_keeps_the_state() {
         assert!(!has_bootstrap_marker(share_disk(&disk)).unwrap());
     }
 }
-
-#[test]
-fn marker_survives_a_damaged_identity() {
-    let disk = create_marked_disk();
-    disk.corrupt_bit("identity", 200);
-    assert_refused(&disk, &CHAIN.identity, "install the host bundle again");
-}
