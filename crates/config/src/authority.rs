@@ -11,6 +11,16 @@ use crate::{Holder, Identity, SHARED_SERVER_NAME};
 
 pub(crate) const AUTHORITY_KEY_FILE: &str = "ca.key";
 
+/// Precedes the generation at the end of the name of every authority but the first.
+const GENERATION_LABEL: &str = " generation ";
+
+/// Returns the generation of the authority whose distinguished name is `name`, in DER.
+pub(crate) fn parse_generation(name: &[u8]) -> u32 {
+    let name = String::from_utf8_lossy(name);
+    let generation = name.rsplit_once(GENERATION_LABEL);
+    (generation.and_then(|(_, digits)| digits.parse().ok())).unwrap_or(0)
+}
+
 /// A certificate and its private key, both in PEM.
 pub(crate) struct PemPair {
     pub(crate) certificate: String,
@@ -41,7 +51,7 @@ impl Authority {
         let mut parameters = CertificateParams::default();
         let common_name = match generation {
             0 => format!("Kiroa cluster {cluster_id:.16}"),
-            _ => format!("Kiroa cluster {cluster_id:.16} generation {generation}"),
+            _ => format!("Kiroa cluster {cluster_id:.16}{GENERATION_LABEL}{generation}"),
         };
         parameters
             .distinguished_name

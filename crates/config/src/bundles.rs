@@ -75,20 +75,23 @@ impl Cluster {
         self.update_bundle(&bundle, &identities)
     }
 
-    /// Copies the authority, the credentials of `identities` and `cluster.toml` to `bundle`.
+    /// Copies the authority, the credentials of `identities` and `cluster.toml` to `bundle`. An
+    /// identity without a certificate is left out, so that it does not hold back a revocation.
     pub(crate) fn update_bundle(
         &self,
         bundle: &Path,
         identities: &[Identity],
     ) -> Result<(), ConfigError> {
-        let files = identities.iter().flat_map(|identity| {
+        let source = self.get_credentials_directory();
+        let is_issued = |identity: &&Identity| source.join(format!("{identity}.crt")).exists();
+        let files = identities.iter().filter(is_issued).flat_map(|identity| {
             [
                 (format!("{identity}.crt"), PUBLIC_MODE),
                 (format!("{identity}.key"), PRIVATE_MODE),
             ]
         });
         for (name, mode) in files.chain([(AUTHORITY_FILE.to_owned(), PUBLIC_MODE)]) {
-            let content = read_file(&self.get_credentials_directory().join(&name))?;
+            let content = read_file(&source.join(&name))?;
             update_file(
                 &bundle.join(CREDENTIALS_DIRECTORY).join(name),
                 content,

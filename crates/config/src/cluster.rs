@@ -14,7 +14,8 @@ use kiroa_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConfigError, CredentialRecord, Credentials, Holder, Identity, Tuning, holder::check_client_name,
+    AUTHORITY_NAME, ConfigError, CredentialRecord, Credentials, Holder, Identity, Tuning,
+    holder::check_client_name, placement::normalize_host, tls::AUTHORITY_FILE,
 };
 
 /// The latest version of the `cluster.toml` format. A file keeps version 1 until its first revision.
@@ -73,17 +74,15 @@ pub struct NodeAddress {
 impl NodeAddress {
     /// Returns the host if it is a loopback address.
     pub fn get_loopback_ip(&self) -> Option<IpAddr> {
-        match self.host.as_str() {
-            "localhost" => Some(Ipv4Addr::LOCALHOST.into()),
-            host => host.parse().ok().filter(IpAddr::is_loopback),
-        }
+        (normalize_host(&self.host).parse().ok()).filter(IpAddr::is_loopback)
     }
 
     /// Returns the address to bind: the host if it is a loopback address, else every interface.
+    /// A name may have addresses of either family, so it gets the IPv6 wildcard.
     pub fn get_listen_address(&self) -> SocketAddr {
-        let wildcard = match self.host.parse::<Ipv6Addr>() {
-            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
-            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+        let wildcard = match normalize_host(&self.host).parse::<Ipv4Addr>() {
+            Ok(_) => Ipv4Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(self.get_loopback_ip().unwrap_or(wildcard), self.port)
     }
@@ -143,9 +142,10 @@ struct ConfigFile {
     base: Header,
     #[serde(default, skip_serializing_if = "Tuning::is_empty")]
     tuning: Tuning,
-    nodes: BTreeMap<String, NodeAddress>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     credentials: BTreeMap<String, CredentialRecord>,
+    /// Ends with the state nodes, which are required, so a truncated file is invalid.
+    nodes: BTreeMap<String, NodeAddress>,
 }
 
 fn get_default_runtime() -> String {
@@ -269,6 +269,7 @@ impl ClusterConfig {
         let create_holder = |(identity, name): (_, String)| Holder {
             identity,
             generation: self.get_credential_record(&name).generation,
+            authority_generation: self.get_credential_record(AUTHORITY_NAME).generation,
             name,
         };
         initial.chain(added).map(create_holder).collect()
@@ -347,11 +348,41 @@ impl Cluster {
 
     /// Reads the credentials of `identity`, and fails if they are revoked.
     pub fn load_credentials(&self, identity: Identity) -> Result<Credentials, ConfigError> {
-        let mut credentials = Credentials::load(&self.get_credentials_directory(), identity)?;
-        credentials.records = self.config.credentials.clone().into();
+        let credentials = Credentials::load(&self.get_credentials_directory(), identity)?
+            .apply_revocations(&self.config);
         let path = (self.get_credentials_directory()).join(format!("{identity}.crt"));
         (credentials.check_holder(credentials.holder()))
             .map_err(|error| ConfigError::reject_file(&path, error))?;
         Ok(credentials)
+    }
+
+    /// Fails if `cluster.toml` names a later authority or certificate than `credentials` have, as
+    /// it does after an interrupted copy.
+    pub fn check_credentials_current(&self, credentials: &Credentials) -> Result<(), ConfigError> {
+        let holder = credentials.holder();
+        let files = [
+            (
+                AUTHORITY_NAME,
+                AUTHORITY_FILE.to_owned(),
+                credentials.find_latest_authority(),
+            ),
+            (
+                &holder.name,
+                format!("{}.crt", holder.identity),
+                holder.generation,
+            ),
+        ];
+        for (name, file, generation) in files {
+            let expected = self.config.get_credential_record(name).generation;
+            if generation < expected {
+                return Err(ConfigError::reject_file(
+                    &self.get_credentials_directory().join(file),
+                    format!(
+                        "it has generation {generation}, but cluster.toml has generation {expected} of {name}"
+                    ),
+                ));
+            }
+        }
+        Ok(())
     }
 }

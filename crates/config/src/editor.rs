@@ -9,7 +9,6 @@ use std::{
 };
 
 pub use credentials::AUTHORITY_NAME;
-use kiroa_types::NodeId;
 pub use membership::StatelessRole;
 
 use crate::{
@@ -25,7 +24,6 @@ pub struct ClusterEditor {
     cluster: Cluster,
     /// Path, content and mode.
     new_files: Vec<(PathBuf, String, u32)>,
-    removed_nodes: Vec<NodeId>,
     _lock: File,
 }
 
@@ -51,26 +49,38 @@ impl ClusterEditor {
         Ok(Self {
             cluster,
             new_files: Vec::new(),
-            removed_nodes: Vec::new(),
             _lock: lock,
         })
+    }
+
+    /// Returns the configuration with the changes so far.
+    pub fn config(&self) -> &ClusterConfig {
+        &self.cluster.config
+    }
+
+    fn write_new_files(&mut self) -> Result<(), ConfigError> {
+        (self.new_files.drain(..))
+            .try_for_each(|(path, content, mode)| update_file(&path, content, mode))
     }
 
     /// Writes the next revision of `cluster.toml`, then the new credentials, then the bundles.
     ///
     /// In this order, an interruption leaves no certificate that a later revocation would miss.
-    /// Rotating the affected credentials completes the change.
-    pub fn commit_changes(self) -> Result<Cluster, ConfigError> {
-        let mut cluster = self.cluster;
-        cluster.config.revision += 1;
-        let text = cluster.config.to_toml();
+    /// The next commit completes an interrupted one. The bundles get the revision even if it cannot
+    /// issue a missing certificate.
+    pub fn commit_changes(mut self) -> Result<Cluster, ConfigError> {
+        self.cluster.config.revision += 1;
+        let text = self.cluster.config.to_toml();
         ClusterConfig::parse(&text).or_else(|error| reject(error.to_string()))?;
-        update_file(&cluster.directory.join(CONFIG_FILE), text, PUBLIC_MODE)?;
-        for (path, content, mode) in self.new_files {
-            update_file(&path, content, mode)?;
-        }
-        for node in self.removed_nodes {
-            remove_node_credentials(&cluster.directory, node)?;
+        update_file(&self.cluster.directory.join(CONFIG_FILE), text, PUBLIC_MODE)?;
+        self.write_new_files()?;
+        let completion = self.issue_missing_certificates();
+        self.write_new_files()?;
+        let cluster = self.cluster;
+        for node in cluster.config.topology.list_nodes() {
+            if !cluster.config.nodes.contains_key(&node) {
+                remove_node_credentials(&cluster.directory, node)?;
+            }
         }
         if cluster.has_host_bundles() {
             cluster.update_initial_bundles()?;
@@ -80,6 +90,6 @@ impl ClusterEditor {
                 cluster.update_bundle(&cluster.get_client_bundle(name), &[])?;
             }
         }
-        Ok(cluster)
+        completion.map(|()| cluster)
     }
 }

@@ -4,7 +4,7 @@ use kiroa_types::NodeId;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use crate::{AUTHORITY_NAME, ClientRole, ConfigError, Identity};
+use crate::{AUTHORITY_NAME, ClientRole, ConfigError, Identity, authority::parse_generation};
 
 const DNS_SUFFIX: &str = ".holder.kiroa";
 const MAX_NAME_BYTES: usize = 40;
@@ -36,6 +36,8 @@ pub struct Holder {
     pub name: String,
     /// The number of certificates that were issued to `name` before this one.
     pub generation: u32,
+    /// The generation of the authority that issued the certificate.
+    pub authority_generation: u32,
 }
 
 impl Holder {
@@ -45,6 +47,7 @@ impl Holder {
             identity,
             name: identity.to_string(),
             generation: 0,
+            authority_generation: 0,
         }
     }
 
@@ -57,16 +60,21 @@ impl Holder {
     pub fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
         let identity = Identity::from_certificate(certificate)?;
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let authority_generation = parse_generation(certificate.issuer());
         let mut names = certificate.valid_dns_names();
         // Version 0.1.0 issued certificates without this name.
         let Some(labels) = names.find_map(|name| name.strip_suffix(DNS_SUFFIX)) else {
-            return Some(Self::from_identity(identity));
+            return Some(Self {
+                authority_generation,
+                ..Self::from_identity(identity)
+            });
         };
         let (generation, name) = labels.split_once('.')?;
         Some(Self {
             identity,
             name: name.to_owned(),
             generation: generation.parse().ok()?,
+            authority_generation,
         })
     }
 }

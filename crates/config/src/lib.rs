@@ -14,6 +14,7 @@ mod holder;
 mod identity;
 mod placement;
 mod ports;
+mod revocations;
 mod socket;
 mod systemd;
 mod tls;

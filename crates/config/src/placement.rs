@@ -102,7 +102,7 @@ impl Hosts {
 }
 
 /// Returns a text that is equal for all spellings of `host`.
-fn normalize_host(host: &str) -> String {
+pub(crate) fn normalize_host(host: &str) -> String {
     let host = host.trim_end_matches('.').to_ascii_lowercase();
     match host.parse::<IpAddr>() {
         Ok(address) => address.to_canonical().to_string(),

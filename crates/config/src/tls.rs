@@ -11,7 +11,10 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 
-use crate::{CertificateError, ConfigError, CredentialRecord, Holder, Identity, files::read_file};
+use crate::{
+    AUTHORITY_NAME, CertificateError, ClusterConfig, ConfigError, CredentialRecord, Holder,
+    Identity, authority::parse_generation, files::read_file,
+};
 
 /// The ALPN identifier that gRPC clients offer.
 pub const HTTP2_ALPN: &[u8] = b"h2";
@@ -33,7 +36,7 @@ pub struct Credentials {
     client_verifier: Arc<dyn ClientCertVerifier>,
     key: Arc<SingleCertAndKey>,
     holder: Holder,
-    pub(crate) records: Arc<BTreeMap<String, CredentialRecord>>,
+    records: Arc<BTreeMap<String, CredentialRecord>>,
 }
 
 impl Credentials {
@@ -68,17 +71,32 @@ impl Credentials {
         &self.holder
     }
 
-    /// Fails if the certificate of `holder` is revoked. A handshake does not check that.
-    pub fn check_holder(&self, holder: &Holder) -> Result<(), CertificateError> {
-        match self.records.get(&holder.name) {
-            Some(record) if holder.generation < record.min_generation => {
-                Err(CertificateError::Revoked {
-                    name: holder.name.clone(),
-                    generation: holder.generation,
-                })
-            }
-            _ => Ok(()),
+    /// Returns these credentials with the revocations of `config`.
+    pub fn apply_revocations(&self, config: &ClusterConfig) -> Self {
+        Self {
+            records: config.credentials.clone().into(),
+            ..self.clone()
         }
+    }
+
+    /// Returns the highest generation among the trusted authorities.
+    pub(crate) fn find_latest_authority(&self) -> u32 {
+        let generations = (self.roots.roots.iter()).map(|root| parse_generation(&root.subject));
+        generations.max().unwrap_or(0)
+    }
+
+    /// Fails if the certificate of `holder` or its authority is revoked. A handshake does not check
+    /// that.
+    pub fn check_holder(&self, holder: &Holder) -> Result<(), CertificateError> {
+        let check_generation = |name: &str, generation| match self.records.get(name) {
+            Some(record) if generation < record.min_generation => Err(CertificateError::Revoked {
+                name: name.to_owned(),
+                generation,
+            }),
+            _ => Ok(()),
+        };
+        check_generation(&holder.name, holder.generation)?;
+        check_generation(AUTHORITY_NAME, holder.authority_generation)
     }
 
     /// Fails unless `certificate` is from a trusted authority and is not revoked.
@@ -154,15 +172,21 @@ fn load_certified_key(
     };
     let key_path = directory.join(format!("{identity}.key"));
     let key: PrivateKeyDer = read_pem(&key_path)?;
-    let metadata = std::fs::metadata(&key_path).map_err(ConfigError::wrap_io("read", &key_path))?;
-    let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        let detail = format!("a private key must have mode 600, not {mode:o}");
-        return Err(ConfigError::reject_file(&key_path, detail));
-    }
+    check_key_mode(&key_path)?;
     CertifiedKey::from_der(vec![certificate], key, provider)
         .map(|key| (holder, key))
         .map_err(|error| ConfigError::reject_file(&key_path, error))
+}
+
+/// Fails if the group or others may access the private key at `path`.
+pub(crate) fn check_key_mode(path: &Path) -> Result<(), ConfigError> {
+    let metadata = std::fs::metadata(path).map_err(ConfigError::wrap_io("read", path))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let detail = format!("a private key must have mode 600, not {mode:o}");
+        return Err(ConfigError::reject_file(path, detail));
+    }
+    Ok(())
 }
 
 fn read_pem_sections<T: PemObject>(path: &Path) -> Result<Vec<T>, ConfigError> {

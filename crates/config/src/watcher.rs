@@ -3,8 +3,8 @@
 use std::{fs, time::Duration};
 
 use crate::{
-    Cluster, ClusterConfig, ConfigError, Credentials, Identity, cluster::CONFIG_FILE,
-    tls::AUTHORITY_FILE,
+    Cluster, ClusterConfig, ConfigError, CredentialRecord, Credentials, Identity,
+    cluster::CONFIG_FILE, tls::AUTHORITY_FILE,
 };
 
 /// The interval at which nodes and clients read their directory.
@@ -16,6 +16,7 @@ pub struct DirectoryChange {
     /// The new content.
     pub cluster: Cluster,
     /// An error is usual while files are being copied, and for a node that was removed or moved.
+    /// The revocations of `cluster` apply in either case.
     pub credentials: Result<Credentials, ConfigError>,
 }
 
@@ -38,13 +39,17 @@ impl DirectoryWatcher {
         }
     }
 
+    /// Makes the next poll report the files again, after the caller could not apply them.
+    pub fn forget_files(&mut self) {
+        self.loaded_files = Default::default();
+    }
+
     /// Returns `None` if the files are those of the last successful load. After an error, each poll
     /// tries again.
     pub fn poll_change(&mut self) -> Result<Option<DirectoryChange>, ConfigError> {
         let (credentials, identity) = (self.loaded.get_credentials_directory(), self.identity);
-        let config_path = self.loaded.directory.join(CONFIG_FILE);
         let files = [
-            config_path.clone(),
+            self.loaded.directory.join(CONFIG_FILE),
             credentials.join(AUTHORITY_FILE),
             credentials.join(format!("{identity}.crt")),
             credentials.join(format!("{identity}.key")),
@@ -53,18 +58,28 @@ impl DirectoryWatcher {
         if files[0].is_some() && files == self.loaded_files {
             return Ok(None);
         }
-        self.loaded_files = Default::default();
-        let cluster = Cluster::open(&self.loaded.directory)?;
-        check_successor(&self.loaded.config, &cluster.config)
-            .map_err(|detail| ConfigError::reject_file(&config_path, detail))?;
+        self.forget_files();
+        let cluster = self.loaded.open_successor()?;
         let credentials = cluster.load_credentials(identity);
+        self.loaded = cluster.clone();
         if credentials.is_ok() {
-            (self.loaded, self.loaded_files) = (cluster.clone(), files);
+            self.loaded_files = files;
         }
         Ok(Some(DirectoryChange {
             cluster,
             credentials,
         }))
+    }
+}
+
+impl Cluster {
+    /// Reads `cluster.toml` again, and fails if it undoes a change that `self` has.
+    pub fn open_successor(&self) -> Result<Self, ConfigError> {
+        let next = Self::open(&self.directory)?;
+        check_successor(&self.config, &next.config).map_err(|detail| {
+            ConfigError::reject_file(&self.directory.join(CONFIG_FILE), detail)
+        })?;
+        Ok(next)
     }
 }
 
@@ -75,6 +90,9 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
         (config.cluster_id, config.runtime.clone(), origin, layout)
     };
     let is_reused = |node| loaded.topology.contains(node) && !loaded.nodes.contains_key(&node);
+    let is_restored = |(name, record): &(&String, &CredentialRecord)| {
+        next.get_credential_record(name).min_generation < record.min_generation
+    };
     if list_constants(loaded) != list_constants(next) {
         Err("its cluster_id, runtime, genesis_digest, base, partitions or replicas changed".into())
     } else if next.revision < loaded.revision {
@@ -84,6 +102,11 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
         ))
     } else if let Some(node) = next.nodes.keys().find(|&&node| is_reused(node)) {
         Err(format!("{node} was removed, and ids are never reused"))
+    } else if let Some((name, record)) = loaded.credentials.iter().find(is_restored) {
+        Err(format!(
+            "it lacks the revocation of the credentials of {name} below generation {}",
+            record.min_generation
+        ))
     } else {
         Ok(())
     }

@@ -165,6 +165,10 @@ impl Coordinator {
     }
 
     fn handle_replica_status(&mut self, from: NodeId, mut status: ReplicaStatus) {
+        if !self.replicas.record_generations(from, &status.generations) {
+            self.ignored_message_count += 1;
+            return;
+        }
         if let Some(latency) =
             (self.replicas).record_answer(self.now, from, status.heartbeat.sequence)
             && status.voting_status != VotingStatus::Loading

@@ -1,5 +1,7 @@
 //! The latest status of every replica, and the quorum rules.
 
+mod generations;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{ReplicaStatus, Timestamp, VersionReport, VotingStatus};
@@ -17,6 +19,8 @@ pub(crate) struct Replica {
     is_reachable: bool,
     first_sequence: u64,
     promise_sequence: u64,
+    /// The highest lower bound on the generation of its credentials that a status has reported.
+    min_generation: u32,
     /// The time that its latest answer to a heartbeat took.
     answer_latency: Duration,
 }
@@ -128,6 +132,7 @@ impl Replicas {
             is_reachable: true,
             first_sequence: 0,
             promise_sequence: 0,
+            min_generation: 0,
             answer_latency: Duration::ZERO,
         };
         Self {

@@ -1,6 +1,6 @@
 //! The reasons that a node exits.
 
-use std::{error::Error, io, net::SocketAddr};
+use std::{error::Error, io, net::SocketAddr, path::PathBuf};
 
 use kiroa_config::ConfigError;
 use kiroa_state_service::ReplicaError;
@@ -28,6 +28,16 @@ pub enum NodeError {
     /// The data directory is in use or cannot be opened.
     #[error("{0}")]
     Storage(StorageError),
+    /// The only replica of a partition has new credentials, as after a move, but no state.
+    #[error(
+        "{} has no state and the partition has no other replica; after a move, copy that directory \
+         from the old host, or else restore the cluster with `kiroa snapshot import` (see docs/operations.md)",
+        .0.display()
+    )]
+    MissingState(PathBuf),
+    /// The process that started the node has ended.
+    #[error("the supervisor with process id {0} has ended")]
+    SupervisorEnded(i32),
     /// The node's port is in use or not permitted.
     #[error("cannot listen on {address}: {cause}")]
     Listen {

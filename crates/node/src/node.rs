@@ -17,10 +17,10 @@ use kiroa_protocol::Endpoint;
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
 use kiroa_storage::{FileDisk, StorageError};
-use kiroa_transport::{Faults, Transport};
+use kiroa_transport::{Faults, Transport, create_listener};
 use kiroa_types::{GenesisSource, NodeId, Runtime};
 use rustix::process::{self, Resource, Rlimit};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 
 use crate::{
     NodeError,
@@ -34,14 +34,13 @@ use crate::{
     reload::Reloader,
     settings::Settings,
     signals::stop_on_signal,
-    supervisor::restore_process_name,
+    supervisor::{bind_to_supervisor, restore_process_name},
     telemetry::Telemetry,
 };
 
 /// A killed process keeps its lock and port until the kernel has freed its memory.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const LISTEN_BACKLOG: u32 = 4096;
 
 /// The options of one start of a node. Lasting options are in `cluster.toml`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -78,6 +77,7 @@ pub fn run_node(
         std::process::abort();
     }));
     restore_process_name();
+    bind_to_supervisor()?;
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     process::setrlimit(
         Resource::Nofile,
@@ -163,6 +163,9 @@ impl Node {
         genesis: Option<Arc<dyn GenesisSource>>,
         options: NodeOptions,
     ) -> Result<Self, NodeError> {
+        let mut cluster = cluster.clone();
+        cluster.restore_revocations(node)?;
+        let cluster = &cluster;
         let (config, address) = (&cluster.config, cluster.get_address(node)?);
         if config.runtime != runtime.name() {
             return Err(NodeError::WrongRuntime {
@@ -184,7 +187,9 @@ impl Node {
             (io_priority.check_permission())
                 .map_err(|cause| NodeError::Realtime { priority, cause })?;
         }
+        check_moved_state(cluster, node)?;
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
+        cluster.store_revocations(node)?;
         let io_runtime = Executor::start("io", threads.io_count, io_priority)?;
         let io_handle = io_runtime.handle.clone();
         let _context = io_handle.enter();
@@ -364,6 +369,25 @@ fn wait_for_release<T, E>(
     }
 }
 
+/// Fails if `node` is a sole replica that may have been moved, and its state has not followed. It
+/// would otherwise run without state, in the directory that the copy is meant for.
+fn check_moved_state(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
+    let (config, directory) = (&cluster.config, cluster.get_data_directory(node));
+    let is_missing = matches!(node, NodeId::State { .. })
+        && config.topology.replica_count == 1
+        && config
+            .get_credential_record(&node.to_string())
+            .min_generation
+            > 0
+        && !["manifest", "bootstrap"]
+            .iter()
+            .any(|name| directory.join(name).exists());
+    match is_missing {
+        true => Err(NodeError::MissingState(directory)),
+        false => Ok(()),
+    }
+}
+
 fn lock_data_directory(path: &Path) -> Result<Arc<FileDisk>, NodeError> {
     wait_for_release(
         || FileDisk::open(path),
@@ -375,16 +399,7 @@ fn lock_data_directory(path: &Path) -> Result<Arc<FileDisk>, NodeError> {
 
 fn bind_listener(address: SocketAddr, runtime: &Executor) -> Result<TcpListener, NodeError> {
     let _context = runtime.handle.enter();
-    let bind = || {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
+    let bind = || create_listener(address);
     wait_for_release(bind, |error| error.kind() == io::ErrorKind::AddrInUse)
         .map_err(|cause| NodeError::Listen { address, cause })
 }

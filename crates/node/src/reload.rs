@@ -8,13 +8,13 @@ use std::{
 };
 
 use kiroa_config::{
-    Cluster, ClusterConfig, ConfigError, DirectoryChange, DirectoryWatcher, Identity, NodeAddress,
-    RELOAD_INTERVAL,
+    Cluster, ClusterConfig, ConfigError, Credentials, DirectoryChange, DirectoryWatcher, Identity,
+    NodeAddress, RELOAD_INTERVAL,
 };
 use kiroa_protocol::{DRAIN_TIME, Machine};
 use kiroa_types::NodeId;
 
-use crate::driver::Driver;
+use crate::{check_tuning, driver::Driver};
 
 /// The reason that a changed `cluster.toml` stops a node.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +35,12 @@ pub(crate) struct Reloader<M: Machine> {
     last_error: Option<String>,
 }
 
+/// Fails if a copy of the directory is incomplete, or if the node could not start from it.
+fn check_directory(cluster: &Cluster, credentials: &Credentials) -> Result<(), ConfigError> {
+    cluster.check_credentials_current(credentials)?;
+    check_tuning(&cluster.config.tuning)
+}
+
 impl<M: Machine> Reloader<M> {
     /// Starts a thread that reloads the directory of `cluster` until the result is dropped.
     pub(crate) fn start(
@@ -50,6 +56,9 @@ impl<M: Machine> Reloader<M> {
             draining_nodes: BTreeMap::new(),
             last_error: None,
         };
+        let result = check_directory(cluster, &driver.resources.transport.get_credentials());
+        let is_complete = result.is_ok() && cluster.open_successor().is_ok();
+        driver.resources.process.set_reload_failure(!is_complete);
         let (guard, stop) = mpsc::channel();
         thread::Builder::new()
             .name("reload".into())
@@ -72,6 +81,9 @@ impl<M: Machine> Reloader<M> {
             Err(error) => Some(error),
         };
         let error = error.map(|error| error.to_string());
+        if error.is_some() {
+            self.watcher.forget_files();
+        }
         if error.is_some() && error != self.last_error {
             tracing::warn!(
                 error,
@@ -91,21 +103,33 @@ impl<M: Machine> Reloader<M> {
         Ok(())
     }
 
+    /// Applies the revocations and the nodes of `change` even if its other files are unusable. Only
+    /// a complete change counts as the loaded revision.
     fn apply_change(
         &mut self,
         driver: &Arc<Driver<M>>,
         change: DirectoryChange,
     ) -> Result<Result<(), ConfigError>, Departure> {
-        let config = change.cluster.config;
-        match (config.nodes.get(&self.node), change.credentials) {
-            (Some(address), _) if Some(address) != self.config.nodes.get(&self.node) => {
-                return Err(Departure::Moved(address.clone()));
-            }
-            (Some(_), Err(error)) => return Ok(Err(error)),
-            (Some(_), Ok(credentials)) => driver.resources.transport.set_credentials(credentials),
-            (None, _) => {}
+        let (cluster, transport) = (change.cluster, &driver.resources.transport);
+        let config = &cluster.config;
+        let address = config.nodes.get(&self.node);
+        if let Some(address) = address.filter(|&it| Some(it) != self.config.nodes.get(&self.node)) {
+            return Err(Departure::Moved(address.clone()));
         }
-        driver.update_generations(&config);
+        let (credentials, result) = match change.credentials {
+            Ok(credentials) => (credentials.clone(), check_directory(&cluster, &credentials)),
+            Err(error) => (
+                transport.get_credentials().apply_revocations(config),
+                // A removed node has no key any more.
+                address.map_or(Ok(()), |_| Err(error)),
+            ),
+        };
+        transport.set_credentials(credentials);
+        // A replica's statuses vouch for these revocations, so they must survive its restart.
+        let storage = cluster.store_revocations(self.node);
+        if storage.is_ok() {
+            driver.update_generations(config);
+        }
         if config.nodes != self.config.nodes {
             let previous = std::mem::replace(&mut self.config, config.clone()).nodes;
             let removed =
@@ -114,10 +138,11 @@ impl<M: Machine> Reloader<M> {
             (self.draining_nodes).extend(removed.map(|(node, address)| (node, (address, end))));
             self.update_peers(driver);
         }
-        if driver.resources.process.replace_revision(config.revision) != config.revision {
-            tracing::info!(revision = config.revision, "reloaded the cluster directory");
+        let (result, revision) = (storage.and(result), config.revision);
+        if result.is_ok() && driver.resources.process.replace_revision(revision) != revision {
+            tracing::info!(revision, "reloaded the cluster directory");
         }
-        Ok(Ok(()))
+        Ok(result)
     }
 
     fn update_peers(&self, driver: &Arc<Driver<M>>) {

@@ -16,7 +16,26 @@ use std::{
 use kiroa_types::NodeId;
 use rustix::process::{self, Pid, Signal};
 
-use crate::build::EXECUTABLE_PATH;
+use crate::{NodeError, build::EXECUTABLE_PATH};
+
+/// The environment variable with the process id of a node's supervisor.
+const SUPERVISOR_VARIABLE: &str = "KIROA_SUPERVISOR_PID";
+
+/// Makes the end of the supervisor, if there is one, kill this process. The supervisor has asked for
+/// that, but the kernel forgets it when it executes a file with capabilities.
+pub(crate) fn bind_to_supervisor() -> Result<(), NodeError> {
+    let parse_pid = |text: String| Pid::from_raw(text.parse::<u32>().ok()?.try_into().ok()?);
+    let Some(supervisor) = env::var(SUPERVISOR_VARIABLE).ok().and_then(parse_pid) else {
+        return Ok(());
+    };
+    process::set_parent_process_death_signal(Some(Signal::KILL))
+        .map_err(|error| NodeError::Resource(error.into()))?;
+    // The parent may be a wrapper program, so another parent alone is no evidence.
+    match process::test_kill_process(supervisor) {
+        Err(rustix::io::Errno::SRCH) => Err(NodeError::SupervisorEnded(supervisor.as_raw_pid())),
+        _ => Ok(()),
+    }
+}
 
 /// Names the process after its first argument. The kernel names it `exe` if it was started as
 /// [`EXECUTABLE_PATH`].
@@ -119,6 +138,7 @@ impl Supervisor {
             }
         }
         let parent = process::getpid();
+        command.env(SUPERVISOR_VARIABLE, parent.as_raw_pid().to_string());
         let bind_to_parent = move || {
             process::set_parent_process_death_signal(Some(Signal::KILL))?;
             match process::getppid() == Some(parent) {

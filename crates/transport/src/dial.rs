@@ -1,14 +1,17 @@
-//! Resolves a peer's name and opens TCP connections to it.
+//! Resolves a node's name and opens TCP connections to it.
 
-use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use kiroa_config::NodeAddress;
+use parking_lot::Mutex;
 use tokio::{
     net::TcpStream,
     sync::watch,
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 
+/// The least time that one address gets to accept a connection.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Interval between attempts to reach a peer that is down.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,108 +20,194 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(40);
 /// Interval between name lookups while a peer is down.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Remembers the last result of the lookup, so a slow or failed one does not delay a reconnect.
-pub(crate) struct Dialer {
-    address: NodeAddress,
-    resolved: watch::Sender<Vec<SocketAddr>>,
+type Lookup = Pin<Box<dyn Future<Output = io::Result<Vec<SocketAddr>>> + Send>>;
+
+/// The results of the lookups so far.
+#[derive(Clone, Default)]
+struct Resolution {
+    /// From the last successful lookup, in the order in which they are tried.
+    addresses: Vec<SocketAddr>,
+    /// The error of the last lookup.
+    error: Option<String>,
 }
 
-async fn resolve_address(address: &NodeAddress) -> io::Result<Vec<SocketAddr>> {
-    let addresses = tokio::net::lookup_host((address.host.as_str(), address.port)).await?;
-    Ok(addresses.collect())
+/// Connects to one address. It remembers the last result of the lookup, so a slow or failed one does
+/// not delay a reconnect. Each attempt starts a new lookup, which outlives that attempt.
+pub struct Dialer {
+    address: NodeAddress,
+    resolve: Box<dyn Fn() -> Lookup + Send + Sync>,
+    resolution: Arc<watch::Sender<Resolution>>,
+    lookup_task: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Dialer {
-    pub(crate) fn new(address: NodeAddress) -> Self {
+    /// Creates a dialer for `address`, without resolving it.
+    pub fn new(address: NodeAddress) -> Self {
+        let target = (address.host.clone(), address.port);
+        Self::with_resolver(address, move || {
+            let lookup = tokio::net::lookup_host(target.clone());
+            Box::pin(async { Ok(lookup.await?.collect()) })
+        })
+    }
+
+    fn with_resolver(
+        address: NodeAddress,
+        resolve: impl Fn() -> Lookup + Send + Sync + 'static,
+    ) -> Self {
         Self {
             address,
-            resolved: watch::Sender::default(),
+            resolve: Box::new(resolve),
+            resolution: Arc::default(),
+            lookup_task: Mutex::default(),
         }
+    }
+
+    /// Starts a lookup, unless one is running or ended within [`LOOKUP_INTERVAL`]. Logs the first of
+    /// consecutive failures.
+    fn start_lookup(&self) {
+        let mut task = self.lookup_task.lock();
+        if task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let (lookup, address) = ((self.resolve)(), self.address.clone());
+        let resolution = self.resolution.clone();
+        *task = Some(tokio::spawn(async move {
+            let result = timeout(LOOKUP_TIMEOUT, lookup).await;
+            resolution.send_modify(|it| match result.map_err(io::Error::from).flatten() {
+                Ok(mut addresses) => {
+                    let get_rank = |new: &_| it.addresses.iter().position(|old| old == new);
+                    addresses.sort_by_key(get_rank);
+                    (it.addresses, it.error) = (addresses, None);
+                }
+                Err(error) => {
+                    if it.error.replace(error.to_string()).is_none() {
+                        tracing::warn!(%address, %error, "cannot resolve a peer's host name");
+                    }
+                }
+            });
+            sleep(LOOKUP_INTERVAL).await;
+        }));
+    }
+
+    /// Waits until the first lookup has ended, with any result.
+    pub async fn wait_for_lookup(&self) {
+        let has_result = |it: &Resolution| !it.addresses.is_empty() || it.error.is_some();
+        if !has_result(&self.resolution.borrow()) {
+            self.start_lookup();
+            drop(self.resolution.subscribe().wait_for(has_result).await);
+        }
+    }
+
+    /// Tries each address of the name once. They share `total_timeout`, which excludes the lookup.
+    /// Returns the socket with its address.
+    pub async fn connect_once(
+        &self,
+        total_timeout: Duration,
+    ) -> io::Result<(TcpStream, SocketAddr)> {
+        self.start_lookup();
+        self.wait_for_lookup().await;
+        let Resolution { addresses, error } = self.resolution.borrow().clone();
+        let mut error = io::Error::other(error.unwrap_or_default());
+        for &address in &addresses {
+            let limit = CONNECT_TIMEOUT.max(total_timeout / addresses.len() as u32);
+            let result = timeout(limit, TcpStream::connect(address)).await;
+            match result.map_err(io::Error::from).flatten() {
+                Ok(stream) => return Ok((stream, address)),
+                Err(cause) => error = cause,
+            }
+            self.demote_address(address);
+        }
+        Err(error)
+    }
+
+    /// Makes `address` the last that is tried, because the node was not found there.
+    pub fn demote_address(&self, address: SocketAddr) {
+        (self.resolution).send_modify(|it| it.addresses.sort_by_key(|&other| other == address));
     }
 
     /// Retries until the peer accepts a connection.
-    pub(crate) async fn connect_socket(&self) -> TcpStream {
-        self.connect_with_resolver(|| resolve_address(&self.address))
-            .await
-    }
-
-    async fn connect_with_resolver<F>(&self, resolve: impl Fn() -> F) -> TcpStream
-    where
-        F: Future<Output = io::Result<Vec<SocketAddr>>>,
-    {
-        tokio::select! {
-            stream = self.dial_resolved_addresses() => stream,
-            never = self.repeat_lookup(resolve) => match never {},
-        }
-    }
-
-    async fn dial_resolved_addresses(&self) -> TcpStream {
-        let mut resolved = self.resolved.subscribe();
+    pub(crate) async fn connect_socket(&self) -> (TcpStream, SocketAddr) {
         loop {
-            let addresses = resolved.borrow_and_update().clone();
-            for address in addresses {
-                if let Ok(Ok(stream)) = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await
-                {
-                    return stream;
-                }
+            match self.connect_once(CONNECT_TIMEOUT).await {
+                Ok(connection) => return connection,
+                Err(_) => sleep(REDIAL_INTERVAL).await,
             }
-            let _ = timeout(REDIAL_INTERVAL, resolved.changed()).await;
-        }
-    }
-
-    /// Logs the first of consecutive failures.
-    async fn repeat_lookup<F>(&self, resolve: impl Fn() -> F) -> Infallible
-    where
-        F: Future<Output = io::Result<Vec<SocketAddr>>>,
-    {
-        let mut has_failed = false;
-        loop {
-            let result = timeout(LOOKUP_TIMEOUT, resolve()).await;
-            match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                Ok(addresses) => {
-                    has_failed = false;
-                    self.resolved.send_replace(addresses);
-                }
-                Err(error) if !std::mem::replace(&mut has_failed, true) => {
-                    tracing::warn!(address = %self.address, %error, "cannot resolve a peer's host name");
-                }
-                Err(_) => {}
-            }
-            sleep(LOOKUP_INTERVAL).await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use parking_lot::Mutex;
     use tokio::net::TcpListener;
 
     use super::*;
 
     const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
-    async fn create_dialer() -> (Dialer, TcpListener) {
+    /// `resolve` gets the number of earlier lookups, and the addresses of two listeners.
+    async fn create_dialer<F>(
+        resolve: impl Fn(usize, [SocketAddr; 2]) -> F + Send + Sync + 'static,
+    ) -> (Dialer, [TcpListener; 2])
+    where
+        F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
+    {
         let address = NodeAddress {
             host: "peer.invalid".to_owned(),
             port: 1,
         };
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        (Dialer::new(address), listener)
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (listeners, attempts) = ([bind().await, bind().await], Mutex::new(0..));
+        let addresses = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let resolve = move || Box::pin(resolve(attempts.lock().next().unwrap(), addresses)) as _;
+        (Dialer::with_resolver(address, resolve), listeners)
     }
 
     #[tokio::test]
     async fn lookup_slower_than_the_connect_timeout_connects_and_is_not_needed_again() {
-        let (dialer, listener) = create_dialer().await;
-        let first = dialer.connect_with_resolver(|| async {
-            sleep(CONNECT_TIMEOUT * 3 / 2).await;
-            Ok(vec![listener.local_addr()?])
-        });
-        timeout(TEST_TIMEOUT, first).await.unwrap();
-        let second = dialer.connect_with_resolver(std::future::pending);
-        timeout(TEST_TIMEOUT, second).await.unwrap();
+        let (dialer, _listeners) = create_dialer(async |attempt, addresses| {
+            sleep(if attempt == 0 {
+                CONNECT_TIMEOUT * 3 / 2
+            } else {
+                Duration::MAX
+            })
+            .await;
+            Ok(vec![addresses[0]])
+        })
+        .await;
+        dialer.connect_once(CONNECT_TIMEOUT).await.unwrap();
+        sleep(2 * LOOKUP_INTERVAL).await;
+        timeout(TEST_TIMEOUT, dialer.connect_socket())
+            .await
+            .unwrap();
+    }
+
+    #[tokio::test]
+    async fn changed_name_is_resolved_while_its_old_address_accepts_connections() {
+        let (dialer, listeners) = create_dialer(async |attempt, addresses| {
+            sleep(REDIAL_INTERVAL).await;
+            Ok(vec![addresses[attempt.min(1)]])
+        })
+        .await;
+        let reach_new_address = async {
+            while dialer.connect_socket().await.1 != listeners[1].local_addr().unwrap() {
+                drop(listeners[0].accept().await);
+                sleep(REDIAL_INTERVAL).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, reach_new_address).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn demoted_address_is_tried_last_even_after_another_lookup() {
+        let (dialer, listeners) = create_dialer(async |_, addresses| Ok(addresses.into())).await;
+        dialer.demote_address(dialer.connect_socket().await.1);
+        for _ in 0..3 {
+            assert_eq!(
+                dialer.connect_socket().await.1,
+                listeners[1].local_addr().unwrap()
+            );
+            sleep(LOOKUP_INTERVAL * 3 / 4).await;
+        }
     }
 
     #[derive(Clone, Default)]
@@ -140,15 +229,14 @@ mod tests {
         let writer = log.clone();
         let subscriber = tracing_subscriber::fmt().with_writer(move || writer.clone());
         let _guard = tracing::subscriber::set_default(subscriber.finish());
-        let (dialer, listener) = create_dialer().await;
-        let attempts = Mutex::new(0..);
-        let connection = dialer.connect_with_resolver(|| async {
-            match attempts.lock().next() {
-                Some(0 | 1) => Err(io::Error::other("no such host")),
-                _ => Ok(vec![listener.local_addr()?]),
-            }
-        });
-        timeout(TEST_TIMEOUT, connection).await.unwrap();
+        let (dialer, _listeners) = create_dialer(async |attempt, addresses| match attempt {
+            0 | 1 => Err(io::Error::other("no such host")),
+            _ => Ok(vec![addresses[0]]),
+        })
+        .await;
+        timeout(TEST_TIMEOUT, dialer.connect_socket())
+            .await
+            .unwrap();
         let text = String::from_utf8(log.0.lock().clone()).unwrap();
         assert_eq!(text.lines().count(), 1, "{text}");
         assert!(text.contains("peer.invalid") && text.contains("no such host"));

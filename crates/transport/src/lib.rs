@@ -12,6 +12,7 @@ mod counters;
 mod delay;
 mod dial;
 mod faults;
+mod listen;
 mod receive;
 mod revocation;
 mod send;
@@ -22,7 +23,9 @@ mod transport;
 
 pub use budget::{Admission, ConnectionBudget, ConnectionUse};
 pub use connect::{ApiConnection, ServerStream};
+pub use dial::Dialer;
 pub use faults::{Faults, Stall};
+pub use listen::create_listener;
 pub use revocation::PeerCertificate;
 pub use timer::PreciseTimer;
 pub use transport::{Handler, SendBatch, Transport};

@@ -322,7 +322,7 @@ fn write_until_closed(
     let credentials = tokio::sync::watch::channel(source.load_credentials(identity).unwrap()).1;
     let alpn = connect::format_peer_alpn(&source.config, Control);
     let exchange = async {
-        let socket = Dialer::new(target.cluster.config.nodes[&LISTENER].clone())
+        let (socket, _) = Dialer::new(target.cluster.config.nodes[&LISTENER].clone())
             .connect_socket()
             .await;
         let (mut stream, _) =

@@ -347,7 +347,7 @@ impl Transport {
         let dialer = Dialer::new(address.clone());
         loop {
             let started_at = Instant::now();
-            let socket = dialer.connect_socket().await;
+            let (socket, socket_address) = dialer.connect_socket().await;
             let credentials = self.credentials.subscribe();
             let error =
                 match connect::authenticate_server(socket, credentials, alpn, slot.peer).await {
@@ -355,7 +355,10 @@ impl Transport {
                         self.run_connection(slot, stream, certificate, handler)
                             .await
                     }
-                    Err(error) => error,
+                    Err(error) => {
+                        dialer.demote_address(socket_address);
+                        error
+                    }
                 };
             backoff = match started_at.elapsed() > MAX_HANDSHAKE_BACKOFF {
                 true => MIN_HANDSHAKE_BACKOFF,

@@ -71,6 +71,13 @@ enum Action {
     },
 }
 
+/// Opens `directory` for a change, unless the nodes would refuse its tuning.
+pub(super) fn open_editor(directory: &Path) -> Result<ClusterEditor> {
+    let editor = ClusterEditor::open(directory)?;
+    kiroa_node::check_tuning(&editor.config().tuning)?;
+    Ok(editor)
+}
+
 /// Writes the changes of `editor` and says what remains to be done.
 pub(super) fn commit_changes(editor: ClusterEditor) -> Result<()> {
     let cluster = editor.commit_changes()?;
@@ -116,7 +123,7 @@ async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let open_editor = || ClusterEditor::open(&arguments.directory);
+    let open_editor = || open_editor(&arguments.directory);
     match arguments.action {
         Action::Add { role, address } => {
             let mut editor = open_editor()?;

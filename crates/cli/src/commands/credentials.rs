@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use kiroa_config::{AUTHORITY_NAME, ClientRole, Cluster, ClusterEditor, Identity};
 
-use super::cluster::commit_changes;
+use super::cluster::{commit_changes, open_editor};
 
 /// Add, rotate and revoke credentials, also while the cluster runs
 ///
@@ -96,7 +96,7 @@ fn print_credentials(cluster: &Cluster) -> io::Result<()> {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let open_editor = || ClusterEditor::open(&arguments.directory);
+    let open_editor = || open_editor(&arguments.directory);
     match arguments.action {
         Action::List => print_credentials(&Cluster::open(&arguments.directory)?)?,
         Action::Add { name, role } => {

@@ -1,26 +1,22 @@
 //! `kiroa up`.
 
+mod local_nodes;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Display,
-    io, mem,
-    net::UdpSocket,
-    path::PathBuf,
-    process::ExitStatus,
-    thread,
-    time::Duration,
+    collections::BTreeMap, fmt::Display, io, path::PathBuf, process::ExitStatus, time::Duration,
 };
 
 use anyhow::ensure;
-use kiroa_config::{Cluster, Identity, RELOAD_INTERVAL};
+use kiroa_config::{Cluster, RELOAD_INTERVAL};
 use kiroa_harness::FaultArguments;
 use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions};
 use kiroa_types::NodeId;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::watch,
     time::{Instant, sleep_until},
 };
+
+use self::local_nodes::LocalNodes;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(20);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -51,52 +47,6 @@ pub(crate) struct Arguments {
     log_json: bool,
     #[command(flatten)]
     faults: FaultArguments,
-}
-
-/// Lists the hosts of which the directory of `cluster` holds a key.
-fn list_keyed_hosts(cluster: &Cluster) -> Vec<&str> {
-    let has_keys = |host: &&str| {
-        let mut nodes = cluster.config.list_host_nodes(host).into_iter();
-        nodes.any(|node| cluster.has_credentials(Identity::Node(node)))
-    };
-    cluster
-        .config
-        .list_hosts()
-        .into_iter()
-        .filter(has_keys)
-        .collect()
-}
-
-fn select_nodes(cluster: &Cluster, host: Option<&str>) -> BTreeSet<NodeId> {
-    let mut hosts = list_keyed_hosts(cluster);
-    match host {
-        Some(selected) => hosts.retain(|&host| host == selected),
-        None if hosts.len() > 1 => hosts.retain(|&host| UdpSocket::bind((host, 0)).is_ok()),
-        None => {}
-    }
-    (hosts.into_iter())
-        .flat_map(|host| cluster.config.list_host_nodes(host))
-        .collect()
-}
-
-/// Sends the local nodes after each change of the directory's nodes or keys. It has its own thread,
-/// because selecting the nodes resolves names.
-fn watch_nodes(mut cluster: Cluster, host: Option<&str>, sender: &watch::Sender<BTreeSet<NodeId>>) {
-    let summarize = |cluster: &Cluster| {
-        (
-            cluster.config.nodes.clone(),
-            list_keyed_hosts(cluster).join(","),
-        )
-    };
-    let mut previous = summarize(&cluster);
-    while !sender.is_closed() {
-        thread::sleep(RELOAD_INTERVAL);
-        // The nodes report a directory that cannot be read.
-        cluster = Cluster::open(&cluster.directory).unwrap_or(cluster);
-        if mem::replace(&mut previous, summarize(&cluster)) != previous {
-            sender.send_replace(select_nodes(&cluster, host));
-        }
-    }
 }
 
 /// The restart state of one node.
@@ -151,32 +101,32 @@ impl Restart {
 
 async fn supervise_nodes(
     mut supervisor: Supervisor,
-    mut nodes: watch::Receiver<BTreeSet<NodeId>>,
+    mut local_nodes: LocalNodes,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut child_exit = signal(SignalKind::child())?;
-    let now = Instant::now();
-    let create_entry = |&node| (node, Restart::new(None));
-    let mut restarts: BTreeMap<_, _> = nodes.borrow().iter().map(create_entry).collect();
+    let create_entry = |node| (node, Restart::new(None));
+    let mut restarts = BTreeMap::from_iter(local_nodes.list_nodes().into_iter().map(create_entry));
     loop {
-        let next_start = restarts.values().filter_map(|restart| restart.due_at).min();
+        let starts = restarts.values().filter_map(|restart| restart.due_at);
+        let next_poll = starts.fold(Instant::now() + RELOAD_INTERVAL, Instant::min);
         tokio::select! {
             biased;
             _ = interrupt.recv() => break,
             _ = terminate.recv() => break,
             _ = child_exit.recv() => {}
-            Ok(()) = nodes.changed() => {
-                let nodes = nodes.borrow_and_update();
-                // A node that was removed or moved away exits by itself.
-                restarts.retain(|node, _| nodes.contains(node));
-                for &node in nodes.iter() {
-                    restarts.entry(node).or_insert_with(|| Restart::new(Some(RELOAD_INTERVAL)));
-                }
-            }
-            () = sleep_until(next_start.unwrap_or(now)), if next_start.is_some() => {}
+            () = sleep_until(next_poll) => {}
         }
         let exits: BTreeMap<_, _> = supervisor.collect_exits()?.into_iter().collect();
+        // A node that was removed or moved away exits by itself. The directory is read after the
+        // exits, so such an exit is never taken for a failed start.
+        local_nodes.reload_directory();
+        let nodes = local_nodes.list_nodes();
+        restarts.retain(|node, _| nodes.contains(node));
+        for node in nodes {
+            (restarts.entry(node)).or_insert_with(|| Restart::new(Some(RELOAD_INTERVAL)));
+        }
         for (&node, restart) in &mut restarts {
             if let Some(&status) = exits.get(&node) {
                 restart.handle_exit(node, status)?;
@@ -196,12 +146,13 @@ async fn supervise_nodes(
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = Cluster::open(&arguments.directory)?;
     kiroa_node::check_tuning(&cluster.config.tuning)?;
-    let nodes = select_nodes(&cluster, arguments.host.as_deref());
+    let local_nodes = LocalNodes::new(cluster, arguments.host);
+    let nodes = local_nodes.list_nodes();
     ensure!(
         !nodes.is_empty(),
         "no node to start: {} holds the keys of the hosts [{}]; select one with --host",
-        cluster.directory.display(),
-        list_keyed_hosts(&cluster).join(", ")
+        arguments.directory.display(),
+        local_nodes.keyed_hosts().join(", ")
     );
     let mut node_arguments = arguments.faults.to_node_arguments()?;
     node_arguments.extend(
@@ -219,7 +170,5 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         node_count = nodes.len(),
         "starting nodes; Ctrl-C stops them"
     );
-    let (sender, nodes) = watch::channel(nodes);
-    thread::spawn(move || watch_nodes(cluster, arguments.host.as_deref(), &sender));
-    supervise_nodes(Supervisor::new(&arguments.directory, options)?, nodes).await
+    supervise_nodes(Supervisor::new(&arguments.directory, options)?, local_nodes).await
 }

@@ -11,7 +11,7 @@ use crate::{
     cluster::CREDENTIALS_DIRECTORY,
     files::{PRIVATE_MODE, PUBLIC_MODE, read_file},
     holder::check_client_name,
-    tls::{AUTHORITY_FILE, read_pem, verify_issuer},
+    tls::{AUTHORITY_FILE, check_key_mode, read_pem, verify_issuer},
 };
 
 /// The name under which the certificate authority is rotated and revoked.
@@ -58,6 +58,7 @@ impl ClusterEditor {
 
     pub(super) fn issue_certificate(&mut self, holder: &Holder) -> Result<(), ConfigError> {
         let (key_path, key) = self.read_authority_file(AUTHORITY_KEY_FILE)?;
+        check_key_mode(&key_path)?;
         let (_, authorities) = self.read_authority_file(AUTHORITY_FILE)?;
         let generation = self.get_record(AUTHORITY_NAME).generation;
         let authority = Authority::from_key(&self.cluster.config.cluster_id, generation, &key)
@@ -82,6 +83,23 @@ impl ClusterEditor {
         Ok(())
     }
 
+    /// Issues the certificates that an interrupted change has recorded in `cluster.toml` only. The
+    /// bundle of an added client may have been handed over, so its absence is no evidence.
+    pub(super) fn issue_missing_certificates(&mut self) -> Result<(), ConfigError> {
+        for holder in self.cluster.config.list_holders() {
+            let path = self.get_file_path(&holder, "crt");
+            let is_outdated = match self.read_certificate(&holder) {
+                Ok(certificate) => Holder::from_certificate(&certificate)
+                    .is_some_and(|stored| stored.generation < holder.generation),
+                Err(_) => matches!(holder.identity, Identity::Node(_)) && !path.exists(),
+            };
+            if is_outdated && !self.get_record(&holder.name).is_revoked() {
+                self.issue_certificate(&holder)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the nodes and the clients whose latest certificate is not revoked.
     pub fn list_active_names(&self) -> Vec<String> {
         let holders = self.cluster.config.list_holders().into_iter();
@@ -102,11 +120,7 @@ impl ClusterEditor {
             ..CredentialRecord::default()
         };
         self.set_record(name, record);
-        self.issue_certificate(&Holder {
-            identity: Identity::Client(role),
-            name: name.to_owned(),
-            generation: 0,
-        })
+        self.issue_certificate(&self.find_holder(name)?)
     }
 
     /// Issues a new key and certificate to `name`. Its earlier ones stay valid until they are
@@ -135,12 +149,16 @@ impl ClusterEditor {
         Ok(())
     }
 
-    /// Revokes every certificate of the node or client `name`.
+    /// Revokes every certificate of the node or client `name`, which may be a removed node.
     pub fn revoke_credentials(&mut self, name: &str) -> Result<(), ConfigError> {
         if name == AUTHORITY_NAME {
             return reject("the latest authority cannot be revoked; rotate it first".into());
         }
-        let mut record = self.get_record(&self.find_holder(name)?.name);
+        let mut nodes = self.cluster.config.topology.list_nodes();
+        if !nodes.any(|node| node.to_string() == name) {
+            self.find_holder(name)?;
+        }
+        let mut record = self.get_record(name);
         record.min_generation = record.generation.saturating_add(1);
         self.set_record(name, record);
         Ok(())

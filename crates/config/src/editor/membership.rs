@@ -93,7 +93,7 @@ impl ClusterEditor {
         Ok(node)
     }
 
-    /// Removes a shard or a coordinator.
+    /// Removes a shard or a coordinator. Its revocations stay.
     pub fn remove_node(&mut self, node: NodeId) -> Result<(), ConfigError> {
         self.cluster.get_address(node)?;
         let config = &mut self.cluster.config;
@@ -108,8 +108,6 @@ impl ClusterEditor {
             return reject(format!("{node} is the last node of its role"));
         }
         config.nodes.remove(&node);
-        config.credentials.remove(&node.to_string());
-        self.removed_nodes.push(node);
         Ok(())
     }
 

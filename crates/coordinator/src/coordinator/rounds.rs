@@ -38,7 +38,7 @@ impl Coordinator {
             (self.led_epoch).map(|_| self.pipeline.publish_live_attempts(height).clone());
         for replica in self.replicas.iter() {
             let watermark = replica.status().map_or(0, get_watermark);
-            let phase = match self.election.get_demand(replica) {
+            let phase = match self.election.get_demand(&self.replicas, replica) {
                 Demand::Probe => Phase::Probe {
                     committed_height: height,
                 },

@@ -72,12 +72,15 @@ pub(crate) struct ElectionContext<'a> {
 
 pub(crate) struct Election {
     id: u16,
+    incarnation: u64,
     role: Role,
     /// The highest epoch seen; this coordinator's own unless it is a standby.
     epoch: u64,
     /// The first heartbeat sequence issued after a status showed `epoch`. Answers to earlier ones
     /// may describe the previous leader.
     epoch_sequence: u64,
+    /// Whether another process of this coordinator may be leading `epoch`, as after a move.
+    has_rival_process: bool,
     lease: Lease,
     /// The replicas that may vote in `epoch`, each with the identity of its admitted run.
     admitted: BTreeMap<NodeId, (u64, u64)>,
@@ -94,17 +97,19 @@ fn identify_run(replica: &Replica) -> Option<(u64, u64)> {
 }
 
 impl Election {
-    pub(crate) fn new(id: u16, seed: u64) -> Self {
+    pub(crate) fn new(id: u16, incarnation: u64) -> Self {
         Self {
             id,
+            incarnation,
             role: Role::Standby,
             epoch: 0,
             epoch_sequence: 0,
-            lease: Lease::new(seed),
+            has_rival_process: false,
+            lease: Lease::new(incarnation),
             admitted: BTreeMap::new(),
             excluded: BTreeSet::new(),
             token_holders: TokenHolders::default(),
-            adoption_backoff: Backoff::new(seed),
+            adoption_backoff: Backoff::new(incarnation),
             election_count: 0,
         }
     }
@@ -150,7 +155,7 @@ impl Election {
         }
     }
 
-    pub(crate) fn get_demand(&self, replica: &Replica) -> Demand {
+    pub(crate) fn get_demand(&self, replicas: &Replicas, replica: &Replica) -> Demand {
         let is_admitted = self.is_admitted(replica);
         match self.role {
             Role::Standby => Demand::Probe,
@@ -159,6 +164,7 @@ impl Election {
             Role::Adopting { start, .. } | Role::Active { start } => Demand::Lead {
                 start,
                 admitted_incarnation: (replica.status().filter(|_| is_admitted))
+                    .filter(|it| is_voter(it) || replicas.are_revocations_stored(replica))
                     .map(|status| status.incarnation),
                 token_holders: self.token_holders.list_holders(replica.node()),
             },
@@ -184,6 +190,10 @@ impl Election {
     }
 
     /// Steps down if `status` shows a later epoch, or a commit that this leader does not know.
+    ///
+    /// A candidate also steps down if its own epoch was promised to another process of this
+    /// coordinator, or to an unknown one. It thus counts no promise twice, and one process leads an
+    /// epoch (P3).
     pub(crate) fn observe_status(
         &mut self,
         status: &ReplicaStatus,
@@ -191,7 +201,16 @@ impl Election {
         next_sequence: u64,
     ) {
         let is_ahead = has_state(status) && get_watermark(status) > committed_height;
-        if status.promised_epoch > self.epoch || (self.is_leading() && is_ahead) {
+        let is_epoch_shared = matches!(self.role, Role::Electing { .. })
+            && status.promised_epoch == self.epoch
+            && status.promise_incarnation != Some(self.incarnation);
+        let is_superseded = status.promised_epoch > self.epoch || is_epoch_shared;
+        if is_superseded {
+            // An epoch that precedes this process's first election is that of its predecessor.
+            self.has_rival_process = self.election_count > 0
+                && (status.promise_incarnation).is_some_and(|it| it != self.incarnation);
+        }
+        if is_superseded || (self.is_leading() && is_ahead) {
             self.epoch = self.epoch.max(status.promised_epoch);
             self.epoch_sequence = next_sequence;
             self.step_down(committed_height);
@@ -280,7 +299,8 @@ impl Election {
         let position = (self.epoch, context.commits.history().committed_height());
         let is_due = (self.lease).is_takeover_due(now, context.lag, position, is_silent)
             || is_replacement_due
-            || get_epoch_owner(self.epoch) == NodeId::Coordinator(self.id);
+            || (get_epoch_owner(self.epoch) == NodeId::Coordinator(self.id)
+                && !self.has_rival_process);
         let has_quorum = |partition| {
             replicas.has_quorum(partition, |replica: &Replica| {
                 replica.get_recent_status(now)
@@ -291,7 +311,7 @@ impl Election {
             && let Some(epoch) = compute_next_epoch(self.epoch, self.id)
         {
             tracing::info!(epoch, is_silent, is_replacement_due, ?latencies, lag = ?context.lag, "starting an election");
-            self.epoch = epoch;
+            (self.epoch, self.has_rival_process) = (epoch, false);
             self.lease.acquire(position.1);
             self.wait_for_promises(None, None);
             self.election_count += 1;
