@@ -1,17 +1,20 @@
 //! The checks of the promises. They use only frames, responses, stages and disk contents.
 
 mod messages;
+mod quorums;
 mod responses;
+mod results;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use kiroa_protocol::{ReadId, Tag};
-use kiroa_storage::MemoryDisk;
+use kiroa_storage::{Identity, MemoryDisk};
 use kiroa_types::{AttemptId, Hash, Header, KeyList, NodeId, SessionId, StateVersion, Topology};
 use memchr::memmem::Finder;
 pub(crate) use responses::{ApiResult, ReceivedRequest};
 
+use self::{quorums::LogHistory, results::ConfirmedResults};
 use crate::{
     Coverage,
     oracle::Oracle,
@@ -69,6 +72,11 @@ pub(crate) struct Checker {
     pub(crate) oracle: Oracle,
     /// Indexed by height.
     commits: Vec<Commit>,
+    /// Present if builds have different rules.
+    confirmed_results: Option<ConfirmedResults>,
+    /// Whether a node has reported that such builds gave different results.
+    pub(crate) has_diverged: bool,
+    logs: LogHistory,
     /// The hashes of the blocks that the client has declared final.
     final_blocks: BTreeSet<Hash>,
     /// The proposals that the client has not declared final, by block hash.
@@ -121,12 +129,16 @@ fn contains_version(disk: &MemoryDisk, version: StateVersion, is_durable_only: b
 }
 
 impl Checker {
-    pub(crate) fn new(topology: Topology, oracle: Oracle) -> Self {
+    pub(crate) fn new(topology: Topology, oracle: Oracle, are_rules_mixed: bool) -> Self {
         Self {
             topology,
             commits: (oracle.list_base_history().into_iter())
                 .map(|header| Commit { header, epoch: 0 })
                 .collect(),
+            confirmed_results: are_rules_mixed
+                .then(|| ConfirmedResults::new(oracle.base().version.height)),
+            has_diverged: false,
+            logs: LogHistory::default(),
             oracle,
             final_blocks: BTreeSet::new(),
             speculative_versions: BTreeMap::new(),
@@ -155,6 +167,20 @@ impl Checker {
 
     pub(crate) fn get_active_coordinator(&self) -> NodeId {
         kiroa_protocol::get_epoch_owner(self.highest_led_epoch)
+    }
+
+    /// Returns the identity of the data directory of the state node `node`.
+    pub(crate) fn build_identity(&self, node: NodeId) -> Identity {
+        let NodeId::State { partition, replica } = node else {
+            panic!("{node} has no data directory");
+        };
+        Identity {
+            cluster_id: Hash::ZERO,
+            partition,
+            replica,
+            partition_count: self.topology.partitioning.partition_count(),
+            base: self.oracle.base(),
+        }
     }
 
     pub(crate) fn iter_partition(
@@ -209,47 +235,44 @@ impl Checker {
         coordinator: usize,
         session: &SessionId,
     ) -> CheckResult {
-        let header = self.oracle.get_header(session.derive_version())?;
-        self.record_commit(&header, self.led_epochs[coordinator])
+        self.record_committed_version(session.derive_version(), self.led_epochs[coordinator])
     }
 
     /// P1: `header` equals the reference's for its version.
     fn check_header(&self, header: &Header) -> CheckResult {
         let expected = self.oracle.get_header(header.version)?;
         require!(
-            *header == expected,
+            *header == expected || !self.is_result_known(header.version),
             "P1",
             "found {header:?}, expected {expected:?}"
         );
         Ok(())
     }
 
-    /// P3: a node reports `header` as committed, so it and its ancestors are final, durable and on
-    /// the only committed lineage.
+    /// Checks a header that a node reports as committed.
     fn record_commit(&mut self, header: &Header, epoch: u64) -> CheckResult {
-        if let Some(existing) = self.commits.get(header.version.height as usize) {
-            let rule = if existing.header.version == header.version {
-                "P1"
-            } else {
-                "P3"
-            };
+        self.record_committed_version(header.version, epoch)?;
+        self.check_committed_result(header)
+    }
+
+    /// P3: `tip` and its ancestors are final, durable and on the only committed lineage.
+    fn record_committed_version(&mut self, tip: StateVersion, epoch: u64) -> CheckResult {
+        if let Some(existing) = self.commits.get(tip.height as usize) {
             require!(
-                existing.header == *header,
-                rule,
-                "{header:?} is reported as committed, but {:?} was",
+                existing.header.version == tip,
+                "P3",
+                "version {tip} is reported as committed, but {:?} was",
                 existing.header
             );
             return Ok(());
         }
-        self.check_header(header)?;
         let committed = self.get_committed_version();
         require!(
-            self.oracle.is_ancestor(committed, header.version)?,
+            self.oracle.is_ancestor(committed, tip)?,
             "P3",
-            "version {} committed, but does not descend from committed version {committed}",
-            header.version
+            "version {tip} committed, but does not descend from committed version {committed}"
         );
-        for version in self.oracle.list_path(committed.height, header.version)? {
+        for version in self.oracle.list_path(committed.height, tip)? {
             let header = self.oracle.get_header(version)?;
             require!(
                 self.final_blocks.contains(&header.block_hash),

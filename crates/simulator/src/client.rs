@@ -1,5 +1,6 @@
 //! The simulated consensus: it orders blocks, submits them and resubmits after every failure.
 
+mod crashes;
 mod queries;
 mod speculation;
 mod streams;
@@ -45,6 +46,18 @@ pub(crate) enum ClientOutput {
 }
 
 impl ClientOutput {
+    /// Returns whether it carries a run that travels apart from its block.
+    pub(crate) fn is_run(&self) -> bool {
+        matches!(
+            self,
+            Self::Upload { .. }
+                | Self::Request {
+                    request: Request::ForwardRun { .. },
+                    ..
+                }
+        )
+    }
+
     /// Returns the size of the transactions that travel with the request.
     pub(crate) fn count_bytes(&self) -> usize {
         match self {
@@ -87,6 +100,10 @@ pub(crate) struct Client<'a> {
     pub(crate) submitted_height: u64,
     /// The references of the blocks whose batches went to shards, by block hash.
     preloaded: BTreeMap<Hash, Vec<BatchReference>>,
+    /// Whether the process has restarted, and found no coordinator to submit to since.
+    is_waiting_for_leader: bool,
+    /// Up to this height, a block is sent only after its parent was acknowledged.
+    sequential_height: u64,
     /// No block is sent before this time.
     resume_at: Timestamp,
     /// The time of the last acknowledgement, or of the first submission after it.
@@ -119,6 +136,8 @@ impl<'a> Client<'a> {
             unanswered_submissions: BTreeSet::new(),
             submitted_height: base_height,
             preloaded: BTreeMap::new(),
+            is_waiting_for_leader: false,
+            sequential_height: 0,
             resume_at: Timestamp::ZERO,
             progress_at: Timestamp::ZERO,
             failure_count: 0,
@@ -161,6 +180,10 @@ impl<'a> Client<'a> {
 
     /// Performs the next random action.
     pub(crate) fn handle_tick(&mut self, now: Timestamp, checker: &mut Checker) -> CheckResult {
+        if self.is_waiting_for_leader {
+            self.request_status();
+            return Ok(());
+        }
         let profile = self.scenario.client;
         if !self.submissions.is_empty() && now >= self.progress_at + profile.timeout {
             checker.coverage.count_event("client.timeout");
@@ -276,7 +299,8 @@ impl<'a> Client<'a> {
 
     /// Returns when [`Self::send_blocks`] has work that only time delays.
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        (self.next_height <= self.get_tip().height).then_some(self.resume_at)
+        (self.next_height <= self.get_tip().height && self.is_next_block_permitted())
+            .then_some(self.resume_at)
     }
 
     pub(crate) fn send_blocks(&mut self, now: Timestamp, checker: &mut Checker) -> CheckResult {
@@ -311,6 +335,7 @@ impl<'a> Client<'a> {
         self.submissions.retain(|&other| other != id);
         match result {
             Some(Ok(Response::Status(status))) if status.is_active => {
+                self.end_wait_for_leader(&status);
                 self.follow_leader(now, status.epoch);
                 self.status = Some(status)
             }

@@ -166,6 +166,9 @@ pub enum FaultKind {
     Starve(u32),
     /// The client's uploads to the nodes are lost.
     CutClient,
+    /// The client's runs no longer leave its process, which is replaced when the fault ends. The
+    /// selected nodes do not matter.
+    CrashClient,
     /// Affects the frames between the nodes and `peers`.
     Link {
         /// The other end.

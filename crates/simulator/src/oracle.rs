@@ -1,15 +1,16 @@
 //! The reference's result for every version that the client or a coordinator names.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
 use kiroa_ledger::Genesis;
 use kiroa_reference::Reference;
-use kiroa_types::{
-    Block, Hash, Header, Partitioning, Runtime, SessionId, StateVersion, SubtreeRoot,
-};
+use kiroa_types::{Block, Hash, Header, Partitioning, SessionId, StateVersion, SubtreeRoot};
 
-use crate::report::{CheckResult, violation};
+use crate::{
+    report::{CheckResult, violation},
+    runtime::ObservedLedger,
+};
 
 /// The state and results after one block.
 pub(crate) struct ExpectedVersion {
@@ -23,6 +24,7 @@ pub(crate) struct ExpectedVersion {
 /// A tree of versions. A block that was built for one parent may execute on another, because a
 /// submission does not name its parent.
 pub(crate) struct Oracle {
+    runtime: Arc<ObservedLedger>,
     partitioning: Partitioning,
     base: Header,
     versions: HashMap<StateVersion, ExpectedVersion>,
@@ -31,13 +33,14 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(
-        runtime: Arc<dyn Runtime>,
+        runtime: Arc<ObservedLedger>,
         genesis: &Genesis,
         partitioning: Partitioning,
     ) -> Self {
-        let state = Reference::new(runtime, genesis);
+        let state = Reference::new(runtime.clone(), genesis);
         let base = *state.header();
         let mut oracle = Self {
+            runtime,
             partitioning,
             base,
             versions: HashMap::default(),
@@ -114,13 +117,37 @@ impl Oracle {
     pub(crate) fn execute_session(&mut self, session: &SessionId) -> CheckResult<StateVersion> {
         let version = session.derive_version();
         if !self.versions.contains_key(&version) {
-            let mut state = self.get_version(session.base_version)?.state.clone();
-            let result = state
-                .execute_block(self.get_block(&session.block_hash)?)
-                .map_err(|error| violation!("P3", "{session:?}: {error}"))?;
-            self.insert_version(state, result.statuses, session.base_version);
+            self.execute_block(session.base_version, &session.block_hash)?;
         }
         Ok(version)
+    }
+
+    /// Executes a block on `parent`, and replaces any earlier result of that version.
+    fn execute_block(&mut self, parent: StateVersion, block_hash: &Hash) -> CheckResult {
+        let mut state = self.get_version(parent)?.state.clone();
+        let result = state
+            .execute_block(self.get_block(block_hash)?)
+            .map_err(|error| violation!("P3", "block {block_hash} on {parent}: {error}"))?;
+        self.insert_version(state, result.statuses, parent);
+        Ok(())
+    }
+
+    /// Makes `header` the result of its version, if one build's rules give it on the parent's result.
+    /// Returns whether those are the changed rules.
+    pub(crate) fn adopt_result(&mut self, header: &Header) -> CheckResult<bool> {
+        let parent = self.get_version(header.version)?.parent;
+        for has_changed_rules in [false, true] {
+            (self.runtime.has_changed_rules).store(has_changed_rules, Ordering::Relaxed);
+            self.execute_block(parent, &header.block_hash)?;
+            if self.get_header(header.version)? == *header {
+                return Ok(has_changed_rules);
+            }
+        }
+        Err(violation!(
+            "P1",
+            "no build gives {header:?} on the committed result {:?}",
+            self.get_header(parent)?
+        ))
     }
 
     pub(crate) fn get_version(&self, version: StateVersion) -> CheckResult<&ExpectedVersion> {

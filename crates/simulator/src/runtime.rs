@@ -1,6 +1,12 @@
 //! Wrappers of the ledger that compare the inputs of every transaction with the reference's (P2).
 
-use std::{hash::BuildHasher, sync::Arc};
+use std::{
+    hash::BuildHasher,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use foldhash::{HashMap, quality::FixedState};
 use kiroa_ledger::{Ledger, Transaction};
@@ -45,6 +51,8 @@ pub(crate) struct InputLog {
     /// The number of checked transactions that executed as records.
     pub(crate) record_count: u64,
     pub(crate) violation: Option<Violation>,
+    /// Whether builds have different rules, so that the reference cannot predict a shard's inputs.
+    pub(crate) are_rules_mixed: bool,
     work: Work,
 }
 
@@ -68,6 +76,8 @@ pub(crate) struct ObservedLedger {
     pub(crate) is_reference: bool,
     pub(crate) has_mock_signatures: bool,
     pub(crate) has_compact_form: bool,
+    /// Whether it rejects some valid signatures, under the same rules version.
+    pub(crate) has_changed_rules: AtomicBool,
 }
 
 fn list_readable_slots(context: &BlockContext, transaction: &[u8]) -> Vec<usize> {
@@ -85,6 +95,14 @@ fn digest_inputs(slots: &[usize], is_verified: bool, state: &mut SlotState<'_>) 
 }
 
 impl ObservedLedger {
+    /// The changed rules reject one of eight transactions.
+    fn is_accepted(&self, transaction: &[u8]) -> bool {
+        !self.has_changed_rules.load(Ordering::Relaxed)
+            || !FixedState::default()
+                .hash_one(transaction)
+                .is_multiple_of(8)
+    }
+
     /// Returns the identifier of `transaction` in the log, and adds its entry.
     fn register_transaction(&self, context: &BlockContext, transaction: &[u8]) -> u64 {
         let id =
@@ -114,6 +132,8 @@ impl ObservedLedger {
             expected.digests.push(digest);
         } else if expected.digests.contains(&digest) {
             log.checked_count += 1;
+            log.work.executed_count += 1;
+        } else if log.are_rules_mixed {
             log.work.executed_count += 1;
         } else {
             let values: Vec<_> = expected
@@ -174,6 +194,7 @@ impl Runtime for ObservedLedger {
         is_verified: bool,
         state: &mut TransactionState<'_>,
     ) -> u8 {
+        let is_verified = is_verified && self.is_accepted(transaction);
         let id = self.register_transaction(context, transaction);
         self.observe_inputs(context, id, is_verified, state.as_slots());
         Ledger.execute_transaction(context, transaction, is_verified, state)
@@ -193,6 +214,7 @@ impl CompactRuntime for ObservedLedger {
         is_verified: bool,
         record: &mut Vec<u8>,
     ) {
+        let is_verified = is_verified && self.is_accepted(transaction);
         record.push(is_verified.into());
         append_varint(record, self.register_transaction(context, transaction));
         Ledger.append_record(context, transaction, is_verified, record);

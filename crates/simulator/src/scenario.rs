@@ -45,8 +45,11 @@ pub struct Scenario {
     pub base_height: u64,
     /// The probability that a replica restarts with `--trust-disk`, if it has voted with its disk.
     pub trust_probability: f64,
-    /// Whether every start of a shard has another build, with the same rules.
+    /// Whether every start of a shard has another build.
     pub are_builds_mixed: bool,
+    /// Whether every second one of those builds changes the rules, but not the rules version. The
+    /// cluster may then stop with a divergence, but each commit must be the result of one build.
+    pub are_rules_mixed: bool,
     /// Whether a partition may lose more disks than its replica count tolerates. Once it has, the
     /// cluster need not make progress, but must still give no wrong answer.
     pub may_exceed_tolerance: bool,
@@ -220,6 +223,7 @@ impl Scenario {
             base_height: 0,
             trust_probability: 0.0,
             are_builds_mixed: false,
+            are_rules_mixed: false,
             may_exceed_tolerance: false,
             phases: vec![Phase::default()],
         }

@@ -69,6 +69,8 @@ enum Event {
     Response(RequestId, Option<Box<ApiResult>>),
     ClientTick,
     ClientResume,
+    /// A crashed client is replaced, if that is due.
+    ClientRestart,
     ClientPoll(Duration),
     /// The `start` time of a fault has passed.
     ArmFault(Box<Fault>),
@@ -120,7 +122,8 @@ struct Node {
 pub(crate) struct World<'a> {
     scenario: &'a Scenario,
     genesis: Arc<Genesis>,
-    shard_runtime: Arc<dyn Runtime>,
+    /// With the original rules, and with the changed ones.
+    shard_runtimes: [Arc<dyn Runtime>; 2],
     input_log: Arc<Mutex<InputLog>>,
     now: Timestamp,
     random: Random,
@@ -132,6 +135,8 @@ pub(crate) struct World<'a> {
     checker: Checker,
     client: Client<'a>,
     is_client_stopped: bool,
+    /// When the client is replaced, while its runs are lost.
+    client_restart_at: Option<Timestamp>,
     has_corrupted_frame: bool,
     /// The faults that wait for their trigger.
     armed_faults: Vec<Fault>,
@@ -156,18 +161,20 @@ fn advance_to_snapshot(oracle: &mut Oracle, scenario: &Scenario) -> CheckResult 
 impl<'a> World<'a> {
     pub(crate) fn new(scenario: &'a Scenario, trace: Option<&'a mut (dyn Write + Send)>) -> Self {
         let input_log = Arc::<Mutex<InputLog>>::default();
+        input_log.lock().are_rules_mixed = scenario.are_rules_mixed;
         let has_mock_signatures = matches!(scenario.workload, Workload::Generated(_));
-        let create_runtime = |is_reference| {
+        let create_runtime = |is_reference, has_changed_rules: bool| {
             Arc::new(ObservedLedger {
                 log: input_log.clone(),
                 is_reference,
                 has_mock_signatures,
                 has_compact_form: scenario.has_compact_form,
+                has_changed_rules: has_changed_rules.into(),
             })
         };
         let genesis = Arc::new(scenario.workload.build_genesis());
         let mut oracle = Oracle::new(
-            create_runtime(true),
+            create_runtime(true, false),
             &genesis,
             scenario.topology.partitioning,
         );
@@ -176,7 +183,7 @@ impl<'a> World<'a> {
         Self {
             scenario,
             genesis,
-            shard_runtime: create_runtime(false),
+            shard_runtimes: [false, true].map(|is_changed| create_runtime(false, is_changed) as _),
             input_log,
             now: Timestamp::ZERO,
             random: Random::new(scenario.seed, 1),
@@ -189,8 +196,9 @@ impl<'a> World<'a> {
             nodes,
             revisions: vec![Revision::create_initial(scenario)],
             client: Client::new(scenario, &oracle.list_base_history()),
-            checker: Checker::new(scenario.topology, oracle),
+            checker: Checker::new(scenario.topology, oracle, scenario.are_rules_mixed),
             is_client_stopped: false,
+            client_restart_at: None,
             has_corrupted_frame: false,
             armed_faults: Vec::new(),
             instant_event_count: 0,
@@ -288,6 +296,11 @@ impl<'a> World<'a> {
                 self.queue.push_event(self.now + interval, event);
                 self.client.request_status();
             }
+            Event::ClientRestart => {
+                if (self.client_restart_at.take_if(|time| *time <= self.now)).is_some() {
+                    self.client.restart_process(self.now);
+                }
+            }
             Event::ClientResume => self.client.send_blocks(self.now, &mut self.checker)?,
             Event::Response(id, result) => {
                 self.client.handle_response(
@@ -311,6 +324,9 @@ impl<'a> World<'a> {
     /// The requests to one node arrive in order, as on a gRPC stream.
     fn send_client_outputs(&mut self) -> CheckResult {
         for output in std::mem::take(&mut self.client.outputs) {
+            if self.client_restart_at.is_some() && output.is_run() {
+                continue;
+            }
             let (connection, byte_count) = match output.count_bytes() {
                 0 => (Connection::Control, 0),
                 byte_count => (Connection::Bulk, byte_count),

@@ -88,6 +88,10 @@ impl Checker {
             "P2",
             "{from} answered {id:?} of {to} at version {base_version}, which is no ancestor of the base version in {tag:?}"
         );
+        // With mixed rules, a replica can answer before it learns which result has committed.
+        if self.confirmed_results.is_some() {
+            return Ok(());
+        }
         let state = &self.oracle.get_version(base_version)?.state;
         let is_answer = |keys: &KeyList, values: &ValueList| {
             keys.len() == values.len()
@@ -241,7 +245,7 @@ impl Checker {
         let expected_root =
             self.oracle.get_version(watermark.version)?.partition_roots[usize::from(partition)];
         require!(
-            status.committed_root == expected_root,
+            status.committed_root == expected_root || !self.is_result_known(watermark.version),
             "P1",
             "{node} has root {:?} at version {}, expected {expected_root:?}",
             status.committed_root,
@@ -262,7 +266,7 @@ impl Checker {
                 durable_heights.max().unwrap_or(watermark.version.height),
             )?;
         }
-        Ok(())
+        self.check_logs(node, partition, status)
     }
 
     /// P3: a restart loses no reported promise.
@@ -307,7 +311,7 @@ impl Checker {
             "speculation",
             "{node} logged speculative version {version}"
         );
-        if let Some(outcome) = &report.outcome {
+        if let (Some(outcome), None) = (&report.outcome, &self.confirmed_results) {
             let expected = self.oracle.get_version(version)?;
             let expected_root = expected.partition_roots[usize::from(partition)];
             require!(

@@ -56,7 +56,11 @@ impl Checker {
                     result.header
                 );
                 self.coverage.count_event("check.speculative_result");
-                self.check_result(result)
+                // With mixed rules, the result of a proposal need not be the one that commits.
+                match self.confirmed_results {
+                    Some(_) => Ok(()),
+                    None => self.check_result(result),
+                }
             }
             (request, Response::Result(result)) => {
                 let header = &result.header;
@@ -68,8 +72,8 @@ impl Checker {
                 };
                 require!(is_requested, "P1", "{request:?} got {header:?}");
                 self.coverage.count_event("check.committed_result");
-                self.check_result(result)?;
                 self.record_commit(header, epoch)?;
+                self.check_result(result)?;
                 self.acknowledged = (
                     self.acknowledged.0.max(header.version.height),
                     self.acknowledged.1.max(epoch),
@@ -94,6 +98,8 @@ impl Checker {
                 self.check_records(header, keys, records)
             }
             (Request::GetStatus, Response::Status(status)) => {
+                self.has_diverged |= self.confirmed_results.is_some()
+                    && matches!(status.problem, Some(ApiError::Divergence { .. }));
                 self.record_commit(&status.committed, epoch)
             }
             (Request::Abandon { .. }, Response::Abandoned(_))
@@ -107,6 +113,9 @@ impl Checker {
     }
 
     fn check_result(&self, result: &BlockResult) -> CheckResult {
+        if !self.is_result_known(result.header.version) {
+            return Ok(());
+        }
         self.check_header(&result.header)?;
         let expected = &self.oracle.get_version(result.header.version)?.statuses;
         require!(
@@ -128,6 +137,9 @@ impl Checker {
             "P2",
             "a query for {keys:?} got {records:?}"
         );
+        if !self.is_result_known(header.version) {
+            return Ok(());
+        }
         let state = &self.oracle.get_version(header.version)?.state;
         for Record { key, value, proof } in records {
             let expected = state.get_value(key);
@@ -220,6 +232,10 @@ impl Checker {
             ),
             // No scenario sets a halt height.
             ApiError::Halted { .. } => ("error.halted", false),
+            ApiError::Divergence { .. } if self.confirmed_results.is_some() => {
+                self.has_diverged = true;
+                ("error.divergence", true)
+            }
             ApiError::Divergence { .. } => return Err(violation!("P4", "{error}")),
         };
         require!(

@@ -9,7 +9,10 @@ use super::{
     draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
     draw_lasting::draw_lasting_phase,
 };
-use crate::random::{Random, micros, millis};
+use crate::{
+    Fault, FaultKind, NodeSet,
+    random::{Random, micros, millis},
+};
 
 impl Scenario {
     /// Draws the topology, options, workload and faults from `seed`.
@@ -26,7 +29,22 @@ impl Scenario {
         scenario.trust_probability = random.choose_item(&[0.0, 0.0, 0.0, 0.0, 0.3, 1.0]);
         scenario.are_builds_mixed = Random::new(seed, 83).draw_bool(0.25);
         scenario.draw_overlap(&mut Random::new(seed, 61));
+        scenario.draw_client_crashes(&mut Random::new(seed, 84));
         scenario
+    }
+
+    /// Adds crashes of the client to some phases that have faults and no limit on latency.
+    fn draw_client_crashes(&mut self, random: &mut Random) {
+        for phase in &mut self.phases {
+            if !phase.faults.is_empty() && phase.latency_limit.is_none() && random.draw_bool(0.15) {
+                phase.faults.push(Fault::new(
+                    random.draw_delay(phase.duration),
+                    random.draw_log_uniform(millis(5), millis(2000)),
+                    NodeSet::All,
+                    FaultKind::CrashClient,
+                ));
+            }
+        }
     }
 
     /// Draws how blocks overlap. Some clients send bursts, which form long chains.
@@ -142,6 +160,7 @@ impl Scenario {
             base_height: 0,
             trust_probability: 0.0,
             are_builds_mixed: false,
+            are_rules_mixed: false,
             may_exceed_tolerance,
             phases,
         }

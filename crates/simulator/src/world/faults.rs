@@ -37,6 +37,13 @@ impl World<'_> {
     pub(super) fn start_fault(&mut self, fault: &Fault, triggering: Option<NodeId>) -> CheckResult {
         let selected = self.select_nodes(&fault.nodes, triggering);
         let end = self.now + fault.duration;
+        if fault.kind == FaultKind::CrashClient {
+            self.trace_line(format_args!("FAULT: the client crashes until {end:?}"));
+            self.checker.coverage.count_event("fault.client_crash");
+            self.client_restart_at = self.client_restart_at.max(Some(end));
+            self.queue.push_event(end, Event::ClientRestart);
+            return Ok(());
+        }
         if let FaultKind::Link {
             peers,
             is_inbound,
@@ -86,7 +93,7 @@ impl World<'_> {
     fn apply_node_fault(&mut self, index: usize, fault: &Fault) -> CheckResult {
         let end = self.now + fault.duration;
         let counter = match fault.kind {
-            FaultKind::Link { .. } => return Ok(()),
+            FaultKind::Link { .. } | FaultKind::CrashClient => return Ok(()),
             FaultKind::Pause => {
                 self.pause_node(index, end);
                 "fault.pause"
@@ -257,6 +264,10 @@ impl World<'_> {
         self.trace_line(format_args!("all faults end"));
         self.armed_faults.clear();
         self.network.heal_faults();
+        if let Some(time) = &mut self.client_restart_at {
+            *time = self.now;
+            self.queue.push_event(self.now, Event::ClientRestart);
+        }
         self.queue.expedite_events(self.now, |event| {
             matches!(
                 event,

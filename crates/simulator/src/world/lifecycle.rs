@@ -9,7 +9,7 @@ use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
 use kiroa_storage::{
     Identity, MemoryDisk, StorageError, write_base_snapshot, write_bootstrap_marker,
 };
-use kiroa_types::{Hash, NodeId};
+use kiroa_types::NodeId;
 
 use super::{Event, Node, NodeInput, Processor, World};
 use crate::{
@@ -52,17 +52,6 @@ impl World<'_> {
             .map(|record| record.disk.clone())
     }
 
-    fn build_identity(&self, partition: u16, replica: u16) -> Identity {
-        let partition_count = self.scenario.topology.partitioning.partition_count();
-        Identity {
-            cluster_id: Hash::ZERO,
-            partition,
-            replica,
-            partition_count,
-            base: self.checker.oracle.base(),
-        }
-    }
-
     fn initialize_disk(&self, disk: &MemoryDisk, identity: &Identity) -> Result<(), StorageError> {
         if identity.base.version.height > 0 {
             let records = self.checker.oracle.pack_base_records(identity.partition);
@@ -74,10 +63,8 @@ impl World<'_> {
     /// Does what `kiroa init` or `kiroa snapshot import` does, and schedules the starts in a random order.
     pub(super) fn initialize_cluster(&mut self) -> CheckResult {
         for index in 0..self.nodes.len() {
-            if let (NodeId::State { partition, replica }, Some(disk)) =
-                (self.nodes[index].id, self.get_disk(index))
-            {
-                self.initialize_disk(&disk, &self.build_identity(partition, replica))
+            if let Some(disk) = self.get_disk(index) {
+                self.initialize_disk(&disk, &self.checker.build_identity(self.nodes[index].id))
                     .map_err(|error| violation!("P5", "cannot initialize a disk: {error}"))?;
                 self.nodes[index].disk_copies.push(disk.copy_contents());
             }
@@ -120,25 +107,22 @@ impl World<'_> {
                     index,
                     self.checker.oracle.base(),
                     incarnation,
-                    Build::new(Default::default(), &*self.shard_runtime),
+                    Build::new(Default::default(), &*self.shard_runtimes[0]),
                     options.coordinator,
                 );
                 Box::new(Endpoint::new(id, machine, options.link, incarnation))
             }
             NodeId::Shard(index) => {
                 let build = self.get_shard_build(id);
-                let machine = Shard::new(
-                    topology,
-                    index,
-                    (build, self.shard_runtime.clone()),
-                    options.shard,
-                );
+                let has_changed_rules = self.scenario.are_rules_mixed && build.0 % 2 == 1;
+                let runtime = self.shard_runtimes[usize::from(has_changed_rules)].clone();
+                let machine = Shard::new(topology, index, (build, runtime), options.shard);
                 Box::new(Endpoint::new(id, machine, options.link, incarnation))
             }
-            NodeId::State { partition, replica } => {
+            NodeId::State { .. } => {
                 let disk = ReplicaDisk {
                     disk: Arc::new(self.checker.replicas[&id].disk.clone()),
-                    identity: self.build_identity(partition, replica),
+                    identity: self.checker.build_identity(id),
                     genesis: (self.scenario.base_height == 0).then(|| self.genesis.clone() as _),
                 };
                 let replica_options = ReplicaOptions {
@@ -350,7 +334,7 @@ impl World<'_> {
         self.checker.coverage.count_event(counter);
     }
 
-    /// P5: only an injected disk fault may stop a node. The operator empties a foreign disk and
+    /// P5: only an injected disk fault or mixed rules may stop a node. The operator empties a foreign disk and
     /// restarts the node.
     pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
         self.trace_node(index, format_args!("stops: {error}"));
@@ -367,6 +351,9 @@ impl World<'_> {
             "stop.foreign_disk"
         } else if self.nodes[index].disk_error.is_some() {
             "stop.disk_error"
+        } else if self.scenario.are_rules_mixed && error.contains("results disagree") {
+            self.checker.has_diverged = true;
+            "stop.divergence"
         } else {
             require!(
                 record.is_corrupt || is_beyond_tolerance,

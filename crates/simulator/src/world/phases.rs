@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::{VotingStatus, api::ApiError};
+use kiroa_protocol::VotingStatus;
 use kiroa_types::Hash;
 
 use super::{Event, World};
@@ -20,6 +20,8 @@ const STATUS_INTERVAL: Duration = millis(40);
 const REFUSAL_PERIOD: Duration = Duration::from_secs(3);
 /// More events in one wait indicate a retry storm.
 const MAX_EVENTS_PER_NODE: u64 = 1_000_000;
+/// The rules that no longer apply once builds with different rules have stopped the cluster.
+const PROGRESS_RULES: [&str; 2] = ["progress", "cadence"];
 /// The gauges that are 0 on every node of an idle, healthy cluster.
 const IDLE_GAUGES: [&str; 5] = [
     "live_attempts",
@@ -31,7 +33,8 @@ const IDLE_GAUGES: [&str; 5] = [
 
 impl World<'_> {
     pub(crate) fn run_phases(mut self) -> Report {
-        let violation = self.run_until_violation().err();
+        let violation = (self.run_until_violation().err())
+            .filter(|it| !self.checker.has_diverged || !PROGRESS_RULES.contains(&it.rule));
         if let Some(violation) = &violation {
             self.trace_line(format_args!("VIOLATION {violation}"));
             self.trace_gauges();
@@ -246,20 +249,8 @@ impl World<'_> {
             && self.nodes.iter().all(|node| node.disk_error.is_none())
     }
 
-    /// Returns the height of the final block that lacks a preloaded batch, according to the status.
-    /// Only a resubmission completes it, even if the client has since removed it from its chain.
-    fn find_missing_batch_height(&self) -> Option<u64> {
-        match self.client.status.as_ref()?.problem.as_ref()? {
-            ApiError::Stalled {
-                height,
-                is_batch_missing: true,
-                ..
-            } => Some(*height),
-            _ => None,
-        }
-    }
-
     /// The client's load continues for the first second, then stops: recovery must not depend on it.
+    /// Like every client, it still completes the heights that it has submitted.
     fn wait_for_recovery(&mut self) -> CheckResult {
         let (start, min_height) = (self.now, self.client.acknowledged_height());
         self.client.status = None;
@@ -271,7 +262,7 @@ impl World<'_> {
                 self.client.status
             );
             if self.now > start + Duration::from_secs(1) {
-                self.client.max_height = self.find_missing_batch_height().unwrap_or(0);
+                self.client.max_height = self.client.submitted_height;
             }
             self.client.request_status();
             self.send_client_outputs()?;

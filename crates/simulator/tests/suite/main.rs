@@ -1,5 +1,6 @@
 //! Whole clusters under seeded and named faults, and mutation fuzzing of the decoders.
 
+mod client_crashes;
 mod decoder_checks;
 mod decoders;
 mod eviction;
