@@ -5,8 +5,10 @@ import shutil
 import socket
 import struct
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import grpc
 import pytest
@@ -14,6 +16,8 @@ from support import reserve_ports, run_command
 
 import kiroa
 from kiroa._cluster import _CHANNEL_OPTIONS
+from kiroa.v1.kiroa_pb2 import GetStatusRequest
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 
 def apply_change(cluster, command, *arguments):
@@ -48,6 +52,49 @@ def test_revoked_client_gets_the_cause_without_retries(start_cluster, tmp_path):
         apply_change(cluster, "credentials", "revoke", "indexer")
         with pytest.raises(kiroa.CallError, match="credentials of indexer is revoked"):
             client.get_config()
+
+
+def copy_client_directory(cluster, directory):
+    """Returns a copy of the cluster directory, whose changes reach no node."""
+    return shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data"))
+
+
+def test_client_refuses_revoked_nodes_on_open_and_new_connections(start_cluster, dense, tmp_path):
+    cluster = start_cluster("--set storage.is_feed_enabled=true")
+    list(cluster.open_client().submit_blocks(dense.blocks[:2]))
+    directory = copy_client_directory(cluster, tmp_path / "client")
+    client = cluster.resources.enter_context(kiroa.Client(directory, timeout=3))
+    results = client.stream_results(1)
+    next(results)
+    for node in ("coordinator-0", "state-0-0"):
+        run_command("credentials", "--dir", directory, "revoke", node)
+    # The client reads its directory every 0.25 s.
+    time.sleep(0.3)
+    new_client = cluster.resources.enter_context(kiroa.Client(directory, timeout=3))
+    calls = [partial(next, results)]
+    for reader in (client, new_client):
+        calls += [reader.get_config, partial(next, reader.stream_changes(1))]
+    with ThreadPoolExecutor(len(calls)) as executor:
+        for call in list(map(executor.submit, calls)):
+            with pytest.raises(kiroa.ClusterTimeoutError, match=r"generation 0 .* is revoked"):
+                call.result()
+    with client.open_channel("coordinator-0") as channel, pytest.raises(grpc.RpcError):
+        CoordinatorStub(channel).GetStatus(GetStatusRequest())
+
+
+def test_client_accepts_every_generation_that_is_not_revoked(start_cluster, dense, tmp_path):
+    cluster = start_cluster()
+    for step in ("rotate", "revoke --previous"):
+        apply_change(cluster, "credentials", *step.split(), "coordinator-0")
+    behind = copy_client_directory(cluster, tmp_path / "behind")
+    apply_change(cluster, "credentials", "rotate", "coordinator-0")
+    ahead = copy_client_directory(cluster, tmp_path / "ahead")
+    run_command("credentials", "--dir", ahead, "rotate", "coordinator-0")
+    for directory in (behind, ahead):
+        with kiroa.Client(directory) as client:
+            dense.assert_results([client.submit_block(dense.blocks[0])], range(1, 2))
+        with kiroa.Client(directory) as client, client.open_channel("coordinator-0") as channel:
+            CoordinatorStub(channel).GetStatus(GetStatusRequest())
 
 
 def test_proposal_above_the_limit_raises_busy(start_cluster, dense):

@@ -234,6 +234,45 @@ def test_calls_time_out_without_a_coordinator(start_cluster, dense, fault):
             call()
 
 
+def test_timeout_names_the_refusal_of_the_coordinator(start_cluster, dense):
+    cluster = start_cluster()
+    cluster.kill_node("shard-0")
+    cluster.kill_node("shard-1")
+    observer = cluster.open_client()
+    wait_until("no shard is usable", lambda: observer.get_status().problem)
+    client = cluster.open_client(timeout=2)
+    client.get_status()
+
+    def submit_block(_):
+        with pytest.raises(kiroa.ClusterTimeoutError, match="no shard is usable"):
+            client.submit_block(dense.blocks[0])
+
+    # The timeouts fall at every phase of the retries.
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(submit_block, range(12)))
+
+
+def test_open_result_streams_block_neither_other_calls_nor_each_other(start_cluster, dense):
+    client = start_cluster().open_client()
+    streams = [client.stream_results(1) for _ in range(300)]
+    for block in dense.blocks[:2]:
+        result = client.submit_block(block)
+        assert all(next(stream) == result for stream in streams)
+
+
+def test_proposal_whose_parent_lost_has_a_final_rival(start_cluster, dense):
+    client = start_cluster().open_client()
+    parent = client.speculate_block(dense.blocks[0]).header
+    child = client.speculate_block(dense.blocks[1], parent).header
+    client.submit_block(dataclasses.replace(dense.blocks[0], fee_recipient=FEE_RECIPIENT))
+    lost = client.speculate_block(dense.blocks[1]).header
+    client.abandon_proposals(0)
+    for header, expected in ((child, True), (lost, False)):
+        with pytest.raises(kiroa.ApiError) as failure:
+            client.finalize_proposal(header)
+        assert failure.value.fields["has_final_rival"] is expected
+
+
 def test_close_ends_a_waiting_stream(start_cluster, dense):
     client = start_cluster().open_client()
     client.submit_block(dense.blocks[0])

@@ -3,6 +3,7 @@
 import shutil
 import sqlite3
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import islice
 
@@ -61,6 +62,22 @@ def test_streams_refuse_to_skip_a_block_that_is_not_retained(start_cluster, dens
     assert next(client.stream_results(1, require_receipts=False)).receipts is None
     last_block = next(client.stream_changes(last_height))
     assert (last_block.receipts, last_block.records) == (b"", {})
+
+
+def test_feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal(start_cluster, dense):
+    cluster = start_cluster(f"--replicas 3 {FEED}")
+    cluster.open_client().submit_block(dense.blocks[0])
+    client = cluster.open_client(timeout=5)
+    cluster.pause_node("state-0-0")
+    # Each feed starts at a random replica. No replica has changes of height 0.
+    with ThreadPoolExecutor(21) as executor:
+        refusal, *calls = (
+            executor.submit(next, client.stream_changes(it)) for it in [0] + [1] * 20
+        )
+        for call in calls:
+            dense.assert_results([call.result()], range(1, 2))
+        with pytest.raises(kiroa.ClusterTimeoutError, match="state-0-0"):
+            refusal.result()
 
 
 def test_feed_of_a_cluster_without_the_option_names_it(start_cluster, dense):

@@ -1,5 +1,6 @@
 """Runs that go straight to the shards."""
 
+import dataclasses
 import json
 import shutil
 import socket
@@ -90,6 +91,20 @@ def test_client_supplies_the_runs_that_restarted_shards_lost(start_cluster, chai
     monkeypatch.setattr(client._uploader, "upload_block", lambda _: manifest)
     monkeypatch.delattr(kiroa.Block, "encode")
     assert client.submit_block(blocks[0]).header.state_root.hex() == roots[0]
+
+
+def test_abandoned_proposals_are_evicted_before_later_blocks(start_cluster, chain, monkeypatch):
+    genesis, blocks, _ = chain
+    client = start_cluster(genesis=genesis).open_client()
+    monkeypatch.setattr("kiroa._uploader._MAX_HELD_BYTES", 4 * len(blocks[0].encode()))
+    for block in blocks:
+        upload_block(client, dataclasses.replace(block, height=2))
+    for block in blocks[:3]:
+        upload_block(client, block)
+    held_runs = [(key[0], run.request) for key, run in client._uploader._runs.items()]
+    for block in blocks[:3]:
+        content = b"".join(request for height, request in held_runs if height == block.height)
+        assert all(batch[-64:] in content for batch in block.batches)
 
 
 def test_new_client_completes_the_block_of_an_interrupted_submitter(start_cluster, chain):

@@ -4,7 +4,7 @@ import math
 import os
 import weakref
 from collections.abc import Generator, Iterable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Self
 
@@ -13,7 +13,7 @@ import grpc
 from kiroa import _records
 from kiroa._block import Block
 from kiroa._cluster import ClusterDirectory, Role
-from kiroa._encoding import check_bytes32
+from kiroa._encoding import check_bytes32, compute_digest
 from kiroa._errors import ApiError, InvalidResponseError
 from kiroa._feed import BlockChanges, stream_changes
 from kiroa._leader import LeaderTracker, RetryableError, is_run_unavailable
@@ -29,6 +29,7 @@ from kiroa._responses import (
     parse_result,
     parse_status,
 )
+from kiroa._source import BlockSources
 from kiroa._submitter import Submitter
 from kiroa._uploader import Uploader
 from kiroa.v1 import kiroa_pb2 as proto
@@ -67,7 +68,8 @@ class Client:
         self._timeout = timeout
         self._tracker = LeaderTracker(self._cluster, timeout)
         self._uploader = Uploader(self._cluster, self._tracker, is_direct_upload_enabled)
-        self._close_connections = weakref.finalize(self, self._uploader.close)
+        self._sources = BlockSources()
+        self._close_connections = weakref.finalize(self, self._cluster.lifetime.close)
 
     def __enter__(self) -> Self:
         return self
@@ -81,7 +83,8 @@ class Client:
 
     def open_channel(self, node: str) -> grpc.Channel:
         """Returns a new channel to `node`, such as "shard-0", for the stubs in `kiroa.v1`."""
-        return self._cluster.find_route(node).open_channel()
+        self._cluster.lifetime.check_open()
+        return self._cluster.probe_route(node).open_channel()
 
     @property
     def acknowledged_height(self) -> int:
@@ -123,10 +126,18 @@ class Client:
 
     def submit_block(self, block: Block) -> BlockResult:
         """Commits a final block. A block that is already committed returns its original result."""
-        (result,) = Submitter(self._tracker, self._uploader, 1, start_height=0).iter_results(
-            [block]
-        )
+        (result,) = self._run_submitter([block], 1, start_height=0)
         return result
+
+    def _run_submitter(
+        self, blocks: Iterable[Block], max_pending_blocks: int, start_height: int
+    ) -> Generator[BlockResult, None, None]:
+        lifetime = self._cluster.lifetime
+        lifetime.check_open()
+        submitter = Submitter(
+            lifetime, self._tracker, self._uploader, max_pending_blocks, start_height
+        )
+        return submitter.iter_results(self._sources.get_source(blocks))
 
     def submit_blocks(
         self, blocks: Iterable[Block], *, max_pending_blocks: int = 8
@@ -135,13 +146,13 @@ class Client:
 
         Nothing is submitted until the generator is iterated. Another thread reads `blocks`, up to
         `max_pending_blocks` ahead; its exception is raised after the results of the earlier blocks.
+        A block that arrives after the generator is closed goes to the next call with that iterator.
         """
         if max_pending_blocks < 1:
             raise ValueError(f"max_pending_blocks must be at least 1, not {max_pending_blocks}")
         self._tracker.is_submitting = True
         start_height = self.get_status().committed.height
-        submitter = Submitter(self._tracker, self._uploader, max_pending_blocks, start_height)
-        yield from submitter.iter_results(blocks)
+        yield from self._run_submitter(blocks, max_pending_blocks, start_height)
 
     def speculate_block(self, block: Block, parent: Header | None = None) -> BlockResult:
         """Executes a proposal on `parent`, or on the last final block, without persisting it.
@@ -169,14 +180,26 @@ class Client:
     def finalize_proposal(self, header: Header) -> BlockResult:
         """Commits a proposal and its ancestors.
 
-        After "unknown_version" or "run_unavailable", submit the block.
+        After "run_unavailable", submit the block. After "unknown_version", do so only if its parent
+        is committed and the field "has_final_rival" is false.
         """
         request = proto.FinalizeRequest(
             version=proto.StateVersion(height=header.height, lineage=header.lineage),
             acknowledged_height=self.acknowledged_height,
         )
-        _, response = self._tracker.call_leader(lambda stub: stub.Finalize.future(request))
+        try:
+            _, response = self._tracker.call_leader(lambda stub: stub.Finalize.future(request))
+        except ApiError as error:
+            # The coordinator does not know the block, so it cannot tell that its parent has lost.
+            if error.kind == "unknown_version" and self._has_lost_parent(header):
+                error.fields["has_final_rival"] = True
+            raise
         return self._acknowledge_result(response, header.height)
+
+    def _has_lost_parent(self, header: Header) -> bool:
+        committed = self.get_status().committed
+        lineage = compute_digest(committed.lineage + header.block_hash)
+        return committed.height == header.height - 1 and lineage != header.lineage
 
     def abandon_proposals(self, height: int) -> int:
         """Drops every proposal at or above `height`, and returns their number."""
@@ -208,20 +231,22 @@ class Client:
         height = start_height
         while True:
             leader = self._tracker.find_leader(self._tracker.compute_deadline())
-            call = leader.stub.StreamResults(proto.StreamResultsRequest(start_height=height))
-            try:
-                with suppress(RetryableError):
-                    while True:
-                        with self._tracker.watch_call(leader, call, math.inf):
-                            response = next(call, None)
-                        if response is None:
-                            raise InvalidResponseError(f"the stream ended before height {height}")
-                        if require_receipts and height > 0 and not response.HasField("receipts"):
-                            raise _report_missing_receipts(height)
-                        yield self._acknowledge_result(response, height)
-                        height += 1
-            finally:
-                call.cancel()
+            with (
+                self._tracker.reserve_stream(leader) as stub,
+                ExitStack() as resources,
+                suppress(RetryableError),
+            ):
+                call = stub.StreamResults(proto.StreamResultsRequest(start_height=height))
+                resources.callback(call.cancel)
+                while True:
+                    with self._tracker.watch_call(leader, call, math.inf):
+                        response = next(call, None)
+                    if response is None:
+                        raise InvalidResponseError(f"the stream ended before height {height}")
+                    if require_receipts and height > 0 and not response.HasField("receipts"):
+                        raise _report_missing_receipts(height)
+                    yield self._acknowledge_result(response, height)
+                    height += 1
 
     def stream_changes(self, start_height: int) -> Generator[BlockChanges, None, None]:
         """Yields every committed block from `start_height` on, with its receipts and changes.
@@ -230,7 +255,7 @@ class Client:
         without a limit, and skips none: it raises the `ApiError` "not_retained" if no replica of a
         partition has that block. Closing the generator closes its connections.
         """
-        return stream_changes(self._cluster, start_height, self._timeout)
+        yield from stream_changes(self._cluster, start_height, self._timeout)
 
     def _request_records(self, keys: Sequence[bytes], height: int | None) -> RecordSet:
         request = proto.GetRecordsRequest(keys=keys, height=height)

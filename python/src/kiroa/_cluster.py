@@ -12,8 +12,10 @@ from typing import Literal
 import grpc
 
 from kiroa._block import MAX_BLOCK_BYTES
-from kiroa._errors import ConfigurationError
+from kiroa._errors import CallError, ConfigurationError, KiroaError, convert_rpc_error
 from kiroa._keys import read_private_file
+from kiroa._lifetime import Lifetime
+from kiroa._revocation import PresentedGenerations, fetch_generation, format_server_name
 
 Role = Literal["admin", "query"]
 
@@ -45,6 +47,10 @@ class _Revision:
     number: int
     addresses: dict[str, tuple[str, int]]
     partition_replicas: list[list[str]]
+    generations: dict[str, int]
+    """That of each holder's latest certificate."""
+    min_generations: dict[str, int]
+    """Certificates below the highest value of any loaded revision are revoked."""
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     """The authorities, the private key and the certificate."""
 
@@ -57,9 +63,13 @@ def _check_key_pair(certificate: Path, key: Path) -> None:
         raise ConfigurationError(f"{key} is not the key of {certificate}: {error}") from error
 
 
+def _get_key_pair(directory: Path, role: Role) -> tuple[Path, Path]:
+    return directory / "credentials" / f"{role}.crt", directory / "credentials" / f"{role}.key"
+
+
 def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Revision:
     path, credentials = directory / "cluster.toml", directory / "credentials"
-    certificate, key = credentials / f"{role}.crt", credentials / f"{role}.key"
+    certificate, key = _get_key_pair(directory, role)
     try:
         config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         if config["version"] not in _CONFIG_VERSIONS:
@@ -76,7 +86,19 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             for partition in range(config["partitions"])
         ]
         number = int(config.get("revision", 0))
-        return _Revision(config["cluster_id"], number, addresses, replicas, pem_files)
+        generations, min_generations = {}, dict(loaded.min_generations if loaded else {})
+        for name, record in config.get("credentials", {}).items():
+            generations[name] = int(record["generation"])
+            min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
+        return _Revision(
+            config["cluster_id"],
+            number,
+            addresses,
+            replicas,
+            generations,
+            min_generations,
+            pem_files,
+        )
     except OSError as error:
         raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from error
     except KeyError as error:
@@ -91,13 +113,18 @@ class Route:
 
     node: str
     address: tuple[str, int]
+    generation: int
+    """The only generation of the node's certificate that is accepted; 0 accepts any."""
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
 
     def open_channel(self) -> grpc.Channel:
         """Returns a new channel that accepts only the certificate of the node."""
         host, port = self.address
         target = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-        server_name = ("grpc.ssl_target_name_override", f"{self.node}.node.kiroa")
+        server_name = (
+            "grpc.ssl_target_name_override",
+            format_server_name(self.node, self.generation),
+        )
         credentials = grpc.ssl_channel_credentials(*self.pem_files)
         return grpc.secure_channel(target, credentials, (*_CHANNEL_OPTIONS, server_name))
 
@@ -106,7 +133,9 @@ class ClusterDirectory:
     """Reads and rereads `directory`. Without `role`, it prefers the admin credentials."""
 
     def __init__(self, directory: Path, role: Role | None) -> None:
+        self.lifetime = Lifetime()
         self._directory = directory.absolute()
+        self._presented = PresentedGenerations()
         has_admin_key = (directory / "credentials" / "admin.key").exists()
         self._role: Role = role or ("admin" if has_admin_key else "query")
         revision = _read_revision(directory, self._role, None)
@@ -133,11 +162,45 @@ class ClusterDirectory:
         revision = self._get_revision()
         if node not in revision.addresses:
             raise ConfigurationError(f"cluster.toml has no node {node!r}")
-        return Route(node, revision.addresses[node], revision.pem_files)
+        generation = revision.min_generations.get(node, 0)
+        if generation:
+            presented = self._presented.get_generation(node) or 0
+            latest = max(revision.generations.get(node, 0), generation)
+            generation = presented if presented >= generation else latest
+        return Route(node, revision.addresses[node], generation, revision.pem_files)
+
+    def _fetch_generation(self, route: Route) -> int | None:
+        key_pair = _get_key_pair(self._directory, self._role)
+        return fetch_generation(route.node, route.address, route.pem_files[0], key_pair)
+
+    def probe_route(self, node: str) -> Route:
+        """Like `find_route`, for a channel that is never replaced."""
+        if (route := self.find_route(node)).generation:
+            self._presented.record_generation(node, self._fetch_generation(route))
+        return self.find_route(node)
+
+    def is_revoked(self, route: Route) -> bool:
+        """Returns whether a channel of `route` may have accepted a certificate that is revoked."""
+        return route.generation < self._get_revision().min_generations.get(route.node, 0)
+
+    def handle_failure(self, node: str, error: grpc.RpcError) -> KiroaError:
+        """Converts `error`. If a certificate may be its cause, probes the node's generation."""
+        cause = convert_rpc_error(node, error)
+        min_generation = self._get_revision().min_generations.get(node, 0)
+        is_unavailable = isinstance(cause, CallError) and cause.code == grpc.StatusCode.UNAVAILABLE
+        if min_generation and is_unavailable:
+            with suppress(ConfigurationError):
+                route = self.find_route(node)
+                self._presented.start_probe(node, lambda: self._fetch_generation(route))
+            generation = self._presented.get_generation(node)
+            if generation is not None and generation < min_generation:
+                detail = f"generation {generation} of the credentials of {node} is revoked"
+                return CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
+        return cause
 
 
 class NodeChannel:
-    """A channel that is replaced when its node's address or the client's credentials change."""
+    """A channel that is replaced when its route changes, and closed with the client."""
 
     def __init__(self, cluster: ClusterDirectory, node: str) -> None:
         self._cluster = cluster
@@ -147,15 +210,20 @@ class NodeChannel:
         # Closing a replaced channel would fail the calls of the threads that still hold it.
         self._channels = [self._route.open_channel()]
         self._is_closed = False
+        cluster.lifetime.add_resource(self)
+
+    def get_channel_with_route(self) -> tuple[grpc.Channel, Route]:
+        """A node that was removed keeps its last channel."""
+        with self._lock:
+            with suppress(ConfigurationError):
+                route = self._cluster.find_route(self._route.node)
+                if route != self._route and not self._is_closed:
+                    self._route = route
+                    self._channels.append(route.open_channel())
+            return self._channels[-1], self._route
 
     def get_channel(self) -> grpc.Channel:
-        """A node that was removed keeps its last channel."""
-        with self._lock, suppress(ConfigurationError):
-            route = self._cluster.find_route(self._route.node)
-            if route != self._route and not self._is_closed:
-                self._route = route
-                self._channels.append(route.open_channel())
-        return self._channels[-1]
+        return self.get_channel_with_route()[0]
 
     def close(self) -> None:
         with self._lock:

@@ -11,7 +11,7 @@ import grpc
 
 from kiroa._cluster import ClusterDirectory, NodeChannel
 from kiroa._encoding import compute_digest
-from kiroa._errors import ClusterTimeoutError, InvalidResponseError, KiroaError, convert_rpc_error
+from kiroa._errors import CallError, ClusterTimeoutError, InvalidResponseError, KiroaError
 from kiroa._responses import BlockResult, Header, parse_result
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import StateStub
@@ -22,6 +22,7 @@ _MAX_EMPTY_POLLS = 20
 # The timeout of a call grows by this much with each consecutive failure.
 _CALL_TIMEOUT_STEP_SECONDS = 5.0
 _KEY_BYTES = 32
+_DENIAL_CODES = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,16 +36,32 @@ class BlockChanges(BlockResult):
 class _PartitionFeed:
     """Reads the blocks of one partition, in order, from any of its replicas."""
 
-    def __init__(self, channels: dict[str, NodeChannel], timeout: float) -> None:
-        self._channels, self._timeout = channels, timeout
+    def __init__(
+        self, cluster: ClusterDirectory, channels: dict[str, NodeChannel], timeout: float
+    ) -> None:
+        self._cluster, self._channels, self._timeout = cluster, channels, timeout
         self._nodes = deque(random.sample(list(channels), len(channels)))
         self._blocks: deque[proto.PartitionChanges] = deque()
 
+    def _select_error(
+        self, refusals: dict[str, KiroaError], outage: KiroaError | None
+    ) -> KiroaError:
+        """A refusal of the block is final only from every replica: a silent one may have it."""
+        for refusal in refusals.values():
+            is_denial = isinstance(refusal, CallError) and refusal.code in _DENIAL_CODES
+            if is_denial or len(refusals) == len(self._nodes):
+                return refusal
+        return ClusterTimeoutError(f"no answer within {self._timeout} s; last cause: {outage}")
+
     def read_block(self, height: int) -> proto.PartitionChanges:
-        """Waits for `height`. Fails once every replica has refused, or none answers in time."""
+        """Waits for `height`.
+
+        Fails once every replica has refused, or each was asked and the timeout has passed.
+        """
         request = proto.GetChangesRequest(start_height=height)
-        answered_at, empty_count, failure_count = time.monotonic(), 0, 0
+        answered_at, empty_count, failure_count, outage = time.monotonic(), 0, 0, None
         refusals: dict[str, KiroaError] = {}
+        self._cluster.lifetime.check_open()
         while not self._blocks:
             node = self._nodes[0]
             call_timeout = min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
@@ -56,17 +73,21 @@ class _PartitionFeed:
                 answered_at, failure_count, refusals = time.monotonic(), 0, {}
                 empty_count += 1
             except grpc.RpcError as error:
-                cause = convert_rpc_error(node, error)
+                self._cluster.lifetime.check_open()
+                cause = self._cluster.handle_failure(node, error)
                 empty_count, failure_count = 0, failure_count + 1
-                if not cause.is_retryable:
+                if cause.is_retryable:
+                    outage = cause
+                else:
                     refusals[node] = cause
                 is_late = time.monotonic() - answered_at >= self._timeout
-                if is_late or len(refusals) == len(self._nodes):
-                    message = f"no answer within {self._timeout} s; last cause: {cause}"
-                    raise next(iter(refusals.values()), ClusterTimeoutError(message)) from None
+                replica_count = len(self._nodes)
+                if (is_late and failure_count >= replica_count) or len(refusals) == replica_count:
+                    raise self._select_error(refusals, outage) from None
             if empty_count % _MAX_EMPTY_POLLS == 0:
                 self._nodes.rotate()
             time.sleep(_POLL_INTERVAL_SECONDS)
+            self._cluster.lifetime.check_open()
         return self._blocks.popleft()
 
 
@@ -99,13 +120,14 @@ def stream_changes(
     cluster: ClusterDirectory, start_height: int, timeout: float
 ) -> Generator[BlockChanges, None, None]:
     """Implements `Client.stream_changes`."""
+    cluster.lifetime.check_open()
     with ExitStack() as channels:
 
         def open_channel(node: str) -> NodeChannel:
             return channels.enter_context(closing(NodeChannel(cluster, node)))
 
         feeds = [
-            _PartitionFeed({node: open_channel(node) for node in nodes}, timeout)
+            _PartitionFeed(cluster, {node: open_channel(node) for node in nodes}, timeout)
             for nodes in cluster.partition_replicas
         ]
         height, parent = start_height, None

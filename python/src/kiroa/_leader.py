@@ -4,21 +4,22 @@ import math
 import random
 import threading
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Protocol, TypeVar
 
 import grpc
 
-from kiroa._cluster import ClusterDirectory, NodeChannel
+from kiroa._cluster import ClusterDirectory, NodeChannel, Route
 from kiroa._errors import (
     ApiError,
     CallError,
     ClusterTimeoutError,
     ConfigurationError,
     KiroaError,
-    convert_rpc_error,
 )
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
@@ -32,6 +33,8 @@ _SILENCE_TIMEOUT_SECONDS = 0.25
 _MAX_PROMPT_ROUND_SECONDS = 0.1
 # The low 16 bits of an epoch are the id of its coordinator.
 _EPOCH_OWNER_MASK = 0xFFFF
+# A node serves 256 calls at a time on one connection, and may still count those that have ended.
+_MAX_STREAMS_PER_CHANNEL = 128
 
 Response = TypeVar("Response")
 
@@ -46,6 +49,7 @@ class Leader:
 
     node: str
     epoch: int
+    route: Route
     channel: grpc.Channel
     stub: CoordinatorStub
     control_stub: CoordinatorStub
@@ -83,8 +87,13 @@ class LeaderTracker:
         self._condition = threading.Condition()
         # For each coordinator, the channel for requests and that for status polls.
         self._channels: dict[str, tuple[NodeChannel, NodeChannel]] = {}
+        # For each route to a leader, the number of open streams on each channel for streams.
+        self._stream_counts: defaultdict[Route, Counter[grpc.Channel]] = defaultdict(Counter)
         self._leader: Leader | None = None
+        # Why each coordinator is not the leader.
         self._causes: dict[str, KiroaError] = {}
+        # The time and the cause of the last request that a leader refused.
+        self._refusal: tuple[float, KiroaError] | None = None
         self._waiter_count = 0
         self._calls: dict[Cancellable, tuple[Leader, float]] = {}
         self._background_call: tuple[Leader, Cancellable] | None = None
@@ -98,11 +107,13 @@ class LeaderTracker:
                 with suppress(ConfigurationError):
                     channels = NodeChannel(self._cluster, node), NodeChannel(self._cluster, node)
                     self._channels[node] = channels
-                    threading.Thread(
-                        target=self._watch_node, args=[node], name=node, daemon=True
-                    ).start()
+                    self._cluster.lifetime.add_resource(self)
+                    self._cluster.lifetime.start_thread(node, partial(self._watch_node, node))
         leader = self._leader
-        if leader and leader.channel is not self._channels[leader.node][0].get_channel():
+        if leader and (
+            leader.channel is not self._channels[leader.node][0].get_channel()
+            or self._cluster.is_revoked(leader.route)
+        ):
             self._leader = None
 
     def _is_retired(self, node: str) -> bool:
@@ -115,9 +126,6 @@ class LeaderTracker:
         with self._condition:
             self._is_closed = True
             self._condition.notify_all()
-        for channels in self._channels.values():
-            for channel in channels:
-                channel.close()
 
     @property
     def acknowledged_height(self) -> int:
@@ -131,10 +139,10 @@ class LeaderTracker:
         return time.monotonic() + self._timeout
 
     def _cancel_calls(self) -> None:
-        """Cancels the calls that passed their deadline or went to a deposed leader."""
+        """Cancels the calls that passed their deadline or went to a deposed or revoked leader."""
         now, epoch = time.monotonic(), self._leader.epoch if self._leader else 0
         for call, (leader, deadline) in self._calls.items():
-            if leader.epoch < epoch or now > deadline:
+            if leader.epoch < epoch or now > deadline or self._cluster.is_revoked(leader.route):
                 call.cancel()
         if self._background_call and self._background_call[0] is not self._leader:
             self._background_call[1].cancel()
@@ -174,8 +182,9 @@ class LeaderTracker:
                 if self._is_retired(node):
                     self._causes.pop(node, None)
                     return
-                stub = CoordinatorStub(self._channels[node][1].get_channel())
-            status = self._poll_node(node, stub)
+                channel, route = self._channels[node][1].get_channel_with_route()
+            stub = CoordinatorStub(channel)
+            status = self._poll_node(route, stub)
             previous, answered_at = answered_at, time.monotonic()
             if answered_at - previous > _MAX_PROMPT_ROUND_SECONDS:
                 prompt_since = answered_at
@@ -190,16 +199,18 @@ class LeaderTracker:
         is_overdue = time.monotonic() - max(since, prompt_since) >= _SILENCE_TIMEOUT_SECONDS
         return self.is_submitting and (is_overdue or since == -math.inf)
 
-    def _poll_node(self, node: str, stub: CoordinatorStub) -> proto.ClusterStatus | None:
-        status = None
+    def _poll_node(self, route: Route, stub: CoordinatorStub) -> proto.ClusterStatus | None:
+        node, status = route.node, None
         self._silent_since.setdefault(node, time.monotonic())
         try:
             status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
             cause: KiroaError = ApiError.from_message(status.problem)
         except grpc.RpcError as error:
-            cause = convert_rpc_error(node, error)
+            cause = self._cluster.handle_failure(node, error)
         except ValueError:
             return None  # The channel is closed.
+        if self._cluster.is_revoked(route):
+            status, cause = None, CallError(node, grpc.StatusCode.UNAVAILABLE, "it is revoked")
         if isinstance(cause, CallError) and cause.is_retryable:
             self._silent_since[node] = -math.inf
         else:
@@ -210,8 +221,9 @@ class LeaderTracker:
                 and status.is_active
                 and (not self._leader or status.epoch > self._leader.epoch)
             ):
-                channel = self._channels[node][0].get_channel()
-                self._leader = Leader(node, status.epoch, channel, CoordinatorStub(channel), stub)
+                channel, route = self._channels[node][0].get_channel_with_route()
+                request_stub = CoordinatorStub(channel)
+                self._leader = Leader(node, status.epoch, route, channel, request_stub, stub)
                 self._causes.pop(node, None)
                 self._cancel_calls()
             elif self._leader is None:
@@ -221,12 +233,13 @@ class LeaderTracker:
 
     def find_leader(self, deadline: float) -> Leader:
         """Returns the known leader, or waits for a coordinator to become active."""
+        # After a fork, the condition may belong to a thread that no longer exists.
+        self._cluster.lifetime.check_open()
         with self._condition:
             while True:
-                if self._is_closed:
-                    raise ValueError("the client is closed")
+                self._cluster.lifetime.check_open()
                 if time.monotonic() > deadline:
-                    raise self._create_timeout_error()
+                    raise self._create_timeout_error(deadline - self._timeout)
                 self._follow_directory()
                 if self._leader:
                     return self._leader
@@ -241,23 +254,45 @@ class LeaderTracker:
                 finally:
                     self._waiter_count -= 1
 
-    def _create_timeout_error(self) -> ClusterTimeoutError:
-        causes = "; ".join(map(str, self._causes.values())) or "the coordinator did not respond"
+    def _create_timeout_error(self, started_at: float) -> ClusterTimeoutError:
+        messages = list(map(str, self._causes.values()))
+        if self._refusal and self._refusal[0] >= started_at:
+            messages.insert(0, str(self._refusal[1]))
+        causes = "; ".join(dict.fromkeys(messages)) or "the coordinator did not respond"
         return ClusterTimeoutError(
             f"no answer from the cluster within {self._timeout} s; last cause: {causes}"
         )
 
     @contextmanager
+    def reserve_stream(self, leader: Leader) -> Iterator[CoordinatorStub]:
+        """Yields a stub for one stream without an end, which keeps no other call waiting."""
+        with self._condition:
+            counts = self._stream_counts[leader.route]
+            channel = next((it for it in counts if counts[it] < _MAX_STREAMS_PER_CHANNEL), None)
+            if channel is None:
+                channel = leader.route.open_channel()
+                self._cluster.lifetime.add_resource(channel)
+            counts[channel] += 1
+        try:
+            yield CoordinatorStub(channel)
+        finally:
+            with self._condition:
+                counts[channel] -= 1
+
+    @contextmanager
     def watch_call(self, leader: Leader, call: Cancellable, deadline: float) -> Iterator[None]:
         """Surrounds a wait for `call`, whose failure raises `RetryableError` or `KiroaError`."""
+        self._cluster.lifetime.check_open()
         with self._condition:
             self._calls[call] = (leader, deadline)
         try:
             yield
+            if self._cluster.is_revoked(leader.route):
+                raise RetryableError
         except grpc.FutureCancelledError:
             raise RetryableError from None
         except grpc.RpcError as error:
-            cause = convert_rpc_error(leader.node, error)
+            cause = self._cluster.handle_failure(leader.node, error)
             raise self.handle_failure(leader, cause) from (cause if _is_busy(cause) else None)
         finally:
             with self._condition:
@@ -268,6 +303,8 @@ class LeaderTracker:
         if not cause.is_retryable or is_run_unavailable(cause):
             return cause
         with self._condition:
+            if isinstance(cause, ApiError):
+                self._refusal = time.monotonic(), cause
             if self._leader is not leader:
                 return RetryableError()
             # A busy coordinator still leads.

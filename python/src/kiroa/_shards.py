@@ -43,18 +43,10 @@ class ShardLinks:
         # The lock protects the fields below it.
         self._lock = threading.Lock()
         self._links: dict[int, _Link] = {}
-        self._is_closed = False
-
-    def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-        for link in self._links.values():
-            link.channel.close()
 
     def _get_link(self, shard: int) -> _Link:
         with self._lock:
-            if self._is_closed:
-                raise ValueError("the client is closed")
+            self._cluster.lifetime.check_open()
             if shard not in self._links:
                 self._links[shard] = _Link(NodeChannel(self._cluster, f"shard-{shard}"))
             return self._links[shard]
@@ -63,6 +55,8 @@ class ShardLinks:
         """Starts an upload. `handle` runs on one of gRPC's threads."""
 
         def finish_upload(call: "grpc.Future[proto.UploadRunResponse]") -> None:
+            if not call.cancelled() and isinstance(error := call.exception(), grpc.RpcError):
+                self._cluster.handle_failure(f"shard-{shard}", error)
             handle(None if call.cancelled() or call.exception() else call.result())
 
         try:

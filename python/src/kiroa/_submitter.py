@@ -2,7 +2,7 @@
 
 import threading
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 
 import grpc
@@ -11,7 +11,9 @@ from kiroa._block import Block
 from kiroa._encoding import encode_field_prefix
 from kiroa._errors import ApiError, InvalidResponseError
 from kiroa._leader import LeaderTracker, RetryableError, is_run_unavailable
+from kiroa._lifetime import Lifetime
 from kiroa._responses import BlockResult, parse_block_result
+from kiroa._source import BlockSource
 from kiroa._uploader import Uploader
 from kiroa.v1 import kiroa_pb2 as proto
 
@@ -46,8 +48,14 @@ class Submitter:
     """
 
     def __init__(
-        self, tracker: LeaderTracker, uploader: Uploader, max_pending_blocks: int, start_height: int
+        self,
+        lifetime: Lifetime,
+        tracker: LeaderTracker,
+        uploader: Uploader,
+        max_pending_blocks: int,
+        start_height: int,
     ) -> None:
+        self._lifetime = lifetime
         self._tracker = tracker
         self._uploader = uploader
         self._max_pending_blocks = max_pending_blocks
@@ -63,6 +71,12 @@ class Submitter:
         self._is_input_open = True
         self._input_error: BaseException | None = None
         self._is_stopped = False
+        lifetime.add_resource(self)
+
+    def close(self) -> None:
+        with self._condition:
+            self._is_stopped = True
+            self._condition.notify_all()
 
     def _wait_until(self, is_satisfied: Callable[[], object]) -> None:
         self._condition.wait_for(lambda: self._is_stopped or is_satisfied())
@@ -72,10 +86,10 @@ class Submitter:
         has_room = len(self._pending) < self._max_pending_blocks
         return has_room and self._pending_bytes < _MAX_PENDING_BYTES and not is_replaying
 
-    def _read_input(self, blocks: Iterable[Block]) -> None:
+    def _read_input(self, source: BlockSource) -> None:
         try:
             previous_height = None
-            for block in blocks:
+            for block in source.iter_blocks(lambda: self._is_stopped):
                 if previous_height not in (None, block.height - 1):
                     raise ValueError(
                         f"the block after height {previous_height} has height {block.height}"
@@ -88,8 +102,6 @@ class Submitter:
                     self._unsent.append(entry)
                     self._condition.notify_all()
                     self._wait_until(self._is_accepting)
-                    if self._is_stopped:
-                        return
         except BaseException as error:  # noqa: BLE001 - `iter_results` raises it
             self._input_error = error
         with self._condition:
@@ -110,6 +122,8 @@ class Submitter:
         """Returns `False` once the input has ended and every block has its result."""
         with self._condition:
             self._wait_until(lambda: self._pending or not self._is_input_open)
+            if self._is_stopped:
+                self._lifetime.check_open()
             return bool(self._pending)
 
     def _run_stream(self) -> Iterator[BlockResult]:
@@ -128,6 +142,7 @@ class Submitter:
                 with self._tracker.watch_call(leader, call, self._deadline):
                     response = next(call, None)
                 if response is None:
+                    self._lifetime.check_open()
                     raise InvalidResponseError("the result stream ended with blocks pending")
                 result = parse_block_result(response, self._pending[0].block)
                 self._tracker.acknowledge_height(result.header.height)
@@ -142,8 +157,8 @@ class Submitter:
         finally:
             call.cancel()
 
-    def iter_results(self, blocks: Iterable[Block]) -> Generator[BlockResult, None, None]:
-        threading.Thread(target=self._read_input, args=[blocks], daemon=True).start()
+    def iter_results(self, source: BlockSource) -> Generator[BlockResult, None, None]:
+        threading.Thread(target=self._read_input, args=[source], daemon=True).start()
         try:
             self._wait_for_block()
             self._deadline = self._tracker.compute_deadline()
@@ -162,6 +177,4 @@ class Submitter:
             if self._input_error:
                 raise self._input_error
         finally:
-            with self._condition:
-                self._is_stopped = True
-                self._condition.notify_all()
+            self.close()

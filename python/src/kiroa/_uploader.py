@@ -7,6 +7,7 @@ therefore follows the uploads, and a late run simply goes to another shard.
 import queue
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 
 import grpc
@@ -94,6 +95,7 @@ class Uploader:
 
     def __init__(self, cluster: ClusterDirectory, tracker: LeaderTracker, is_enabled: bool) -> None:
         self._tracker = tracker
+        self._lifetime = cluster.lifetime
         self._links = ShardLinks(cluster)
         self._is_enabled = is_enabled
         self._placement = proto.Placement()
@@ -103,16 +105,14 @@ class Uploader:
         self._scheduler = RunScheduler()
         self._runs: dict[tuple[int, bytes], Run] = {}
 
-    def close(self) -> None:
-        self._tracker.close()
-        self._links.close()
-
     def _start(self) -> None:
+        self._lifetime.check_open()
         self._tracker.is_submitting = True
         with self._lock:
             if self._is_enabled and not self._is_started:
                 self._is_started = True
-                threading.Thread(target=self._follow_placement, daemon=True).start()
+                self._lifetime.add_resource(self._tracker)
+                self._lifetime.start_thread("placement", self._follow_placement)
 
     def _follow_placement(self) -> None:
         served_ids: set[tuple[int, int]] = set()
@@ -131,7 +131,9 @@ class Uploader:
             time.sleep(_RETRY_DELAY_SECONDS)
 
     def _supply_run(self, leader: Leader, request: proto.RunRequest) -> None:
-        if not (run := self._runs.get((request.height, request.digest))):
+        with self._lock:
+            run = self._runs.get((request.height, request.digest))
+        if not run:
             return
 
         def relay_failure(response: proto.UploadRunResponse | None) -> None:
@@ -164,14 +166,22 @@ class Uploader:
             time.sleep(_MIN_LAG_SECONDS)
 
     def release_runs(self) -> None:
-        """Drops the runs of committed heights, and then the highest ones above the bound."""
+        """Drops the runs of committed heights.
+
+        Above the bound, it evicts the oldest run of the height with the most bytes, which is where
+        abandoned proposals accumulate.
+        """
         with self._lock:
-            byte_count = 0
-            for key in sorted(self._runs):
-                is_committed = key[0] <= self._tracker.acknowledged_height
-                byte_count += 0 if is_committed else self._runs[key].byte_count
-                if is_committed or byte_count > _MAX_HELD_BYTES:
+            byte_counts: Counter[int] = Counter()
+            for key, run in list(self._runs.items()):
+                if key[0] <= self._tracker.acknowledged_height:
                     del self._runs[key]
+                else:
+                    byte_counts[key[0]] += run.byte_count
+            while byte_counts.total() > _MAX_HELD_BYTES:
+                _, height = max((count, height) for height, count in byte_counts.items())
+                oldest_key = next(key for key in self._runs if key[0] == height)
+                byte_counts[height] -= self._runs.pop(oldest_key).byte_count
 
     def upload_block(self, block: Block) -> proto.Block | None:
         """Returns the manifest of `block`, or `None` if the coordinator must get all of it."""
@@ -195,6 +205,8 @@ class Uploader:
             descriptor = response.run_descriptor
             manifest.runs.add(run_descriptor=descriptor, byte_count=run.byte_count, shard=shard)
             with self._lock:
+                # A run that is uploaded again becomes the newest.
+                self._runs.pop((block.height, response.digest), None)
                 self._runs[block.height, response.digest] = run
         self.release_runs()
         return proto.Block(manifest=manifest)

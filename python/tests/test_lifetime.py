@@ -1,0 +1,81 @@
+"""Closing a client or a generator, and forking beside a client."""
+
+import queue
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support import TIMEOUT_SECONDS
+
+FORK_PROGRAM = """
+import multiprocessing, sys
+import kiroa
+
+def query_status(_):
+    try:
+        with kiroa.Client(sys.argv[1]) as client:
+            return client.get_status().coordinator
+    except kiroa.KiroaError as error:
+        return "refused" if "fork" in str(error) else str(error)
+
+def run_workers():
+    with multiprocessing.get_context("fork").Pool(4) as pool:
+        print(*set(pool.map(query_status, range(8))))
+
+with kiroa.Client(sys.argv[1]) as client:
+    run_workers()
+    client.prepare_uploads()
+    run_workers()
+run_workers()
+"""
+
+
+def iter_queue(blocks, is_waiting):
+    """Sets `is_waiting` whenever the reader asks for a block."""
+    while True:
+        is_waiting.set()
+        if (block := blocks.get()) is None:
+            return
+        yield block
+
+
+def test_close_ends_a_waiting_feed_and_an_idle_submitter(start_cluster, dense):
+    client = start_cluster("--set storage.is_feed_enabled=true").open_client()
+    blocks = queue.Queue()
+    blocks.put(dense.blocks[0])
+    generators = [client.submit_blocks(iter(blocks.get, None)), client.stream_changes(1)]
+    for generator in generators:
+        next(generator)
+    executor = ThreadPoolExecutor()
+    calls = [executor.submit(next, generator) for generator in generators]
+    client.close()
+    for call in calls:
+        with pytest.raises(ValueError, match="closed"):
+            call.result(TIMEOUT_SECONDS)
+    with pytest.raises(ValueError, match="closed"):
+        next(client.stream_changes(1))
+
+
+def test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one(start_cluster, dense):
+    client, blocks, is_waiting = start_cluster().open_client(), queue.Queue(), threading.Event()
+    source = iter_queue(blocks, is_waiting)
+    results = client.submit_blocks(source)
+    with ThreadPoolExecutor() as executor:
+        first_result = executor.submit(next, results)
+        assert is_waiting.wait(TIMEOUT_SECONDS)
+        is_waiting.clear()
+        blocks.put(dense.blocks[0])
+        dense.assert_results([first_result.result()], range(1, 2))
+    assert is_waiting.wait(TIMEOUT_SECONDS)
+    results.close()
+    for block in [*dense.blocks[1:4], None]:
+        blocks.put(block)
+    dense.assert_results(list(client.submit_blocks(source)), range(2, 5))
+
+
+def test_forked_worker_gets_an_error_only_beside_a_connected_client(start_cluster):
+    command = [sys.executable, "-c", FORK_PROGRAM, start_cluster().directory]
+    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+    assert output.split() == ["coordinator-0", "refused", "coordinator-0"]
