@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kiroa_types::{NodeId, SessionId};
 
 use crate::{
-    Connection, Frame, Generations, Hop, Input, Job, JobClass, LinkOptions, Machine, Metrics,
-    Outbox, RequestId, Stage, Timestamp,
+    Backlogs, Connection, Frame, Generations, Hop, Input, Job, JobClass, LinkOptions, Machine,
+    Metrics, Outbox, RequestId, Stage, Timestamp,
     link::{Link, LinkContext, Route},
     machine::Output,
     timing::DeadlineTable,
@@ -63,6 +63,7 @@ pub struct Endpoint<M: Machine> {
     are_peers_named: bool,
     generations: Generations,
     link_deadlines: DeadlineTable<NodeId>,
+    backlogs: Backlogs,
     /// Peers whose link may have frames to transmit.
     dirty_peers: BTreeSet<NodeId>,
     effects: VecDeque<Effect<M>>,
@@ -81,6 +82,7 @@ impl<M: Machine> Endpoint<M> {
             are_peers_named: false,
             generations: Generations::default(),
             link_deadlines: DeadlineTable::new(),
+            backlogs: Backlogs::default(),
             dirty_peers: BTreeSet::new(),
             effects: VecDeque::new(),
             is_stopped: false,
@@ -92,12 +94,18 @@ impl<M: Machine> Endpoint<M> {
         &self.machine
     }
 
+    /// Returns the bulk data in transit.
+    pub fn backlogs(&self) -> &Backlogs {
+        &self.backlogs
+    }
+
     /// Replaces the nodes that can be a relay, or the origin or destination of a relayed frame,
     /// before any direct exchange with them. The links to other nodes are discarded, and so is
     /// their later traffic.
     pub fn set_peers(&mut self, peers: &[NodeId]) {
         for (peer, _) in self.links.extract_if(.., |peer, _| !peers.contains(peer)) {
             self.link_deadlines.set_deadline(peer, None);
+            self.backlogs.set_backlog(peer, Default::default());
             self.context.relays.set_usable(peer, false);
         }
         self.are_peers_named = true;
@@ -261,6 +269,7 @@ impl<M: Machine> Endpoint<M> {
         let (was_reachable, was_direct) = (link.is_reachable(), link.is_direct());
         let result = update(link, &mut self.context);
         self.link_deadlines.set_deadline(peer, link.poll_timeout());
+        self.backlogs.set_backlog(peer, link.describe_backlog());
         if link.is_direct() != was_direct {
             self.context.relays.set_usable(peer, !was_direct);
         }
@@ -277,7 +286,9 @@ impl<M: Machine> Endpoint<M> {
         let mut next_input = Some(input);
         let mut outbox = Outbox::default();
         while let Some(input) = next_input.filter(|_| !self.is_stopped) {
+            outbox.backlogs = std::mem::take(&mut self.backlogs);
             self.machine.handle_input(now, input, &mut outbox);
+            self.backlogs = std::mem::take(&mut outbox.backlogs);
             for output in outbox.outputs.drain(..) {
                 match output {
                     Output::Send(peer, message) if peer == self.node => {

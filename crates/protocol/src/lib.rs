@@ -5,6 +5,7 @@
 
 pub mod api;
 mod assignment;
+mod backlog;
 mod control;
 mod endpoint;
 mod epoch;
@@ -23,6 +24,7 @@ mod shutdown;
 mod timing;
 
 pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
+pub use backlog::Backlogs;
 pub use control::{
     AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
     MAX_MISSING_SLICE_REPORTS, Message, Outcome, Phase, Query, QueryAnswer, RECEIPT_PARTITION,

@@ -36,7 +36,7 @@ pub use route::are_peers;
 pub(crate) use route::{Relays, Route};
 use sender::Sender;
 
-use crate::{Connection, Frame, Message, TimerLag, Timestamp};
+use crate::{Connection, Frame, Message, TimerLag, Timestamp, backlog::Backlog};
 
 /// Lower bounds of the adaptive link timeouts, and the size of control messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,6 +136,8 @@ pub(crate) struct Link {
     peer_route: Route,
     acknowledgements: Acknowledgements,
     reassembly: Reassembly,
+    /// When the last fragment arrived, unless it completed its message.
+    fragment_received_at: Option<Timestamp>,
     reorder_detector: ReorderDetector,
     /// The copy of the last polled frame for the bulk connection.
     pending_copy: Option<Frame>,
@@ -150,6 +152,7 @@ impl Link {
             peer_route: Route::Direct,
             acknowledgements: Acknowledgements::default(),
             reassembly: Reassembly::default(),
+            fragment_received_at: None,
             reorder_detector: ReorderDetector::default(),
             pending_copy: None,
         }
@@ -171,6 +174,16 @@ impl Link {
 
     pub(crate) fn count_pending_bytes(&self) -> usize {
         self.sender.count_pending_bytes()
+    }
+
+    pub(crate) fn describe_backlog(&self) -> Backlog {
+        match self.is_reachable() {
+            true => Backlog {
+                received_at: self.fragment_received_at,
+                ..self.sender.describe_backlog()
+            },
+            false => Backlog::default(),
+        }
     }
 
     pub(crate) fn send_message(
@@ -209,7 +222,11 @@ impl Link {
             self.acknowledgements.record_frame(route, sequence, due_at);
         }
         (self.sender).handle_acknowledgements(now, &frame.acknowledgements, context);
-        (frame.message).or_else(|| self.reassembly.insert_fragment(frame.fragment?))
+        frame.message.or_else(|| {
+            let message = self.reassembly.insert_fragment(frame.fragment?);
+            self.fragment_received_at = message.is_none().then_some(now);
+            message
+        })
     }
 
     pub(crate) fn handle_disconnect(&mut self, now: Timestamp, context: &mut LinkContext) {

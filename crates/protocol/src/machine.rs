@@ -145,17 +145,24 @@ pub(crate) enum Output<M: Machine> {
 /// Collects the outputs of one [`Machine::handle_input`] call.
 pub struct Outbox<M: Machine> {
     pub(crate) outputs: Vec<Output<M>>,
+    pub(crate) backlogs: crate::Backlogs,
 }
 
 impl<M: Machine> Default for Outbox<M> {
     fn default() -> Self {
         Self {
             outputs: Vec::new(),
+            backlogs: Default::default(),
         }
     }
 }
 
 impl<M: Machine> Outbox<M> {
+    /// Returns the bulk data in transit, without the messages of this call.
+    pub fn backlogs(&self) -> &crate::Backlogs {
+        &self.backlogs
+    }
+
     /// Sends `message` to `peer`.
     pub fn send_message(&mut self, peer: NodeId, message: impl Into<Message>) {
         self.outputs.push(Output::Send(peer, message.into()));

@@ -193,10 +193,13 @@ impl Reads {
     ) {
         self.pending_count += 1;
         self.pending_bytes += read.keys.as_bytes().len();
+        // Parked reads wait for the lowest block, so they must leave room for its reads.
+        let is_readable = chain.is_some_and(|chain| check_readable(chain, key.0) == Ok(true));
+        let factor = 1 + usize::from(is_readable);
         if key.0 != read_version {
             self.send_reply(key, read, Err(ReadRefusal::VersionUnavailable));
-        } else if self.pending_count > MAX_PENDING_READS
-            || self.pending_bytes > MAX_PENDING_READ_BYTES
+        } else if self.pending_count > factor * MAX_PENDING_READS
+            || self.pending_bytes > factor * MAX_PENDING_READ_BYTES
         {
             self.send_reply(key, read, Err(ReadRefusal::Overloaded));
         } else {

@@ -1,13 +1,22 @@
 //! Admission control: which sessions get an attempt.
 
-use kiroa_protocol::{Stage, api::ApiError};
-use kiroa_types::SessionId;
+use kiroa_protocol::{
+    Stage,
+    api::{ApiError, RunSource},
+};
+use kiroa_types::{NodeId, SessionId};
 
 use super::{PipelineContext, Session, Sessions, attempts::Attempts, placement::Placer};
 use crate::CoordinatorOptions;
 
 /// The number of final blocks that may execute at once after an idle period.
 const MIN_WINDOW_BLOCKS: usize = 4;
+/// Bound on the slices of the final blocks in flight. Each sends a few messages on a link, whose
+/// queue drops those of the lowest block first once it holds 4,096.
+const MAX_WINDOW_SLICES: usize = 1024;
+/// While every shard's link holds this many bytes, no further runs are queued: the programs of
+/// the lowest block would wait behind them.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
 /// Bounds the final blocks in flight as TCP bounds its segments. Starting a whole backlog at once
 /// would flood a cluster that is short of cores before its lag could show that.
@@ -39,13 +48,14 @@ pub(super) fn start_attempts(
     options: &CoordinatorOptions,
     context: &mut PipelineContext<'_>,
 ) -> Vec<(SessionId, ApiError)> {
-    let (mut block_count, mut byte_count) = (0, 0);
+    let (mut block_count, mut byte_count, mut slice_count) = (0, 0, 0);
     // The versions whose children cannot start.
     let (mut unstarted, mut content_errors) = (Vec::new(), Vec::new());
     for session in sessions.iter() {
         let id = session.id();
         if session.is_final() {
             (block_count, byte_count) = (block_count + 1, byte_count + session.byte_count());
+            slice_count += session.block().runs.len();
         }
         if attempts.get(&id).is_some() {
             continue;
@@ -54,7 +64,9 @@ pub(super) fn start_attempts(
         let is_admitted = !session.is_final()
             || block_count == 1
             || (block_count <= options.pipeline_depth.min(window.block_count)
-                && byte_count <= options.pipeline_bytes);
+                && byte_count <= options.pipeline_bytes
+                && slice_count <= MAX_WINDOW_SLICES
+                && !awaits_links(session, context));
         if !is_admitted || session.content_error().is_some() || unstarted.contains(&id.base_version)
         {
             unstarted.push(session.version());
@@ -67,6 +79,17 @@ pub(super) fn start_attempts(
         }
     }
     content_errors
+}
+
+/// Returns whether this node must send the runs of `session`, and no selected shard's link has room.
+fn awaits_links(session: &Session, context: &PipelineContext<'_>) -> bool {
+    let is_full =
+        |shard| context.outbox.backlogs().count_bytes(NodeId::Shard(shard)) >= MAX_BACKLOG_BYTES;
+    let iter_shards = || (context.health.select_shards(session.id().height).shards).into_iter();
+    matches!(session.block().source, RunSource::Coordinator(_))
+        && session.block().runs.iter().any(|run| run.shard.is_none())
+        && context.health.iter_members().any(is_full)
+        && iter_shards().all(is_full)
 }
 
 /// Places `session`, creates its attempt and supplies the runs that are not where they execute.

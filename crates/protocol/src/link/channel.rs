@@ -126,6 +126,11 @@ impl Channel {
         })
     }
 
+    /// Returns when the message of the oldest payload was queued.
+    pub(super) fn find_oldest_queue_time(&self) -> Option<Timestamp> {
+        Some(self.iter_payloads().next()?.1.queued_at)
+    }
+
     /// Returns whether a frame before `sequence` is unacknowledged on the current route.
     pub(super) fn is_behind(&self, sequence: u64) -> bool {
         (self.unacknowledged.range(..sequence)).any(|(_, (it, _))| it.route == self.route)

@@ -108,7 +108,8 @@ impl MessageQueue {
     }
 
     /// Appends `message`, whose encoding has `byte_count` bytes. Drops the oldest other messages
-    /// until at most `max_bytes` wait, and returns their number.
+    /// until at most `max_bytes` wait, and returns their number. A partly sent message stays: if
+    /// each were displaced before its last fragment, the link would deliver none.
     pub(super) fn push_message(
         &mut self,
         now: Timestamp,
@@ -116,7 +117,8 @@ impl MessageQueue {
         byte_count: usize,
         max_bytes: usize,
     ) -> u64 {
-        let drop_count = self.drop_messages(|queue, _| {
+        let is_started = (self.entries.front()).is_some_and(|entry| entry.remainder.start > 0);
+        let drop_count = self.drop_messages(is_started.into(), |queue, _| {
             queue.byte_count + byte_count > max_bytes || queue.entries.len() >= MAX_QUEUED_MESSAGES
         });
         self.next_message_id += 1;
@@ -132,14 +134,19 @@ impl MessageQueue {
 
     /// Drops the messages that were queued up to `cutoff`, and returns their number.
     pub(super) fn expire_messages(&mut self, cutoff: Timestamp) -> u64 {
-        self.drop_messages(|_, oldest| oldest.queued_at <= cutoff)
+        self.drop_messages(0, |_, oldest| oldest.queued_at <= cutoff)
     }
 
-    fn drop_messages(&mut self, is_dropped: impl Fn(&Self, &Entry) -> bool) -> u64 {
+    /// Drops the message at `index` until `is_dropped` rejects one.
+    fn drop_messages(&mut self, index: usize, is_dropped: impl Fn(&Self, &Entry) -> bool) -> u64 {
         let mut drop_count = 0;
-        while let Some(oldest) = self.entries.front().filter(|entry| is_dropped(self, entry)) {
+        while let Some(oldest) = self
+            .entries
+            .get(index)
+            .filter(|entry| is_dropped(self, entry))
+        {
             self.byte_count -= oldest.remainder.len();
-            self.entries.pop_front();
+            self.entries.remove(index);
             drop_count += 1;
         }
         drop_count
@@ -161,5 +168,27 @@ impl MessageQueue {
             queued_at,
             loss_count: 0,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_queue_keeps_the_message_that_is_partly_sent() {
+        let message = Message::CatchUp(vec![0; FRAGMENT_BYTES].into());
+        let (mut queue, byte_count) = (MessageQueue::new(0), count_message_bytes(&message));
+        let push_message = |queue: &mut MessageQueue| {
+            queue.push_message(Timestamp::ZERO, message.clone(), byte_count, 2 * byte_count)
+        };
+        push_message(&mut queue);
+        let first = queue.pop_payload().unwrap().fragment.unwrap();
+        assert_eq!([(); 3].map(|()| push_message(&mut queue)), [0, 1, 1]);
+        let second = queue.pop_payload().unwrap().fragment.unwrap();
+        assert_eq!(
+            (second.message_id, second.offset),
+            (first.message_id, FRAGMENT_BYTES)
+        );
     }
 }

@@ -19,6 +19,7 @@ use crate::{
     Backoff,
     Connection::{self, Bulk, Control},
     Frame, LatencyEstimator, Message, TimerLag, Timestamp,
+    backlog::Backlog,
 };
 
 /// Messages of this age are dropped once their peer has been unreachable for this long.
@@ -70,6 +71,8 @@ pub(super) struct Sender {
     prompt_round_trip: Option<Duration>,
     /// Time of the last acknowledgement on any route.
     answered_at: Timestamp,
+    /// Time of the last acknowledgement of a bulk payload.
+    bulk_delivered_at: Timestamp,
     /// Time of the first unanswered control probe on the route of the oldest bulk payload.
     bulk_route_probed_at: Option<Timestamp>,
     unresponsive_since: Option<Timestamp>,
@@ -101,6 +104,7 @@ impl Sender {
             peer_lag: TimerLag::default(),
             prompt_round_trip: None,
             answered_at: Timestamp::ZERO,
+            bulk_delivered_at: Timestamp::ZERO,
             bulk_route_probed_at: None,
             unresponsive_since: None,
             blocked: None,
@@ -138,6 +142,16 @@ impl Sender {
     pub(super) fn count_pending_bytes(&self) -> usize {
         let channels = self.flows.iter().map(|flow| &flow.channel);
         channels.map(Channel::count_pending_bytes).sum()
+    }
+
+    pub(super) fn describe_backlog(&self) -> Backlog {
+        let channel = &self.get_flow(Bulk).channel;
+        (channel.find_oldest_queue_time()).map_or(Backlog::default(), |queued_at| Backlog {
+            byte_count: channel.count_pending_bytes(),
+            queued_at: Some(queued_at),
+            delivered_at: self.bulk_delivered_at,
+            received_at: None,
+        })
     }
 
     pub(super) fn poll_frame(&mut self, connection: Connection) -> Option<(Route, Frame)> {
@@ -286,7 +300,7 @@ impl Sender {
         self.blocked.take_if(|_| payload.loss_count > MAX_LOSSES);
         if connection == Bulk {
             (self.hedge_budget).record_delivery(payload.byte_count, hedge_route.is_some());
-            self.next_hedge_at = now;
+            (self.next_hedge_at, self.bulk_delivered_at) = (now, now);
         }
         if let Some(route) = hedge_route {
             self.switch_route(now, connection, route, context);

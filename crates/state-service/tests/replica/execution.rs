@@ -147,6 +147,14 @@ fn p5_parked_reads_are_bounded_and_leave_with_their_attempt() {
     }
     let replies = cluster.take_read_replies(0, &child);
     assert_eq!(replies, [Err(ReadRefusal::Overloaded)]);
+    // The parked reads wait for the parent, so they must not displace its reads.
+    let message = parent.create_message(Body::ReadRequest {
+        id: kiroa_protocol::ReadId { slice: 0, retry: 0 },
+        version: parent.live.read_version,
+        keys: kiroa_types::KeyList::default(),
+    });
+    cluster.send_message(NodeId::Shard(0), 0, message);
+    assert!(matches!(cluster.take_read_replies(0, &parent)[..], [Ok(_)]));
     cluster.leader.remove_attempt(&child);
     cluster.publish_live_attempts();
     assert_eq!(cluster.get_metric(0, "parked_reads"), 0);

@@ -1,0 +1,79 @@
+//! The bulk data in transit to and from each peer. A timeout that ignores it would repeat work
+//! whose messages are still moving, and so lengthen the queue that it waits for.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kiroa_types::NodeId;
+
+use crate::Timestamp;
+
+/// A transfer without an acknowledgement or a fragment for this long has stopped.
+const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
+
+/// The bulk data in transit on the link to one reachable peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Backlog {
+    /// The size of the unacknowledged messages.
+    pub(crate) byte_count: usize,
+    /// When the oldest of them was queued.
+    pub(crate) queued_at: Option<Timestamp>,
+    /// When the peer last acknowledged bulk data, while `queued_at` is set.
+    pub(crate) delivered_at: Timestamp,
+    /// When the last fragment from the peer arrived, if its message is incomplete.
+    pub(crate) received_at: Option<Timestamp>,
+}
+
+/// The backlogs of a node's links.
+#[derive(Debug, Default)]
+pub struct Backlogs(BTreeMap<NodeId, Backlog>);
+
+impl Backlogs {
+    pub(crate) fn set_backlog(&mut self, peer: NodeId, backlog: Backlog) {
+        match backlog == Backlog::default() {
+            true => self.0.remove(&peer),
+            false => self.0.insert(peer, backlog),
+        };
+    }
+
+    /// Returns the size of the bulk messages that `peer` has not acknowledged.
+    pub fn count_bytes(&self, peer: NodeId) -> usize {
+        self.0.get(&peer).map_or(0, |backlog| backlog.byte_count)
+    }
+
+    /// Returns the age of the oldest bulk message that is moving to or from `peer`. The age of an
+    /// arriving message is unknown, and given as [`Duration::MAX`].
+    pub fn measure_transfer(&self, now: Timestamp, peer: NodeId) -> Option<Duration> {
+        let backlog = self.0.get(&peer)?;
+        let is_recent = |time: Timestamp| now < time + MAX_TRANSFER_PAUSE;
+        if backlog.received_at.is_some_and(is_recent) {
+            return Some(Duration::MAX);
+        }
+        (backlog.queued_at)
+            .filter(|&queued_at| is_recent(queued_at.max(backlog.delivered_at)))
+            .map(|queued_at| now.saturating_sub(queued_at))
+    }
+
+    /// Lists the peers for which [`Self::measure_transfer`] has an age, with that age.
+    pub fn iter_transfers(&self, now: Timestamp) -> impl Iterator<Item = (NodeId, Duration)> {
+        (self.0.keys()).filter_map(move |&peer| Some((peer, self.measure_transfer(now, peer)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfer_has_an_age_only_while_it_advances() {
+        let (mut backlogs, peer) = (Backlogs::default(), NodeId::Shard(0));
+        let backlog = Backlog {
+            byte_count: 1,
+            queued_at: Some(Duration::from_secs(1)),
+            delivered_at: Duration::from_secs(5),
+            received_at: None,
+        };
+        backlogs.set_backlog(peer, backlog);
+        let ages = [5, 6].map(|now| backlogs.measure_transfer(Duration::from_secs(now), peer));
+        assert_eq!(ages, [Some(Duration::from_secs(4)), None]);
+    }
+}
