@@ -152,7 +152,7 @@ impl CatchUp {
             Ok(CatchUpMessage::Reply { id, reply }) => {
                 if let Some(target) = self.peers.accept_reply(now, peer, id) {
                     self.counters.byte_count += bytes.len() as u64;
-                    self.accept_reply(now, target, reply, state)?;
+                    self.accept_reply(now, peer, target, reply, state)?;
                 } else if let (REPAIR_REQUEST_ID, Some(state)) = (id, state)
                     && let Ok(Reply::Piece(TransferPiece::Headers { headers, .. })) = reply
                 {
@@ -201,6 +201,7 @@ impl CatchUp {
     fn accept_reply(
         &mut self,
         now: Timestamp,
+        peer: NodeId,
         target: StateVersion,
         reply: Result<Reply, Refusal>,
         state: Option<&mut LoadedState>,
@@ -219,7 +220,10 @@ impl CatchUp {
                 }
             }
             Ok(Reply::Piece(piece)) => {
-                if !self.transfer.push_piece(piece) {
+                if !self
+                    .transfer
+                    .push_piece(peer, self.repair_peers.len(), piece)
+                {
                     self.peers.fail_request(now, false);
                 }
             }

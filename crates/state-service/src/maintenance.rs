@@ -29,8 +29,9 @@ pub(crate) enum MaintenanceAction {
     Run(JobClass, MaintenanceJob),
     /// The unrepaired damage has changed.
     ReportDamage,
-    /// A peer must supply the headers from this height on, for [`Maintenance::repair_headers`].
-    RequestHeaders(u64),
+    /// A peer that holds the version must supply the headers from the height on, for
+    /// [`Maintenance::repair_headers`].
+    RequestHeaders(u64, StateVersion),
 }
 
 pub(crate) struct Maintenance {
@@ -120,7 +121,8 @@ impl Maintenance {
             .push(MaintenanceAction::Run(class, Box::new(job)));
     }
 
-    /// Starts the due jobs that use the store: pruning and a checkpoint step.
+    /// Starts the due jobs that use the store: pruning and a checkpoint step. It also frees
+    /// the pieces of interrupted transfers.
     pub(crate) fn start_store_jobs(
         &mut self,
         deadlines: &mut Deadlines,
@@ -128,7 +130,11 @@ impl Maintenance {
         attempts: &Attempts,
         pending_bytes: u64,
     ) {
-        let read_height = attempts.get_lowest_read_height();
+        if let Some(expiry_time) = storage.expire_pieces(deadlines.now()) {
+            deadlines.poll_deadline(expiry_time);
+        }
+        let pinned_height = storage.get_pinned_height().unwrap_or(u64::MAX);
+        let read_height = attempts.get_lowest_read_height().min(pinned_height);
         if let Some(oldest) = self.pruning.poll_job(read_height, pending_bytes) {
             // The job is short and takes locks that staging and hashing need, so it must not be
             // preempted for long. It also allocates the pages for the next blocks' new records.
@@ -159,7 +165,11 @@ impl Maintenance {
             let recent = chain.headers().iter_recent(usize::MAX);
             let recent = Vec::from_iter(recent.skip_while(|header| header.get_height() != height));
             match recent.is_empty() {
-                true => self.actions.push(MaintenanceAction::RequestHeaders(height)),
+                true => {
+                    let target = self.scrubber.select_target(storage, chain.get_watermark());
+                    self.actions
+                        .push(MaintenanceAction::RequestHeaders(height, target))
+                }
                 false => self.repair_headers(recent),
             }
         }
@@ -172,5 +182,72 @@ impl Maintenance {
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
         self.scrubber.collect_metrics(metrics);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kiroa_storage::{Identity, LogEntry, MemoryDisk, Opened, write_base_snapshot};
+    use kiroa_types::Hash;
+
+    use super::*;
+    use crate::testing::{create_chain, create_header, create_record, create_version, stage_child};
+
+    fn create_storage() -> Arc<Storage> {
+        let (disk, base) = (Arc::new(MemoryDisk::new()), create_header(0).header);
+        let identity = Identity {
+            cluster_id: Hash::ZERO,
+            partition: 0,
+            replica: 0,
+            partition_count: 2,
+            base,
+        };
+        write_base_snapshot(disk.clone(), base, &[]).unwrap();
+        kiroa_storage::write_bootstrap_marker(disk.clone(), &identity).unwrap();
+        match kiroa_storage::open(disk, &identity, &Default::default(), None).unwrap() {
+            Opened::Recovered(recovered) => recovered.storage,
+            Opened::Empty(_) => panic!("expected the base state"),
+        }
+    }
+
+    #[test]
+    fn export_that_outlasts_the_retained_versions_ends_at_its_second_attempt() {
+        let (storage, mut chain) = (create_storage(), create_chain());
+        let (store, attempts) = (chain.store().clone(), Attempts::default());
+        let options = ReplicaOptions::for_tests();
+        let mut maintenance = Maintenance::new(&chain, options);
+        let mut commit_blocks = || {
+            for _ in 0..2 * options.retained_version_count {
+                let height = storage.get_committed().get_height() + 1;
+                let version = stage_child(&mut chain, create_version(height - 1), 0, 0);
+                let (record, header) = (create_record(height), create_header(height));
+                let entries = [LogEntry::Block(record), LogEntry::Commit(header)];
+                storage.append(&entries, false).unwrap();
+                maintenance.pruning.push_committed(version, 0);
+                let deadlines = &mut Deadlines::new(Timestamp::ZERO);
+                maintenance.start_store_jobs(deadlines, &storage, &attempts, 0);
+                for action in maintenance.take_actions() {
+                    if let MaintenanceAction::Run(_, job) = action {
+                        let event = job(&store, &storage);
+                        (maintenance.handle_event(Timestamp::ZERO, event, version)).unwrap();
+                    }
+                }
+            }
+        };
+        let mut heights = Vec::new();
+        let export = |version: StateVersion| {
+            heights.push(version.height);
+            assert!(heights.len() <= 2, "attempts at heights {heights:?}");
+            commit_blocks();
+            store.export_segment(version, 0)
+        };
+        storage
+            .run_export(&store, create_version(0), export)
+            .unwrap();
+        assert_eq!(heights, [0, 8]);
+        commit_blocks();
+        assert_eq!(store.get_oldest_version(), create_version(20));
     }
 }

@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use kiroa_protocol::{Metrics, Timestamp};
 use kiroa_storage::{CommittedHeader, ScrubCursor, Storage, StorageError};
+use kiroa_types::StateVersion;
 
 use crate::deadlines::Deadlines;
 
 /// Time after which a request for headers goes to the next peer.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Number of consecutive requests with one kind of target, enough for each peer to get one.
+const REQUESTS_PER_TARGET: u64 = 4;
 
 pub(crate) enum ScrubJob {
     Check(ScrubCursor),
@@ -40,6 +44,7 @@ pub(crate) struct Scrubber {
     /// `None` until the first poll. The load has just read most files, so the first pass waits too.
     next_step_at: Option<Timestamp>,
     next_request_at: Timestamp,
+    request_count: u64,
     peer_headers: Option<Vec<CommittedHeader>>,
     /// The descriptions of the unrepaired damage.
     damage: Vec<String>,
@@ -56,6 +61,7 @@ impl Scrubber {
             is_running: false,
             next_step_at: None,
             next_request_at: Timestamp::ZERO,
+            request_count: 0,
             peer_headers: None,
             damage: Vec::new(),
             found_count: 0,
@@ -126,6 +132,21 @@ impl Scrubber {
             deadlines.poll_deadline(self.next_request_at);
             height
         })
+    }
+
+    /// Returns the version that a peer must hold in order to answer the next request. A lagging peer
+    /// lacks `watermark`, and any peer may have damage at the next intact header, so both are tried.
+    pub(crate) fn select_target(
+        &mut self,
+        storage: &Storage,
+        watermark: StateVersion,
+    ) -> StateVersion {
+        let is_watermark_due = (self.request_count / REQUESTS_PER_TARGET).is_multiple_of(2);
+        self.request_count += 1;
+        let next_intact_version = storage.get_next_intact_version();
+        next_intact_version
+            .filter(|_| !is_watermark_due)
+            .unwrap_or(watermark)
     }
 
     /// Takes the answer to a request. The storage checks it, so a stale one only wastes a job.

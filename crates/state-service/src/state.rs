@@ -509,11 +509,9 @@ impl LoadedState {
                     StateEvent::Maintained(job(store, storage))
                 }),
                 MaintenanceAction::ReportDamage => self.actions.push(StateAction::ReportProgress),
-                MaintenanceAction::RequestHeaders(height) => {
-                    let target = self.chain.get_watermark();
-                    self.actions
-                        .push(StateAction::RequestHeaders(height, target))
-                }
+                MaintenanceAction::RequestHeaders(height, target) => self
+                    .actions
+                    .push(StateAction::RequestHeaders(height, target)),
             }
         }
     }

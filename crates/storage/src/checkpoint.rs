@@ -77,6 +77,16 @@ impl Checkpoint {
         )
     }
 
+    /// Opens the file, which is damaged unless it is long enough for the listed segments.
+    pub(crate) fn open_file(&self, directory: &Directory) -> Result<NamedFile> {
+        let file = directory.open_file(self.get_file_name())?;
+        let (length, expected) = (file.get_length()?, self.count_bytes());
+        if length < expected {
+            return Err(file.report_damage(format!("it has {length} bytes, expected {expected}")));
+        }
+        Ok(file)
+    }
+
     /// Durably appends `segments` to `file`, syncing at least every `sync_bytes`.
     pub(crate) fn append_segments(
         &mut self,
@@ -177,42 +187,64 @@ fn load_records(
     let split_count = layout.segment_count() / stored_count;
     let last_index = (index + 1) * split_count - 1;
     for segment_index in index * split_count..last_index {
-        let lengths = decode_records(records).map_while(|record| {
-            let (key, value) = record.ok()?;
-            (layout.find_segment(key) == Ok(segment_index))
-                .then_some(size_of::<Key>() + 1 + value.len())
-        });
         let segment;
-        (segment, records) = records.split_at(lengths.sum());
+        (segment, records) = records.split_at(measure_segment(layout, records, segment_index));
         builder.load_segment(segment_index, segment)?;
     }
     builder.load_segment(last_index, records)
 }
 
-/// Exports segments from `first_index` on, up to the one that reaches `max_bytes`. Each is read
-/// at the version `committed`, or at the store's oldest version if that one is pruned.
+/// Returns the size of the first `records` that belong to segment `index` of `layout`.
+fn measure_segment(layout: Layout, records: &[u8], index: usize) -> usize {
+    let lengths = decode_records(records).map_while(|record| {
+        let (key, value) = record.ok()?;
+        (layout.find_segment(key) == Ok(index)).then_some(size_of::<Key>() + 1 + value.len())
+    });
+    lengths.sum()
+}
+
+/// Exports segment `index` of `layout`, and the later ones in the same segment of `store`.
+fn export_group(
+    store: &Store,
+    version: StateVersion,
+    layout: Layout,
+    index: usize,
+) -> Result<Vec<Bytes>, StoreError> {
+    let (count, stored_count) = (layout.segment_count(), store.layout().segment_count());
+    if count == stored_count {
+        return Ok(vec![store.export_segment(version, index)?]);
+    }
+    if count < stored_count {
+        let (join_count, mut records) = (stored_count / count, Vec::new());
+        for stored_index in index * join_count..(index + 1) * join_count {
+            records.extend_from_slice(&store.export_segment(version, stored_index)?);
+        }
+        return Ok(vec![records.into()]);
+    }
+    let split_count = count / stored_count;
+    let mut records = store.export_segment(version, index / split_count)?;
+    let first_index = index - index % split_count;
+    let mut segments: Vec<_> = (first_index..first_index + split_count)
+        .map(|index| records.split_to(measure_segment(layout, &records, index)))
+        .collect();
+    Ok(segments.split_off(index - first_index))
+}
+
+/// Exports the segments of `layout` at `version` from `first_index` on, up to about `max_bytes`.
+/// `layout` may have another segment count than `store`.
 pub(crate) fn export_segments(
     store: &Store,
-    mut committed: StateVersion,
+    version: StateVersion,
+    layout: Layout,
     first_index: usize,
     max_bytes: usize,
-) -> Result<Vec<SegmentData>> {
+) -> Result<Vec<SegmentData>, StoreError> {
     let (mut segments, mut byte_count) = (Vec::new(), 0);
-    let mut index = first_index;
-    while index < store.layout().segment_count() && byte_count < max_bytes.max(1) {
-        match store.export_segment(committed, index) {
-            Ok(records) => {
-                byte_count += records.len();
-                index += 1;
-                let height = committed.height;
-                segments.push(SegmentData { height, records });
-            }
-            Err(StoreError::UnknownVersion(_))
-                if store.get_oldest_version().height > committed.height =>
-            {
-                committed = store.get_oldest_version();
-            }
-            Err(error) => return Err(error.into()),
+    while first_index + segments.len() < layout.segment_count() && byte_count < max_bytes.max(1) {
+        for records in export_group(store, version, layout, first_index + segments.len())? {
+            byte_count += records.len();
+            let height = version.height;
+            segments.push(SegmentData { height, records });
         }
     }
     Ok(segments)

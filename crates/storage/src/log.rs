@@ -11,7 +11,7 @@ mod writer;
 
 pub use entry::{BlockRecord, LogEntry};
 pub(crate) use index::{BlockLocation, LogIndex};
-pub(crate) use scan::scan_log;
+pub(crate) use scan::{read_logged_headers, scan_log};
 pub(crate) use scrub::{LogCheck, check_sectors, check_spare_sectors};
 pub(crate) use writer::{LogWriter, Spare};
 

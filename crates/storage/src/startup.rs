@@ -282,6 +282,7 @@ fn write_base_state(
         let segments = export_segments(
             &store,
             identity.base.version,
+            store.layout(),
             first_index,
             BOOTSTRAP_STEP_BYTES,
         )?;

@@ -1,5 +1,6 @@
 //! The handle of a replica that has state.
 
+mod export;
 mod scrub;
 
 use std::{
@@ -61,6 +62,8 @@ pub struct Storage {
     writer: Mutex<LogWriter>,
     index: RwLock<LogIndex>,
     damage: Mutex<KnownDamage>,
+    /// One entry for each export that needs its version retained.
+    pinned_heights: Mutex<Vec<u64>>,
     /// Why the handle is closed. Another job may report its failure before the one that caused it.
     close_cause: OnceLock<String>,
     checkpoint_due_position: AtomicU64,
@@ -111,6 +114,7 @@ impl Storage {
             index: index.into(),
             fragments: FragmentCache::default(),
             damage: Mutex::default(),
+            pinned_heights: Mutex::default(),
             close_cause: OnceLock::new(),
         }
     }
@@ -259,7 +263,8 @@ impl Storage {
     /// Begins or continues a checkpoint, due or not, with about [`Options::step_bytes`] of work.
     ///
     /// `store` must hold the last appended committed version, or be pruned to a later committed
-    /// one. No version has to be retained between steps.
+    /// one. No version has to be retained between steps; during one, see
+    /// [`Self::get_pinned_height`].
     pub fn step_checkpoint(&self, store: &Store) -> Result<CheckpointProgress> {
         let checkpoints = &mut *self.checkpoints.lock();
         self.guard_write(|| {
@@ -294,12 +299,16 @@ impl Storage {
             directory, options, ..
         } = &self.context;
         let version = self.get_committed().header.version;
-        let segments = export_segments(
-            store,
-            version,
-            checkpoint.segments.len(),
-            options.step_bytes,
-        )?;
+        let first_index = checkpoint.segments.len();
+        let segments = self.run_export(store, version, |version| {
+            export_segments(
+                store,
+                version,
+                store.layout(),
+                first_index,
+                options.step_bytes,
+            )
+        })?;
         let file = directory.create_file(checkpoint.get_file_name())?;
         let initial_bytes = checkpoint.count_bytes();
         checkpoint.append_segments(&file, &segments, options.checkpoint_sync_bytes)?;

@@ -9,7 +9,9 @@ mod cursor;
 mod fragments;
 mod receiver;
 
-use kiroa_trie::Store;
+use std::time::Duration;
+
+use kiroa_trie::{Layout, Store};
 use kiroa_types::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,13 @@ pub enum TransferRequest {
         /// Number of its bytes that have arrived.
         offset: u64,
     },
+    /// As [`Self::Segments`], in the receiver's layout whatever that of the source.
+    SegmentsOfCount {
+        /// Index of the first segment.
+        first_index: usize,
+        /// Number of segments in the receiver's layout.
+        segment_count: usize,
+    },
 }
 
 /// The answer to a [`TransferRequest`]: a prefix of the requested items, of bounded size.
@@ -79,11 +88,11 @@ pub enum TransferPiece {
         /// Consecutive headers.
         headers: Vec<CommittedHeader>,
     },
-    /// Answers [`TransferRequest::Segments`] and [`TransferRequest::SegmentsUpTo`].
+    /// Answers [`TransferRequest::Segments`] and the other requests for segments.
     Segments {
         /// As requested.
         first_index: usize,
-        /// Number of segments in the source's layout.
+        /// Number of segments in the source's layout, unless the request named one.
         segment_count: usize,
         /// Consecutive segments.
         segments: Vec<SegmentData>,
@@ -110,6 +119,12 @@ pub enum TransferPiece {
 }
 
 impl Storage {
+    /// Frees the pieces whose receivers no longer request their fragments, and returns when to call
+    /// it again. `now` is the time on any monotonic clock.
+    pub fn expire_pieces(&self, now: Duration) -> Option<Duration> {
+        self.fragments.expire_pieces(now)
+    }
+
     /// Answers a peer's `request`, whatever its values. `store` is as for [`Self::step_checkpoint`].
     pub fn serve(&self, store: &Store, request: &TransferRequest) -> Result<TransferPiece> {
         let Options {
@@ -118,6 +133,14 @@ impl Storage {
             ..
         } = self.context.options;
         let committed = self.get_committed().header.version;
+        let export_piece = |layout: Layout, first_index| -> Result<_> {
+            let export = |version| export_segments(store, version, layout, first_index, max_bytes);
+            Ok(TransferPiece::Segments {
+                first_index,
+                segment_count: layout.segment_count(),
+                segments: self.run_export(store, committed, export)?,
+            })
+        };
         let piece = match *request {
             TransferRequest::Fragment { digest, offset } => {
                 self.fragments
@@ -135,11 +158,16 @@ impl Storage {
                 self.read_checkpoint_piece(first_index, max_height)?
             }
             TransferRequest::Segments { first_index }
-            | TransferRequest::SegmentsUpTo { first_index, .. } => TransferPiece::Segments {
+            | TransferRequest::SegmentsUpTo { first_index, .. } => {
+                export_piece(store.layout(), first_index)?
+            }
+            TransferRequest::SegmentsOfCount {
                 first_index,
-                segment_count: store.layout().segment_count(),
-                segments: export_segments(store, committed, first_index, max_bytes)?,
-            },
+                segment_count,
+            } => {
+                let layout = self.context.identity.create_layout(segment_count);
+                export_piece(layout.unwrap_or(store.layout()), first_index)?
+            }
             TransferRequest::LogTail => TransferPiece::LogTail(None),
             TransferRequest::LoggedBlock { height } => {
                 let mut records = self.read_blocks(height..height.saturating_add(1), 0)?;

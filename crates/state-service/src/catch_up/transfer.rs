@@ -1,18 +1,26 @@
 //! Receiving a whole state: the first one of an empty replica, or the replacement of one that no
 //! peer's log can extend. The next piece is requested while the previous one is written.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use kiroa_storage::{
     AcceptOutcome, Assembly, PieceAssembler, Storage, StorageError, TransferCursor, TransferPiece,
     TransferReceiver, TransferRequest,
 };
-use kiroa_types::StateVersion;
+use kiroa_types::{NodeId, StateVersion};
 
 use crate::startup::Loaded;
 
 /// Bound on the received pieces that wait for the disk.
 const MAX_QUEUED_PIECES: usize = 2;
+
+/// Number of times that one peer may say that it lacks a block before the peers that give no answer
+/// are no longer waited for.
+const MAX_REPEATED_ANSWERS: usize = 8;
 
 pub(super) type TransferJob = Box<dyn FnOnce() -> Result<TransferStep, StorageError> + Send>;
 
@@ -34,8 +42,45 @@ enum Receiver {
     Busy,
 }
 
+/// The peers' answers to a request for a block that they no longer retain. Their logs differ in
+/// length, for example after a repair, and the copy must have every block that any of them has.
+#[derive(Default)]
+struct RetentionPoll {
+    first_height: u64,
+    /// Each peer's first retained height, and its number of answers.
+    answers: BTreeMap<NodeId, (u64, usize)>,
+    /// Number of peers that did not answer an earlier poll.
+    silent_count: usize,
+}
+
+impl RetentionPoll {
+    /// Records that `peer` lacks the blocks at `heights`. Returns the lowest height that any of the
+    /// `peer_count` peers retains, once all have answered.
+    fn record_answer(
+        &mut self,
+        peer: NodeId,
+        heights: Range<u64>,
+        peer_count: usize,
+    ) -> Option<u64> {
+        if std::mem::replace(&mut self.first_height, heights.start) != heights.start {
+            self.answers.clear();
+        }
+        let (retained_height, answer_count) = self.answers.entry(peer).or_default();
+        (*retained_height, *answer_count) = (heights.end, *answer_count + 1);
+        if *answer_count >= MAX_REPEATED_ANSWERS {
+            self.silent_count = peer_count.saturating_sub(self.answers.len());
+        }
+        if self.answers.len() + self.silent_count < peer_count {
+            return None;
+        }
+        let answers = std::mem::take(&mut self.answers).into_values();
+        answers.map(|(retained_height, _)| retained_height).min()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Transfer {
+    retention_poll: RetentionPoll,
     receiver: Receiver,
     assembler: PieceAssembler,
     pieces: VecDeque<TransferPiece>,
@@ -74,14 +119,34 @@ impl Transfer {
         self.receiver = Receiver::Idle(receiver);
     }
 
-    /// Queues `piece` once it is whole, or returns false if no transfer can use it.
-    pub(super) fn push_piece(&mut self, piece: TransferPiece) -> bool {
+    /// Queues the `piece` of `peer`, one of `peer_count`, once it is whole. Returns false if no
+    /// transfer can use it, or if the next peer must be asked first.
+    pub(super) fn push_piece(
+        &mut self,
+        peer: NodeId,
+        peer_count: usize,
+        piece: TransferPiece,
+    ) -> bool {
         let is_open = matches!(self.receiver, Receiver::Idle(_) | Receiver::Busy);
         if is_open {
-            let piece = match self.assembler.accept_piece(piece) {
+            let mut piece = match self.assembler.accept_piece(piece) {
                 Assembly::Complete(piece) => piece,
                 assembly => return assembly == Assembly::Incomplete,
             };
+            if let TransferPiece::Blocks {
+                first_height,
+                retained_height,
+                blocks,
+            } = &mut piece
+                && blocks.is_empty()
+                && first_height < retained_height
+            {
+                let heights = *first_height..*retained_height;
+                match self.retention_poll.record_answer(peer, heights, peer_count) {
+                    Some(lowest_height) => *retained_height = lowest_height,
+                    None => return false,
+                }
+            }
             self.predicted_cursor = self
                 .predicted_cursor
                 .and_then(|cursor| cursor.advance_over(&piece));

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kiroa_protocol::{JobClass, VotingStatus};
-use kiroa_state_service::ReplicaOptions;
+use kiroa_state_service::{ReplicaOptions, ReplicaRequest, ReplicaResponse};
+use kiroa_storage::{Assembly, PieceAssembler, TransferPiece, TransferRequest};
 
 use crate::cluster::Cluster;
 
@@ -140,4 +141,76 @@ fn recent_damaged_header_is_repaired_from_memory_and_otherwise_stops_a_restart()
     corrupt_header(&cluster, 0, 150);
     cluster.restart_node(0);
     cluster.assert_stopped(0, "the header of height 150 is invalid");
+}
+
+#[test]
+fn lagging_peer_supplies_a_damaged_header() {
+    let mut cluster = create_scrubbed_cluster(3);
+    cluster.nodes[1].is_isolated = true;
+    cluster.commit_blocks(5);
+    // Without a leader, the peer does not catch up.
+    cluster.advance_time(5000);
+    cluster.restart_node(1);
+    (cluster.nodes[1].is_isolated, cluster.nodes[2].is_isolated) = (false, true);
+    corrupt_header(&cluster, 0, 3);
+    cluster.advance_time(12_000);
+    assert_eq!(cluster.get_metric(1, "committed_height"), 300);
+    let counts = ["found_damage", "damaged_files"].map(|name| cluster.get_metric(0, name));
+    assert_eq!(counts, [1, 0]);
+}
+
+#[test]
+fn replaced_replica_copies_the_longest_history_of_its_peers() {
+    for repaired_index in 0..2 {
+        let mut cluster = Cluster::create_stopped(3);
+        cluster.options.scrub_step_interval = Duration::from_millis(1);
+        cluster.options.scrub_pass_interval = Duration::from_secs(1);
+        cluster.options.storage.retained_block_count = 1000;
+        cluster.options.storage.max_retained_bytes = 1 << 30;
+        cluster.start_nodes();
+        cluster.commit_blocks(20);
+        let disk = &cluster.nodes[repaired_index].disk;
+        disk.corrupt_bit("log-0000000000000000", 77);
+        cluster.run_heartbeats(4000);
+        assert!(get_retained_height(&mut cluster, repaired_index) > 1);
+        cluster.nodes[2].disk.wipe_contents();
+        cluster.restart_node(2);
+        cluster.run_heartbeats(1000);
+        assert_eq!(get_retained_height(&mut cluster, 2), 1);
+    }
+}
+
+fn get_retained_height(cluster: &mut Cluster, index: usize) -> u64 {
+    let request = TransferRequest::Blocks {
+        first_height: 1,
+        last_height: 0,
+    };
+    match cluster.send_request(index, ReplicaRequest::Transfer(request)) {
+        Ok(ReplicaResponse::Piece(TransferPiece::Blocks {
+            retained_height, ..
+        })) => retained_height,
+        response => panic!("expected blocks, got {response:?}"),
+    }
+}
+
+#[test]
+fn piece_of_an_interrupted_transfer_is_freed() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.storage.max_piece_bytes = 16;
+    cluster.start_nodes();
+    let mut assembler = PieceAssembler::default();
+    for (idle_ms, expected) in [
+        (0, Assembly::Incomplete),
+        (9000, Assembly::Incomplete),
+        (11_000, Assembly::Failed),
+    ] {
+        cluster.run_heartbeats(idle_ms);
+        let request = assembler.adapt_request(TransferRequest::Segments { first_index: 0 });
+        let Ok(ReplicaResponse::Piece(piece)) =
+            cluster.send_request(0, ReplicaRequest::Transfer(request))
+        else {
+            panic!("expected a piece");
+        };
+        assert_eq!(assembler.accept_piece(piece), expected);
+    }
 }

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{
-    LogEntry, LogIndex, LogWriter, format_segment_name,
+    BlockLocation, LogEntry, LogIndex, LogWriter, format_segment_name,
     frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
     index::IndexEntry,
     list_segments, parse_segment_name,
@@ -73,6 +73,31 @@ pub(crate) fn scan_log(
         end: index.end,
     };
     Ok((index, tail))
+}
+
+/// Reads the header of the committed `block`, and the consecutive ones below `end_height` that
+/// the same segment holds.
+pub(crate) fn read_logged_headers(
+    directory: &Directory,
+    block: &BlockLocation,
+    end_height: u64,
+) -> Result<Vec<CommittedHeader>> {
+    for segment in list_segments(directory, block.segment)? {
+        let entries = scan_segment(directory, segment)?.entries.into_iter();
+        let mut headers: Vec<_> = entries
+            .filter_map(|entry| match entry {
+                IndexEntry::Other(LogEntry::Commit(header)) => Some(header),
+                _ => None,
+            })
+            .skip_while(|header| header.get_height() < block.version.height)
+            .collect();
+        if let Some(first) = headers.first() {
+            let is_found = first.header.version == block.version;
+            headers.retain(|header| is_found && header.get_height() < end_height);
+            return Ok(headers);
+        }
+    }
+    Ok(Vec::new())
 }
 
 fn scan_segment(directory: &Directory, segment: u64) -> Result<ScannedSegment> {

@@ -1,10 +1,12 @@
 //! Finding and repairing damage in the files of a running replica. See `journal/scrubbing.md`.
 //!
 //! The identity, the manifest and the headers that a start needs are rewritten from memory. A new
-//! checkpoint replaces a damaged one, and makes a damaged log segment unnecessary. Only older
-//! headers must be supplied.
+//! checkpoint replaces a damaged one, and makes a damaged log segment unnecessary. Older headers
+//! come from the log while it retains them, and must otherwise be supplied.
 
 use std::{ops::Range, sync::atomic::Ordering::SeqCst};
+
+use kiroa_types::StateVersion;
 
 use super::{Checkpoints, Context, Storage};
 use crate::{
@@ -12,7 +14,7 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::{HEADER_FILE_NAME, SLOT_BYTES},
-    log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name},
+    log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name, read_logged_headers},
     manifest::Manifest,
     sealed::SealedFile,
 };
@@ -52,6 +54,8 @@ enum Stage {
 pub(super) struct KnownDamage {
     /// The lowest known height with a damaged header.
     header: Option<(u64, String)>,
+    /// The first intact header above the one of that height, if a read has reached it.
+    next_intact_version: Option<StateVersion>,
     checkpoint: Option<String>,
     /// A position in the last damaged segment, which is not the current one.
     log: Option<(u64, String)>,
@@ -85,6 +89,12 @@ impl Storage {
             .header
             .as_ref()
             .map(|(height, _)| *height)
+    }
+
+    /// Returns the version of the first intact header above the damaged one, if it is known. A peer
+    /// that holds this version has the same chain up to it. Does not block.
+    pub fn get_next_intact_version(&self) -> Option<StateVersion> {
+        self.damage.lock().next_intact_version
     }
 
     /// Checks about [`Options::step_bytes`](crate::Options::step_bytes) at `cursor`, and returns
@@ -167,9 +177,12 @@ impl Storage {
         heights: Range<u64>,
     ) -> (Vec<CommittedHeader>, Option<StorageError>) {
         let slots = self.header_file.read_slots(heights.clone());
-        let mut headers = Vec::new();
+        let (mut headers, mut next_intact_version) = (Vec::new(), None);
         let result = slots.and_then(|slots| {
-            (slots.into_iter()).try_for_each(|slot| slot.map(|header| headers.push(header)))
+            let mut slots = slots.into_iter();
+            let result = slots.try_for_each(|slot| slot.map(|header| headers.push(header)));
+            next_intact_version = slots.flatten().next().map(|entry| entry.header.version);
+            result
         });
         let height = heights.start + headers.len() as u64;
         let intact_heights = heights.start..height;
@@ -189,7 +202,21 @@ impl Storage {
                 .is_none_or(|(known_height, _)| height < *known_height)
             {
                 damage.header = Some((height, error.to_string()));
+                damage.next_intact_version = None;
             }
+        }
+        let damage = &mut *self.damage.lock();
+        if let Some((damaged_height, _)) = damage.header {
+            let first_version = headers.first().map(|entry| entry.header.version);
+            let versions = [
+                first_version,
+                next_intact_version,
+                damage.next_intact_version,
+            ];
+            let versions = versions.into_iter().flatten();
+            damage.next_intact_version = versions
+                .filter(|version| version.height > damaged_height)
+                .min();
         }
         (headers, result.err())
     }
@@ -202,11 +229,37 @@ impl Storage {
         let filed_end = self.get_filed_end(manifest);
         let end =
             filed_end.min(height + self.context.options.step_bytes.div_ceil(SLOT_BYTES) as u64);
+        let end = self.restore_logged_headers(height..end)?.unwrap_or(end);
         match self.read_filed_headers(height..end) {
             (_, Some(error)) if !error.is_unreadable() => Err(error),
             _ if end < filed_end => Ok(Stage::Headers { height: end }),
             _ => Ok(Stage::Checkpoint { index: 0 }),
         }
+    }
+
+    /// Rewrites the first damaged header at `heights` whose block is retained, and the later ones in
+    /// the same log segment. Returns the height after the last.
+    fn restore_logged_headers(&self, heights: Range<u64>) -> Result<Option<u64>> {
+        let heights = heights.start.max(self.get_block_heights().start)..heights.end;
+        // The caller's read reports any failure.
+        let slots = self
+            .header_file
+            .read_slots(heights.clone())
+            .unwrap_or_default();
+        let Some((height, _)) = heights.clone().zip(slots).find(|(_, slot)| slot.is_err()) else {
+            return Ok(None);
+        };
+        let Some(block) = self.index.read().select_blocks(height..height + 1, 0).pop() else {
+            return Ok(None);
+        };
+        let headers = match read_logged_headers(&self.context.directory, &block, heights.end) {
+            Ok(headers) if !headers.is_empty() => headers,
+            Err(error) if !error.is_unreadable() => return Err(error),
+            _ => return Ok(None),
+        };
+        self.damage.lock().found_count += 1;
+        self.rewrite_headers(&headers)?;
+        Ok(Some(height + headers.len() as u64))
     }
 
     /// Replaces the damaged headers among a peer's consecutive `headers`, and returns their number.

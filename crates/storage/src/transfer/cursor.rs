@@ -9,6 +9,8 @@ pub struct TransferCursor {
     pub(super) next_index: usize,
     /// Unknown until the first segment arrives.
     pub(super) segment_count: Option<usize>,
+    /// Whether a source had another segment count, so that requests must name this one.
+    pub(super) has_count_conflict: bool,
     pub(super) next_height: u64,
     /// The highest height of a received header or segment.
     pub(super) last_height: u64,
@@ -30,21 +32,40 @@ impl TransferCursor {
             });
         }
         let first_index = self.next_index;
-        let is_incomplete = self.segment_count.is_none_or(|count| first_index < count);
-        is_incomplete.then_some(TransferRequest::Segments { first_index })
+        match self.segment_count {
+            Some(segment_count) if first_index >= segment_count => None,
+            Some(segment_count) if self.has_count_conflict => {
+                Some(TransferRequest::SegmentsOfCount {
+                    first_index,
+                    segment_count,
+                })
+            }
+            _ => Some(TransferRequest::Segments { first_index }),
+        }
     }
 
     /// Returns the position after `piece`; `None` if the piece is empty or answers another request.
+    /// The first piece with another segment count only changes the kind of request.
     pub fn advance_over(mut self, piece: &TransferPiece) -> Option<Self> {
         match (self.next_request()?, piece) {
             (
-                TransferRequest::Segments { first_index: index },
+                TransferRequest::Segments { first_index: index }
+                | TransferRequest::SegmentsOfCount {
+                    first_index: index, ..
+                },
                 TransferPiece::Segments {
                     first_index,
                     segment_count,
                     segments,
                 },
             ) if *first_index == index => {
+                if self
+                    .segment_count
+                    .is_some_and(|count| count != *segment_count)
+                {
+                    let is_known = std::mem::replace(&mut self.has_count_conflict, true);
+                    return (!is_known).then_some(self);
+                }
                 let highest_height = segments.iter().map(|segment| segment.height).max()?;
                 self.last_height = self.last_height.max(highest_height);
                 self.next_index += segments.len();

@@ -2,9 +2,9 @@
 //!
 //! A segment has no size limit: keys can be chosen to share a prefix, and a state can grow between
 //! two restarts. All of a segment must be of one version, so the source keeps such a piece's
-//! encoding until its last fragment is served.
+//! encoding until its last fragment is served, or until no fragment is requested for some time.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use kiroa_types::Hash;
@@ -16,6 +16,10 @@ use crate::sealed::append_encoding;
 
 /// Bound on the pieces that a source keeps. A receiver whose piece is evicted requests it again.
 const MAX_CACHED_PIECES: usize = 4;
+/// Bounds of the time for which an unread piece is kept. It doubles whenever a receiver returns for
+/// an expired piece, so that a slow link can finish.
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Bound on one piece: a segment of 400 million counters.
 const MAX_PIECE_BYTES: u64 = 16 << 30;
 
@@ -29,9 +33,34 @@ pub struct Fragment {
     bytes: Bytes,
 }
 
-/// The encoded pieces that receivers are reading, oldest first.
+struct CachedPiece {
+    digest: Hash,
+    encoded: Bytes,
+    /// The time of the first check for expiry after the last read.
+    idle_since: Option<Duration>,
+}
+
+/// The encoded pieces that receivers are reading.
 #[derive(Default)]
-pub(crate) struct FragmentCache(Mutex<VecDeque<(Hash, Bytes)>>);
+pub(crate) struct FragmentCache(Mutex<CacheState>);
+
+struct CacheState {
+    /// Oldest first.
+    pieces: VecDeque<CachedPiece>,
+    /// The digests of the last expired pieces.
+    expired_digests: VecDeque<Hash>,
+    idle_timeout: Duration,
+}
+
+impl Default for CacheState {
+    fn default() -> Self {
+        Self {
+            pieces: VecDeque::new(),
+            expired_digests: VecDeque::new(),
+            idle_timeout: MIN_IDLE_TIMEOUT,
+        }
+    }
+}
 
 impl FragmentCache {
     /// Returns `piece`, or its first fragment if it has more than `max_bytes` of segments.
@@ -50,13 +79,35 @@ impl FragmentCache {
         let mut encoded = Vec::new();
         append_encoding(&piece, &mut encoded);
         let digest = Hash::digest(&encoded);
-        let mut pieces = self.0.lock();
-        if pieces.len() == MAX_CACHED_PIECES {
-            pieces.pop_front();
+        let mut state = self.0.lock();
+        if state.pieces.len() == MAX_CACHED_PIECES {
+            state.pieces.pop_front();
         }
-        pieces.push_back((digest, encoded.into()));
-        drop(pieces);
+        // Equal pieces share their memory, and each ends with its own last fragment.
+        let equal_piece = state.pieces.iter().find(|piece| piece.digest == digest);
+        let encoded = equal_piece.map_or_else(|| encoded.into(), |piece| piece.encoded.clone());
+        state.pieces.push_back(CachedPiece {
+            digest,
+            encoded,
+            idle_since: None,
+        });
+        drop(state);
         self.read_fragment(digest, 0, max_bytes)
+    }
+
+    /// Drops the pieces that were not read for the idle timeout, and returns the next expiry.
+    pub(super) fn expire_pieces(&self, now: Duration) -> Option<Duration> {
+        let state = &mut *self.0.lock();
+        state.pieces.retain_mut(|piece| {
+            let is_expired = *piece.idle_since.get_or_insert(now) + state.idle_timeout <= now;
+            if is_expired {
+                state.expired_digests.push_front(piece.digest);
+                state.expired_digests.truncate(MAX_CACHED_PIECES);
+            }
+            !is_expired
+        });
+        let idle_times = state.pieces.iter().filter_map(|piece| piece.idle_since);
+        idle_times.min().map(|time| time + state.idle_timeout)
     }
 
     pub(super) fn read_fragment(
@@ -65,13 +116,24 @@ impl FragmentCache {
         offset: u64,
         max_bytes: usize,
     ) -> TransferPiece {
-        let mut pieces = self.0.lock();
+        let CacheState {
+            pieces,
+            expired_digests,
+            idle_timeout,
+        } = &mut *self.0.lock();
         let is_match =
-            |(other, encoded): &(Hash, Bytes)| *other == digest && offset < encoded.len() as u64;
+            |piece: &CachedPiece| piece.digest == digest && offset < piece.encoded.len() as u64;
         let Some(index) = pieces.iter().position(is_match) else {
+            if expired_digests.contains(&digest) {
+                expired_digests.retain(|other| *other != digest);
+                *idle_timeout = MAX_IDLE_TIMEOUT.min(*idle_timeout * 2);
+            }
             return TransferPiece::Fragment(None);
         };
-        let (encoded, start) = (pieces[index].1.clone(), offset as usize);
+        for piece in pieces.iter_mut().filter(|piece| piece.digest == digest) {
+            piece.idle_since = None;
+        }
+        let (encoded, start) = (pieces[index].encoded.clone(), offset as usize);
         let end = encoded.len().min(start + max_bytes.max(1));
         if end == encoded.len() {
             pieces.remove(index);
@@ -192,7 +254,20 @@ mod tests {
                 TransferRequest::LogTail
             );
         }
-        assert!(cache.0.lock().is_empty());
+        assert!(cache.0.lock().pieces.is_empty());
+    }
+
+    #[test]
+    fn unread_piece_expires_and_a_returning_receiver_gets_more_time() {
+        let cache = FragmentCache::default();
+        for expected in [Assembly::Failed, Assembly::Complete(create_piece(0))] {
+            let mut assembler = PieceAssembler::default();
+            assembler.accept_piece(cache.limit_piece(create_piece(0), 10));
+            assert!(cache.expire_pieces(Duration::ZERO) >= Some(MIN_IDLE_TIMEOUT));
+            cache.expire_pieces(MIN_IDLE_TIMEOUT);
+            assert_eq!(finish_assembly(&cache, &mut assembler), expected);
+            assert!(cache.0.lock().pieces.is_empty());
+        }
     }
 
     #[test]

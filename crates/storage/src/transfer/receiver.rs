@@ -30,14 +30,14 @@ pub enum AcceptOutcome {
     /// The piece is a duplicate, is invalid, or comes from a source that lacks the data so far.
     /// Repeat the request after a delay, or to another replica.
     Ignored,
-    /// The source no longer retains a needed block, or has another segment count. The segments
-    /// are requested again.
+    /// The source no longer retains a needed block, or the received segments are damaged. The
+    /// segments are requested again.
     Restarted,
 }
 
 /// A replica without state. Send [`Self::next_request`] to a peer and pass the answer to
-/// [`Self::accept`] until there is no request left; then call [`Self::finish`]. Once the first
-/// segment is accepted, everything that is accepted survives a crash.
+/// [`Self::accept`] until there is no request left; then call [`Self::finish`]. Everything
+/// that is accepted survives a crash.
 pub struct TransferReceiver {
     context: Context,
     manifest: Manifest,
@@ -85,22 +85,29 @@ impl TransferReceiver {
         }
         let file = HeaderFile::new(directory, base_height);
         receiver.last_header = file.read_headers(header_end - 1..header_end)?.pop();
-        let has_segments = !receiver.manifest.checkpoint.segments.is_empty();
-        if let Some(last_header) = receiver.last_header.filter(|_| has_segments) {
-            match scan_log(directory, &receiver.manifest, last_header) {
-                Ok((index, tail)) => {
-                    let writer = tail.repair(directory, &receiver.context.options)?;
-                    receiver.enter_state_phase(
-                        writer,
-                        index.get_block_heights().end,
-                        index.get_committed().header.version,
-                    );
-                }
-                Err(error) if error.is_damage() => drop(receiver.restart_segments()?),
-                Err(error) => return Err(error),
-            }
+        match receiver.resume_state_phase() {
+            Err(error) if error.is_unreadable() => drop(receiver.restart_segments()?),
+            result => result?,
         }
         Ok(receiver)
+    }
+
+    /// Continues after the stored blocks and segments, if there are any.
+    fn resume_state_phase(&mut self) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let Some(last_header) = self.last_header else {
+            return Ok(());
+        };
+        self.manifest.checkpoint.open_file(directory)?;
+        let (index, tail) = scan_log(directory, &self.manifest, last_header)?;
+        let heights = index.get_block_heights();
+        if !heights.is_empty() || !self.manifest.checkpoint.segments.is_empty() {
+            let writer = tail.repair(directory, options)?;
+            self.enter_state_phase(writer, heights.end, index.get_committed().header.version);
+        }
+        Ok(())
     }
 
     /// Returns the durably promised epoch; 0 on a new disk.
@@ -169,14 +176,11 @@ impl TransferReceiver {
             } if self.next_request() == Some(TransferRequest::Headers { first_height }) => {
                 self.accept_headers(committed_height, &headers)
             }
-            // An empty piece counts too: a source with fewer segments has none at `first_index`.
             TransferPiece::Segments {
-                first_index,
                 segment_count,
                 segments,
-            } if self.next_request() == Some(TransferRequest::Segments { first_index }) => {
-                self.accept_segments(segment_count, &segments)
-            }
+                ..
+            } if next_cursor.is_some() => self.accept_segments(segment_count, &segments),
             TransferPiece::Blocks {
                 first_height,
                 retained_height,
@@ -213,7 +217,7 @@ impl TransferReceiver {
             Ok(recovered) => manifest
                 .write_to(&self.context.directory)
                 .map(|()| recovered),
-            Err(error) if error.is_damage() => {
+            Err(error) if error.is_unreadable() => {
                 (self.manifest.header_count, self.last_header) = (0, None);
                 self.restart_segments()?;
                 Err(StorageError::InvalidTransfer(error.to_string()))
@@ -291,6 +295,7 @@ impl TransferReceiver {
         let cursor = TransferCursor {
             next_index: checkpoint.segments.len(),
             segment_count: Some(checkpoint.segment_count).filter(|&count| count > 0),
+            has_count_conflict: false,
             next_height,
             last_height: highest_height.max(self.get_header_end() - 1),
         };
@@ -325,13 +330,17 @@ impl TransferReceiver {
             return Ok(AcceptOutcome::Ignored);
         }
         if !checkpoint.segments.is_empty() && checkpoint.segment_count != segment_count {
-            return self.restart_segments();
+            // The cursor then requests these segments in the count of the stored ones.
+            return Ok(AcceptOutcome::Accepted);
         }
         if !(1..=segment_count - checkpoint.segments.len()).contains(&segments.len()) {
             return Ok(AcceptOutcome::Ignored);
         }
         checkpoint.segment_count = segment_count;
-        let file = directory.open_file(checkpoint.get_file_name())?;
+        let file = match checkpoint.open_file(directory) {
+            Err(error) if error.is_damage() => return self.restart_segments(),
+            file => file?,
+        };
         checkpoint.append_segments(&file, segments, options.checkpoint_sync_bytes)?;
         self.manifest.write_to(directory)?;
         Ok(AcceptOutcome::Accepted)

@@ -97,6 +97,7 @@ proptest! {
             TransferRequest::Blocks { first_height, last_height },
             TransferRequest::LoggedBlock { height: first_height },
             TransferRequest::LogTail,
+            TransferRequest::SegmentsOfCount { first_index: first_height as usize, segment_count: last_height as usize },
             TransferRequest::SegmentsUpTo { first_index: first_height as usize, max_height: last_height },
         ] {
             prop_assert!(source.0.storage.serve(&source.0.store, &request).is_ok());

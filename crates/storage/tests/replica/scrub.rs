@@ -212,3 +212,21 @@ fn transient_read_error_is_reported_only_until_the_next_pass() {
         assert_eq!(damage.len(), usize::from(is_unreadable));
     }
 }
+
+#[test]
+fn old_headers_are_restored_from_the_retained_log_without_a_peer() {
+    let options = Options {
+        retained_block_count: 290,
+        max_retained_bytes: 1 << 30,
+        ..Options::for_tests()
+    };
+    let disk = create_marked_disk();
+    let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+    replica.commit_through(300).unwrap();
+    replica.complete_checkpoint();
+    disk.remove_file("headers").unwrap();
+    run_scrub_pass(&replica).unwrap();
+    let headers = replica.0.storage.read_headers(11..u64::MAX).unwrap();
+    assert!(headers == CHAIN.headers[11..]);
+    assert_eq!(replica.0.storage.get_damaged_header_height(), Some(0));
+}

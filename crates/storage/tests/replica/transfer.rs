@@ -149,18 +149,94 @@ fn transfer_resumes_after_a_crash_and_restarts_if_the_source_dropped_its_log() {
 }
 
 #[test]
-fn transfer_restarts_if_a_new_source_has_fewer_segments_than_were_received() {
-    let (_, source) = create_replica(10);
-    let mut receiver = open_receiver(&MemoryDisk::new()).unwrap();
-    let request = TransferRequest::Segments { first_index: 2 };
-    accept_until(&mut receiver, &source, request);
-    let piece = TransferPiece::Segments {
-        first_index: 2,
-        segment_count: 1,
-        segments: Vec::new(),
+fn transfer_continues_between_sources_with_different_segment_counts() {
+    let (disk, _) = create_replica(30);
+    let options = Options {
+        max_segment_bytes: 150,
+        ..Options::for_tests()
     };
-    assert_eq!(receiver.accept(piece).unwrap(), AcceptOutcome::Restarted);
-    run_transfer(receiver, &source).unwrap();
+    let sources = [Options::for_tests(), options]
+        .map(|options| Replica::open_with(share_disk(&disk.copy_contents()), &options).unwrap());
+    let counts = sources
+        .each_ref()
+        .map(|source| source.0.store.layout().segment_count());
+    assert_eq!(counts, [4, 32]);
+    for first_source in 0..2 {
+        let mut receiver = open_receiver(&MemoryDisk::new()).unwrap();
+        let first_request = TransferRequest::Segments { first_index: 0 };
+        accept_until(&mut receiver, &sources[0], first_request);
+        for source in sources.iter().cycle().skip(first_source) {
+            let Some(request) = receiver.next_request() else {
+                break;
+            };
+            let outcome = receiver.accept(serve_request(source, &request)).unwrap();
+            assert_eq!(outcome, AcceptOutcome::Accepted);
+        }
+        let replica = Replica::verify(receiver.finish().unwrap()).unwrap();
+        assert_eq!(
+            replica.0.store.layout().segment_count(),
+            counts[first_source]
+        );
+    }
+}
+
+#[test]
+fn blocks_that_arrived_before_the_first_segment_survive_a_power_loss() {
+    let (_, source) = create_replica(10);
+    let disk = MemoryDisk::new();
+    let (mut receiver, mut block_piece_count) = (open_receiver(&disk).unwrap(), 0);
+    while let Some(request) = receiver.next_request() {
+        let piece = serve_request(&source, &request);
+        let has_blocks =
+            matches!(&piece, TransferPiece::Blocks { blocks, .. } if !blocks.is_empty());
+        receiver.accept(piece).unwrap();
+        if has_blocks {
+            let cursor = receiver.get_cursor();
+            disk.lose_power(block_piece_count);
+            receiver = open_receiver(&disk).unwrap();
+            assert_eq!(receiver.get_cursor(), cursor);
+            block_piece_count += 1;
+        }
+    }
+    assert!(block_piece_count > 1);
+    Replica::verify(receiver.finish().unwrap()).unwrap();
+}
+
+#[test]
+fn transfer_begins_again_if_one_of_its_files_is_missing_or_unreadable() {
+    let (_, source) = create_replica(10);
+    let faults: [fn(&MemoryDisk); 4] = [
+        |disk| disk.remove_file("checkpoint-0").unwrap(),
+        |disk| {
+            disk.open_file("checkpoint-0", false)
+                .unwrap()
+                .set_length(1)
+                .unwrap()
+        },
+        |disk| disk.set_unreadable("checkpoint-0", 1, true),
+        |disk| disk.set_unreadable("log-0000000000000000", 1, true),
+    ];
+    for (inject_fault, is_restarted) in faults
+        .iter()
+        .flat_map(|fault| [(fault, false), (fault, true)])
+    {
+        let disk = MemoryDisk::new();
+        let mut receiver = open_receiver(&disk).unwrap();
+        accept_until(
+            &mut receiver,
+            &source,
+            TransferRequest::Segments { first_index: 2 },
+        );
+        inject_fault(&disk);
+        if is_restarted {
+            receiver = open_receiver(&disk).unwrap();
+        }
+        let recovered = (0..2).find_map(|_| {
+            accept_until(&mut receiver, &source, TransferRequest::LogTail);
+            receiver.finish().ok()
+        });
+        Replica::verify(recovered.unwrap()).unwrap();
+    }
 }
 
 #[test]

@@ -9,9 +9,11 @@ use super::*;
 use crate::fixture::{encode_block_file, run_successfully};
 
 /// Checkpoints follow every few blocks, so that the headers reach their file, and passes are short.
+/// The log retains few blocks, so that it cannot supply old headers.
 const FREQUENT_SCRUBBING: &str = "--set storage.min_checkpoint_log_bytes=1 \
     --set storage.checkpoint_log_percent=0 --set replica.scrub_step_interval=1ms \
-    --set replica.scrub_pass_interval=50ms";
+    --set replica.scrub_pass_interval=50ms --set storage.retained_block_count=4 \
+    --set storage.log_segment_bytes=16384";
 const SLOT_BYTES: usize = 256;
 
 /// After this many blocks, the first headers are no longer in memory.
@@ -34,19 +36,16 @@ impl Fixture {
         fs::read(self.get_data_path(node, "headers")).unwrap()
     }
 
-    /// Waits until the header file of `node` has `height`, and flips a bit of that header.
+    /// Waits until the header file of `node` has every block, and zeroes the header of `height`.
     fn corrupt_header(&self, node: NodeId, height: usize) {
-        wait_until("the header is in its file", || {
-            self.read_headers(node).len() > height * SLOT_BYTES
+        wait_until("the headers are in their file", || {
+            self.read_headers(node).len() > BLOCK_COUNT as usize * SLOT_BYTES
         });
-        let offset = height * SLOT_BYTES + 5;
+        let offset = height * SLOT_BYTES;
         let file = File::options()
             .write(true)
             .open(self.get_data_path(node, "headers"));
-        (file
-            .unwrap()
-            .write_all_at(&[self.read_headers(node)[offset] ^ 1], offset as u64))
-        .unwrap();
+        (file.unwrap().write_all_at(&[0; SLOT_BYTES], offset as u64)).unwrap();
     }
 }
 
@@ -80,9 +79,10 @@ fn status_names_a_damaged_header_that_no_peer_can_supply() {
     let layout = format!("--shards 1 --partitions 1 {FREQUENT_SCRUBBING}");
     let fixture = Fixture::start("dense", &layout);
     fixture.submit_empty_blocks(1..=BLOCK_COUNT);
-    fixture.corrupt_header(name_replica(0, 0), 2);
     let expected = "headers is damaged: the header of height 2 is invalid";
     wait_until("the status names the damage", || {
+        // The replica repairs the header until a checkpoint has released its log segment.
+        fixture.corrupt_header(name_replica(0, 0), 2);
         let damage = &fixture.get_status()["replicas"][0]["damage"];
         damage
             .as_str()
