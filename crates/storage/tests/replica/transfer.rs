@@ -161,7 +161,7 @@ fn transfer_continues_between_sources_with_different_segment_counts() {
         .each_ref()
         .map(|source| source.0.store.layout().segment_count());
     assert_eq!(counts, [4, 32]);
-    for first_source in 0..2 {
+    for (first_source, expected_count) in counts.into_iter().enumerate() {
         let mut receiver = open_receiver(&MemoryDisk::new()).unwrap();
         let first_request = TransferRequest::Segments { first_index: 0 };
         accept_until(&mut receiver, &sources[0], first_request);
@@ -173,10 +173,7 @@ fn transfer_continues_between_sources_with_different_segment_counts() {
             assert_eq!(outcome, AcceptOutcome::Accepted);
         }
         let replica = Replica::verify(receiver.finish().unwrap()).unwrap();
-        assert_eq!(
-            replica.0.store.layout().segment_count(),
-            counts[first_source]
-        );
+        assert_eq!(replica.0.store.layout().segment_count(), expected_count);
     }
 }
 
