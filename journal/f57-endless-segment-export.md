@@ -1,0 +1,17 @@
+# F57: the export of a large segment was retried for ever
+
+**Found by.** A model-run test of storage.
+
+**Symptom.** With 5 million keys in one segment and a block every 2 ms, no checkpoint, transfer or backup
+completed, and queries failed.
+
+**Cause.** When the version was pruned during an export, the export began again at the oldest version, which the
+next block pruned.
+
+**Fix.** It begins again at the newest committed version and pins that height, which pruning respects. The first
+attempt pins nothing, so ordinary segments retain no version.
+
+**Tests.** `export_that_outlasts_the_retained_versions_ends_at_its_second_attempt`.
+
+**Cost.** During a pinned export, the versions that commit stay in memory beyond `retained_version_count` and
+`retained_version_bytes`.
