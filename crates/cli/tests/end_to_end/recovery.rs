@@ -2,11 +2,17 @@
 
 mod full_disk;
 mod quorum;
+mod releases;
 mod replicated;
 mod scrubbing;
 mod single_replica;
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use kiroa_node::STARTUP_EXIT_CODE;
 use kiroa_types::NodeId;
@@ -29,6 +35,15 @@ fn count_written_bytes(bytes: &[u8]) -> usize {
     (last_offset + 1).next_multiple_of(4096)
 }
 
+fn read_files(directory: &Path) -> Files {
+    let read_file = |entry: std::io::Result<fs::DirEntry>| {
+        let entry = entry.unwrap();
+        let name = entry.file_name().into_string().unwrap();
+        (name, fs::read(entry.path()).unwrap())
+    };
+    fs::read_dir(directory).unwrap().map(read_file).collect()
+}
+
 impl Fixture {
     fn get_data_path(&self, node: NodeId, name: &str) -> PathBuf {
         self.cluster.get_data_directory(node).join(name)
@@ -41,13 +56,7 @@ impl Fixture {
     /// Kills `node` and returns its files.
     fn stop_and_read_files(&mut self, node: NodeId) -> Files {
         self.supervisor.kill_node(node).unwrap();
-        let read_file = |entry: std::io::Result<fs::DirEntry>| {
-            let entry = entry.unwrap();
-            let name = entry.file_name().into_string().unwrap();
-            (name, fs::read(entry.path()).unwrap())
-        };
-        let entries = fs::read_dir(self.cluster.get_data_directory(node));
-        entries.unwrap().map(read_file).collect()
+        read_files(&self.cluster.get_data_directory(node))
     }
 
     /// Kills `node` and makes `files` the contents of its data directory.

@@ -1,0 +1,84 @@
+//! "Upgrade", with the files in `testdata/releases`.
+
+use kiroa_config::Cluster;
+
+use super::*;
+use crate::fixture::{Vector, create_command, encode_block_file, run_successfully};
+
+const RELEASES: [&str; 2] = ["adf248b", "d1c0908"];
+const LAYOUT: &str = "--shards 1 --partitions 2 --replicas 1";
+const STATE_NODES: [NodeId; 2] = [name_replica(0, 0), name_replica(1, 0)];
+const STORED_HEIGHT: usize = 5;
+
+fn get_release_path(release: &str, name: &str) -> PathBuf {
+    let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata/releases");
+    releases.join(release).join(name)
+}
+
+fn import_snapshot(release: &str) -> Fixture {
+    let mut command = create_command("snapshot import --file");
+    command.arg(get_release_path(release, "state.snapshot"));
+    command.arg("--header");
+    command.arg(get_release_path(release, "header.json"));
+    Fixture::create_with_command(Vector::load("tiny"), command, LAYOUT)
+}
+
+impl Fixture {
+    /// Gives the cluster the id and the data directories in `directory`.
+    fn adopt_stored_cluster(&mut self, directory: &Path) {
+        let stored_id = fs::read_to_string(directory.join("cluster_id")).unwrap();
+        let path = self.cluster.directory.join("cluster.toml");
+        let config = fs::read_to_string(&path).unwrap();
+        let own_id = self.cluster.config.cluster_id.to_string();
+        fs::write(path, config.replace(&own_id, stored_id.trim())).unwrap();
+        self.cluster = Cluster::open(&self.cluster.directory).unwrap();
+        for node in STATE_NODES {
+            self.stop_and_replace_files(node, &read_files(&directory.join(node.to_string())));
+        }
+    }
+
+    /// Asserts that the cluster starts at the stored height, and keeps the later blocks through a restart.
+    fn assert_chain_continues(&mut self) {
+        self.start_all_nodes();
+        self.assert_height(STORED_HEIGHT);
+        let content = encode_block_file(&self.vector.blocks[STORED_HEIGHT..]);
+        run_successfully(&mut self.create_submit(&content));
+        self.supervisor.kill_nodes(self.list_nodes()).unwrap();
+        self.start_all_nodes();
+        self.assert_height(self.vector.blocks.len());
+    }
+}
+
+#[test]
+fn data_directories_of_each_release_continue_with_the_expected_roots() {
+    for release in RELEASES {
+        let mut fixture = Fixture::create("tiny", LAYOUT);
+        fixture.adopt_stored_cluster(&get_release_path(release, "used"));
+        fixture.assert_chain_continues();
+        fixture.submit_prefix(fixture.vector.blocks.len());
+
+        let mut fixture = import_snapshot(release);
+        fixture.adopt_stored_cluster(&get_release_path(release, "imported"));
+        fixture.assert_chain_continues();
+    }
+}
+
+#[test]
+fn snapshot_of_each_release_is_imported_and_continues() {
+    for release in RELEASES {
+        import_snapshot(release).assert_chain_continues();
+    }
+}
+
+#[test]
+fn new_cluster_is_refused_over_the_data_directory_of_each_release() {
+    for release in RELEASES {
+        for mut fixture in [Fixture::create("tiny", LAYOUT), import_snapshot(release)] {
+            let node = STATE_NODES[0];
+            let mut files = read_files(&get_release_path(release, "used/state-0-0"));
+            files.extend(fixture.stop_and_read_files(node));
+            fixture.stop_and_replace_files(node, &files);
+            fixture.assert_start_refused(node, "is beside files of an earlier start");
+        }
+    }
+}
