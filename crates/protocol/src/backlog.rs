@@ -49,8 +49,18 @@ impl Backlogs {
             return Some(Duration::MAX);
         }
         (backlog.queued_at)
-            .filter(|&queued_at| is_recent(queued_at.max(backlog.delivered_at)))
+            .filter(|&queued_at| {
+                backlog.delivered_at > queued_at && is_recent(backlog.delivered_at)
+            })
             .map(|queued_at| now.saturating_sub(queued_at))
+    }
+
+    /// Returns whether a bulk message that was sent to `peer` at `sent_at`, or its reply, may be in
+    /// transit. Unlike [`Self::measure_transfer`], it allows time for the first acknowledgement.
+    pub fn is_in_transit(&self, now: Timestamp, peer: NodeId, sent_at: Timestamp) -> bool {
+        let queued_at = self.0.get(&peer).and_then(|backlog| backlog.queued_at);
+        queued_at.is_some_and(|time| time <= sent_at && now < time + MAX_TRANSFER_PAUSE)
+            || self.measure_transfer(now, peer) >= Some(now.saturating_sub(sent_at))
     }
 
     /// Lists the peers for which [`Self::measure_transfer`] has an age, with that age.

@@ -1,5 +1,7 @@
 //! What a shard tells the coordinator about itself.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kiroa_types::{BuildId, NodeId, Rules, Runtime};
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,8 @@ pub struct ShardStatus {
     pub shard_id_count: Option<u16>,
     /// The number of jobs that it has completed.
     pub completed_job_count: u64,
+    /// The age of its oldest bulk message in transit for which a slice may have to wait.
+    pub transfer_age: Option<Duration>,
     /// The slices that it hosts.
     pub slices: Vec<SliceReport>,
 }

@@ -62,7 +62,8 @@ impl Scope<'_> {
 
     /// Sends `read` of `slice` to its next replica.
     fn send_read(&mut self, slice: u16, read: &mut PartitionRead) {
-        if let Some((peer, retry)) = read.start_request(self.now, &self.environment.unreachable) {
+        let (unreachable, backlogs) = (&self.environment.unreachable, self.outbox.backlogs());
+        if let Some((peer, retry)) = read.start_request(self.now, unreachable, backlogs) {
             self.environment.counters.read_hedges += u64::from(retry > 0);
             let (id, keys) = (ReadId { slice, retry }, read.keys.clone());
             let version = self.live.read_version;

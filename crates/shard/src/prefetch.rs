@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kiroa_protocol::Timestamp;
+use kiroa_protocol::{Backlogs, Timestamp};
 use kiroa_types::{KeyList, NodeId, ValueList};
 
 use crate::ShardOptions;
@@ -112,16 +112,28 @@ impl PartitionRead {
             .unwrap_or(start % count)
     }
 
-    /// Records a request to the next replica, and returns that replica and the `retry` number.
+    /// Records a request to the next replica, and returns that replica and the `retry` number. It
+    /// skips each replica whose earlier request or reply may still be in transit. If only those
+    /// remain, it restarts the timer instead.
     pub(crate) fn start_request(
         &mut self,
         now: Timestamp,
         unreachable: &BTreeSet<NodeId>,
+        backlogs: &Backlogs,
     ) -> Option<(NodeId, u8)> {
         if !self.is_retryable() {
             return None;
         }
-        let position = self.select_position(unreachable);
+        let busy: BTreeSet<_> = (self.requests.iter())
+            .map(|&(position, sent_at)| (self.get_node(position), sent_at))
+            .filter(|&(node, sent_at)| backlogs.is_in_transit(now, node, sent_at))
+            .map(|(node, _)| node)
+            .collect();
+        let position = self.select_position(&(unreachable | &busy));
+        if busy.contains(&self.get_node(position)) {
+            self.waiting_since = Some(now);
+            return None;
+        }
         self.requests.push((position, now));
         self.waiting_since = self.waiting_since.and(Some(now));
         Some((self.get_node(position), (self.requests.len() - 1) as u8))

@@ -1,11 +1,11 @@
 //! The shard's state machine: the fence, sender checks and dispatch.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
-    Admitted, Body, Build, Envelope, Fence, Input, JobClass, LiveAttempts, Machine, Message,
-    Metrics, Outbox, Probe, SERIAL_SLICE, ShardStatus, SliceFailure, SliceReport, Timestamp,
-    get_epoch_owner,
+    Admitted, Backlogs, Body, Build, Envelope, Fence, Input, JobClass, LiveAttempts, Machine,
+    Message, Metrics, Outbox, Probe, SERIAL_SLICE, ShardStatus, SliceFailure, SliceReport,
+    Timestamp, get_epoch_owner,
 };
 use kiroa_types::{BuildId, Hash, NodeId, ParsedRun, Runtime, Topology};
 
@@ -92,7 +92,7 @@ impl Shard {
                 let is_new_epoch = live_attempts.epoch > self.fence.live_attempts().epoch;
                 self.install_live_attempts(now, live_attempts, outbox);
                 if is_status_requested || is_new_epoch {
-                    self.send_status(from, outbox);
+                    self.send_status(now, from, outbox);
                 }
             }
             Message::Probe(probe) if matches!(from, NodeId::Coordinator(_)) => {
@@ -201,7 +201,7 @@ impl Shard {
                 let mut slices = (0..live.slice_count).chain([SERIAL_SLICE]);
                 let slice = slices.find(|&slice| assignment.is_host(slice, self.id));
                 scope.report_failure(slice.unwrap_or(0), SliceFailure::OtherBuild);
-                return self.send_status(coordinator, outbox);
+                return self.send_status(now, coordinator, outbox);
             }
             Body::Assign(assignment) if from == coordinator => {
                 (self.intake).handle_assignment(assignment, state, scope);
@@ -293,7 +293,32 @@ impl Shard {
         }
     }
 
-    fn send_status(&self, coordinator: NodeId, outbox: &mut Outbox<Self>) {
+    /// Returns the age of the oldest transfer that can delay a block. A transfer to a replica
+    /// cannot while a majority of its partition is reachable and has none.
+    fn measure_transfers(&self, now: Timestamp, backlogs: &Backlogs) -> Option<Duration> {
+        let Environment {
+            topology,
+            unreachable,
+            ..
+        } = &self.environment;
+        let has_idle_majority = |partition| {
+            let replicas =
+                (0..topology.replica_count).map(|replica| NodeId::State { partition, replica });
+            let is_idle = |node: &NodeId| {
+                !unreachable.contains(node) && backlogs.measure_transfer(now, *node).is_none()
+            };
+            replicas.filter(is_idle).count() >= topology.majority()
+        };
+        let is_delaying = |&(peer, _): &(NodeId, Duration)| match peer {
+            NodeId::State { partition, .. } => !has_idle_majority(partition),
+            NodeId::Shard(_) | NodeId::Coordinator(_) => true,
+        };
+        (backlogs.iter_transfers(now).filter(is_delaying))
+            .map(|(_, age)| age)
+            .max()
+    }
+
+    fn send_status(&self, now: Timestamp, coordinator: NodeId, outbox: &mut Outbox<Self>) {
         let mut slices = Vec::new();
         for (live, state) in self.fence.iter_states() {
             slices.extend(state.iter_progress().map(|(slice, progress)| SliceReport {
@@ -309,6 +334,7 @@ impl Shard {
             shard_id_count: Some(self.environment.topology.shard_count),
             build: self.build.clone(),
             completed_job_count: self.completed_job_count,
+            transfer_age: self.measure_transfers(now, outbox.backlogs()),
             slices,
         };
         outbox.send_message(coordinator, Message::ShardStatus(status));

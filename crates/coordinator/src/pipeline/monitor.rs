@@ -31,6 +31,8 @@ pub(super) struct Situation {
     pub(super) is_retry_costly: bool,
     /// Whether lagging behind siblings is expected, so that only a lack of progress counts.
     pub(super) is_overloaded: bool,
+    /// The age of the oldest bulk message in transit to or from the attempt's shards.
+    pub(super) transfer_age: Option<Duration>,
 }
 
 /// What to do about an overdue attempt.
@@ -196,6 +198,10 @@ impl Monitor {
         let previous = watch.stragglers.take();
         let stuck_since = previous.filter(|(previous, _)| *previous == stragglers);
         let stuck_since = stuck_since.map(|(_, since)| since);
+        // A retry would queue its messages behind those that have been moving since the last change.
+        let is_transferring =
+            stuck_since.is_some_and(|since| situation.transfer_age >= Some(now - since));
+        let stuck_since = stuck_since.map(|since| if is_transferring { now } else { since });
         let (stragglers, _) = (watch.stragglers).insert((stragglers, stuck_since.unwrap_or(now)));
         let is_stuck = stuck_since.is_some();
         let newest = || stragglers.values().map(|evidence| &evidence.newest);
@@ -228,6 +234,9 @@ impl Monitor {
         let was_executor_late = std::mem::replace(&mut self.was_executor_late, is_executor_late);
         let is_executor_lost = match is_computing {
             true => is_stuck,
+            false if situation.transfer_age.is_some() && !self.is_first_try() => {
+                is_stuck && !is_transferring
+            }
             false => was_executor_late || !situation.is_retry_costly,
         };
         // A retry replaces what a host lacks. If every host computes, it would only repeat their jobs.
@@ -292,6 +301,7 @@ mod tests {
                 has_spare_shard: true,
                 is_retry_costly: false,
                 is_overloaded: false,
+                transfer_age: None,
             };
             (monitor.choose_action(now, &mut watch, stragglers.collect(), situation)).0
         })
@@ -345,6 +355,7 @@ mod tests {
             has_spare_shard: true,
             is_retry_costly: false,
             is_overloaded: false,
+            transfer_age: None,
         };
         let (slices, is_blamed) = (vec![0, 1, 3], true);
         let stragglers = slices
@@ -386,11 +397,37 @@ mod tests {
                     has_spare_shard: false,
                     is_retry_costly: false,
                     is_overloaded: false,
+                    transfer_age: None,
                 };
                 let now = MIN_TIMEOUT * timeout_count;
                 (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
             });
             assert_eq!(actions, [Action::Wait, Action::Wait, expected]);
+        }
+    }
+
+    #[test]
+    fn retry_waits_for_a_transfer_that_began_before_the_last_change() {
+        for (transfer_age, is_retried) in [(Duration::from_secs(2), false), (MIN_TIMEOUT, true)] {
+            let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
+            let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
+            let mut actions = (0..60).map(|poll| {
+                let evidence = SliceEvidence {
+                    newest: describe_host(0, Finished, 0),
+                    earlier: Vec::new(),
+                    is_undelivered: true,
+                };
+                let situation = Situation {
+                    slice_count: 1,
+                    has_spare_shard: false,
+                    is_retry_costly: false,
+                    is_overloaded: false,
+                    transfer_age: Some(transfer_age),
+                };
+                let now = Duration::from_secs(poll);
+                (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
+            });
+            assert_eq!(actions.any(|action| action != Action::Wait), is_retried);
         }
     }
 

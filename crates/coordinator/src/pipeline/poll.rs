@@ -1,9 +1,9 @@
 //! What the answers of shards and replicas show about an attempt.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{SERIAL_SLICE, SliceProgress};
-use kiroa_types::SessionId;
+use kiroa_types::{NodeId, SessionId};
 
 use super::{
     PipelineContext,
@@ -59,6 +59,25 @@ pub(super) fn collect_evidence(
     ((0..live.slice_count).chain(executor))
         .filter_map(describe_slice)
         .collect()
+}
+
+/// Returns the age of the oldest bulk message in transit between this node and a shard of
+/// `attempt`, or that such a shard reported in poll `revision`.
+pub(super) fn measure_transfers(
+    attempt: &Attempt,
+    revision: u64,
+    context: &PipelineContext<'_>,
+) -> Option<Duration> {
+    let measure_shard = |shard| {
+        let status = (context.health.get_status(shard)).filter(|it| it.revision >= revision);
+        let age = (context.outbox.backlogs()).measure_transfer(context.now, NodeId::Shard(shard));
+        age.max(status.and_then(|status| status.transfer_age))
+    };
+    attempt
+        .list_shards()
+        .into_iter()
+        .filter_map(measure_shard)
+        .max()
 }
 
 /// Lists the slices of `attempt` whose newest host lacked its run at poll `revision`, with that host.

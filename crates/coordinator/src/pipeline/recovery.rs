@@ -9,7 +9,7 @@ use kiroa_protocol::{
     Metrics, SERIAL_SLICE, Timestamp,
     api::{ApiError, RunSource},
 };
-use kiroa_types::{AttemptId, SessionId};
+use kiroa_types::{AttemptId, NodeId, SessionId};
 
 use super::{
     PipelineContext,
@@ -17,7 +17,7 @@ use super::{
     attempts::Attempts,
     monitor::{Action, Monitor, Situation, Stragglers, Watch},
     placement::{MIN_BACKLOG_BLOCKS, Placer},
-    poll::{collect_evidence, is_output_missing, list_missing_runs},
+    poll::{collect_evidence, is_output_missing, list_missing_runs, measure_transfers},
     sessions::{Session, Sessions},
     stragglers::find_stragglers,
 };
@@ -173,7 +173,18 @@ impl Recovery {
         };
         let mut missing = Vec::new();
         for (&slice, evidence) in stragglers {
-            let hosts = evidence.earlier.iter().filter(|host| host.awaits_run());
+            // A shard with a full store evicts a run that arrives before its assignment.
+            let evicting = Some(&evidence.newest).filter(|host| {
+                matches!(delaying.block().source, RunSource::Coordinator(_))
+                    && repair.selection.shards == [host.shard]
+                    && context
+                        .outbox
+                        .backlogs()
+                        .count_bytes(NodeId::Shard(host.shard))
+                        == 0
+            });
+            let hosts = evidence.earlier.iter().chain(evicting);
+            let hosts = hosts.filter(|host| host.awaits_run());
             missing.extend(hosts.map(|host| (delaying, (slice, host.shard))));
         }
         let is_any_lost = stragglers.values().any(|it| it.newest.awaits_run());
@@ -374,7 +385,7 @@ impl Recovery {
         let mut stragglers = collect_evidence(attempt, revision, context);
         let slices = find_stragglers(&stragglers);
         stragglers.retain(|slice, _| slices.contains(slice));
-        let is_work_repeated = !stragglers.values().all(|it| it.newest.awaits_run());
+        let is_work_repeated = !stragglers.values().all(|it| it.newest.is_unstarted());
         if stragglers.is_empty() && !attempt.is_planned() && repair.attempts.is_planning() {
             // The planner is working, and a retry would only repeat its job.
             return Ok(true);
@@ -394,6 +405,7 @@ impl Recovery {
             has_spare_shard: has_spare_shard || has_other_build,
             is_retry_costly: repair.attempts.iter().count() >= MIN_BACKLOG_BLOCKS,
             is_overloaded: context.is_overloaded(),
+            transfer_age: measure_transfers(attempt, revision, context),
         };
         let (now, is_first_try) = (context.now, self.monitor.is_first_try());
         let (action, is_advancing) =

@@ -34,6 +34,11 @@ impl HostEvidence {
         self.progress == Some(SliceProgress::AwaitingRun)
     }
 
+    /// Returns whether the host lacks its assignment or its run, so that a backup repeats no work.
+    pub(super) fn is_unstarted(&self) -> bool {
+        self.awaits_run() || self.progress == Some(SliceProgress::Unknown)
+    }
+
     pub(super) fn is_finished(&self) -> bool {
         self.progress == Some(SliceProgress::Finished)
     }

@@ -1,6 +1,7 @@
 //! Whole clusters under seeded and named faults, and mutation fuzzing of the decoders.
 
 mod client_crashes;
+mod congestion;
 mod decoder_checks;
 mod decoders;
 mod eviction;
