@@ -7,7 +7,9 @@ use kiroa_protocol::{
     Outcome, RECEIPT_PARTITION, ReplicaStatus,
     api::{ApiError, BlockResult},
 };
-use kiroa_types::{BuildId, Hash, Header, NodeId, SessionId, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{
+    BuildId, Hash, Header, NodeId, SessionId, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
+};
 
 use crate::{
     history::History,
@@ -180,6 +182,11 @@ impl Commits {
         }
     }
 
+    /// Records the partitions' `roots` at the watermark, which an election has verified.
+    pub(crate) fn set_partition_roots(&mut self, roots: Vec<SubtreeRoot>) {
+        self.history.set_partition_roots(roots);
+    }
+
     /// Folds the partitions' outcomes into the block's result once they meet `requirement`.
     pub(crate) fn compute_result(
         &mut self,
@@ -188,6 +195,17 @@ impl Commits {
         session: SessionId,
         requirement: Requirement,
     ) -> Option<BlockResult> {
+        Some(self.fold_outcomes(replicas, epoch, session, requirement)?.0)
+    }
+
+    /// As [`Self::compute_result`], with the partitions' roots.
+    fn fold_outcomes(
+        &mut self,
+        replicas: &Replicas,
+        epoch: u64,
+        session: SessionId,
+        requirement: Requirement,
+    ) -> Option<(BlockResult, Vec<SubtreeRoot>)> {
         let outcomes = match collect_outcomes(replicas, epoch, &session, requirement) {
             Ok(outcomes) => outcomes.filter(|_| self.divergence.is_none())?,
             Err((first, second)) => {
@@ -212,10 +230,8 @@ impl Commits {
                 .expect("the topology has a valid partition count"),
             receipts_root,
         };
-        Some(BlockResult {
-            header,
-            receipts: Some(receipts.clone()),
-        })
+        let receipts = Some(receipts.clone());
+        Some((BlockResult { header, receipts }, roots))
     }
 
     /// Commits `session` if it follows the watermark and is durable on a majority of every
@@ -229,7 +245,8 @@ impl Commits {
         if session.base_version != self.history.committed().version {
             return false;
         }
-        let Some(result) = self.compute_result(replicas, epoch, session, Requirement::Durable)
+        let Some((result, roots)) =
+            self.fold_outcomes(replicas, epoch, session, Requirement::Durable)
         else {
             return false;
         };
@@ -237,6 +254,7 @@ impl Commits {
         self.block_count += 1;
         self.transaction_count += result.receipts.as_ref().map_or(0, Bytes::len) as u64;
         self.history.push_result(result);
+        self.history.set_partition_roots(roots);
         (self.receipts).retain(|other, _| other.height > session.height);
         true
     }

@@ -66,6 +66,9 @@ pub struct Coordinator {
     next_shard_heartbeat: Timestamp,
     commits: Commits,
     health: Health,
+    /// Whether `health` outlasts the election that this coordinator chose to repeat. Otherwise it
+    /// would select the shards again whose failure ended the epoch.
+    is_evidence_kept: bool,
     pipeline: Pipeline,
     requests: Requests,
     /// Whether blocks could be taken after the last input.
@@ -96,6 +99,7 @@ impl Coordinator {
             next_shard_heartbeat: Timestamp::ZERO,
             commits: Commits::new(base),
             health: Health::new(build, topology.shard_count),
+            is_evidence_kept: false,
             pipeline: Pipeline::new(options, incarnation),
             requests: Requests::new(base.version.height),
             is_available: false,
@@ -257,8 +261,15 @@ impl Coordinator {
     /// Resets all state that belongs to an epoch, if this coordinator has won or lost one.
     fn follow_election(&mut self) {
         let led_epoch = Some(self.election.epoch()).filter(|_| self.election.is_leading());
-        if std::mem::replace(&mut self.led_epoch, led_epoch) != led_epoch {
+        if self.is_evidence_kept && !self.election.is_epoch_owner() {
+            self.is_evidence_kept = false;
             self.health.clear_evidence();
+        }
+        if std::mem::replace(&mut self.led_epoch, led_epoch) != led_epoch {
+            if !self.is_evidence_kept {
+                self.health.clear_evidence();
+            }
+            self.is_evidence_kept &= led_epoch.is_none();
             self.requests.end_epoch();
             self.pipeline.start_epoch(self.election.epoch());
             self.pipeline
@@ -296,7 +307,10 @@ impl Coordinator {
             }
         }
         if self.pipeline.needs_new_epoch() {
-            tracing::warn!("ending the epoch in order to drop the lowest final block");
+            tracing::warn!(
+                "ending the epoch in order to drop a final block or to change its build"
+            );
+            self.is_evidence_kept = true;
             self.election.step_down(self.get_committed_height());
             return self.advance_state(Change::Other, outbox);
         }

@@ -1,16 +1,18 @@
 //! The most recent committed results.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use kiroa_protocol::{
     RECENT_HEADER_COUNT,
     api::{ApiError, BlockResult},
 };
-use kiroa_types::Header;
+use kiroa_types::{Header, SubtreeRoot};
 
 /// Consecutive committed results that end at the watermark; never empty.
 pub(crate) struct History {
     results: VecDeque<BlockResult>,
+    /// The roots of all partitions by height, where they are known to fold to the header's root.
+    partition_roots: BTreeMap<u64, Vec<SubtreeRoot>>,
 }
 
 impl History {
@@ -21,6 +23,7 @@ impl History {
                 receipts: None,
             }]
             .into(),
+            partition_roots: BTreeMap::new(),
         }
     }
 
@@ -46,6 +49,27 @@ impl History {
     pub(crate) fn get_result(&self, height: u64) -> Option<&BlockResult> {
         let age = usize::try_from(self.committed_height().checked_sub(height)?).ok()?;
         self.results.iter().nth_back(age)
+    }
+
+    /// Records the partitions' `roots` at the watermark.
+    pub(crate) fn set_partition_roots(&mut self, roots: Vec<SubtreeRoot>) {
+        self.partition_roots.insert(self.committed_height(), roots);
+        if self.partition_roots.len() > RECENT_HEADER_COUNT {
+            self.partition_roots.pop_first();
+        }
+    }
+
+    /// Lists the root of `partition` at each of the committed `headers`.
+    pub(crate) fn list_roots(
+        &self,
+        partition: u16,
+        headers: &[Header],
+    ) -> Vec<Option<SubtreeRoot>> {
+        let find_root = |header: &Header| {
+            let roots = self.partition_roots.get(&header.version.height)?;
+            roots.get(usize::from(partition)).copied()
+        };
+        headers.iter().map(find_root).collect()
     }
 
     /// Lists the headers above `height`, or only the last if there is none or the list would have a gap.

@@ -30,6 +30,13 @@ impl Replica {
         self.node
     }
 
+    pub(crate) fn get_partition(&self) -> u16 {
+        match self.node {
+            NodeId::State { partition, .. } => partition,
+            node => unreachable!("{node} is no replica"),
+        }
+    }
+
     pub(crate) fn status(&self) -> Option<&ReplicaStatus> {
         self.status.as_ref()
     }

@@ -215,14 +215,20 @@ pub enum Phase {
 pub struct Leadership {
     /// The last version that this epoch adopted from earlier ones. A replica whose `log_epoch` is
     /// lower makes its log end at `start` (or at a later committed version), and only then records
-    /// the new `log_epoch`. It removes only records that conflict with that lineage or lie above `start`.
+    /// the new `log_epoch`. It removes only records that conflict with that lineage or its
+    /// outcomes, or lie above `start`.
     pub start: StateVersion,
+    /// The `log_epoch` of the best log that the election found in the recipient's partition. A log
+    /// with a lower one may hold a version up to `start` with another build's outcome.
+    pub best_log_epoch: u64,
     /// The build of each uncommitted version up to `start`. A replica logs it before it records
     /// the new `log_epoch`.
     pub adopted_builds: Vec<AdoptedBuild>,
     /// Consecutive committed headers that end at the watermark; never empty. They begin after the
     /// replica's reported watermark if that is recent.
     pub headers: Vec<Header>,
+    /// The root of the recipient's partition at each of `headers`, if the coordinator knows it.
+    pub committed_roots: Vec<Option<SubtreeRoot>>,
     /// The incarnation that may become [`VotingStatus::Voting`] once it follows this epoch and durably
     /// holds both `start` and the last of `headers`.
     pub admitted_incarnation: Option<u64>,
@@ -246,8 +252,8 @@ pub struct AdoptedBuild {
     pub version: StateVersion,
     /// The build.
     pub build: BuildId,
-    /// Its outcome in the recipient's partition, once a replica that logged the build has reported
-    /// one. A replica that logged only other builds must have the same outcome.
+    /// Its outcome in the recipient's partition, once a replica with at least the
+    /// [best log's epoch](Leadership::best_log_epoch) has reported one.
     pub outcome: Option<Outcome>,
 }
 

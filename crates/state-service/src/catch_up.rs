@@ -44,7 +44,13 @@ kiroa_protocol::define_counters! {
 
 /// The result of a job of [`CatchUp`].
 pub(crate) enum CatchUpEvent {
-    Served(NodeId, Box<Message>),
+    /// The reply to `peer`, and the request's id. It was read under the promise of `epoch`.
+    Served {
+        peer: NodeId,
+        id: u64,
+        epoch: u64,
+        message: Box<Message>,
+    },
     Transferred(Result<TransferStep, StorageError>),
 }
 
@@ -64,6 +70,8 @@ pub(crate) enum TransferProgress {
 pub(crate) struct CatchUp {
     base_height: u64,
     max_reply_bytes: usize,
+    /// The replica's promise.
+    epoch: u64,
     peers: Peers,
     transfer: Transfer,
     /// The other replicas; the first gets the next request for a repair.
@@ -88,6 +96,7 @@ impl CatchUp {
         Self {
             base_height: identity.base.version.height,
             max_reply_bytes: options.catch_up_reply_bytes,
+            epoch: 0,
             repair_peers: nodes.clone().collect(),
             peers: Peers::new(nodes.collect(), incarnation, options.peer_timeout),
             transfer: Transfer::default(),
@@ -114,8 +123,9 @@ impl CatchUp {
         self.lateness = (self.lateness * 3 + lateness.min(MAX_FETCH_DELAY)) / 4;
     }
 
-    /// Forgets the outstanding request, whose target the next epoch may not adopt.
-    pub(crate) fn end_epoch(&mut self) {
+    /// Forgets the outstanding request, whose target `next_epoch` may not adopt.
+    pub(crate) fn end_epoch(&mut self, next_epoch: u64) {
+        self.epoch = next_epoch;
         self.peers.cancel_request();
     }
 
@@ -174,26 +184,23 @@ impl CatchUp {
         request: Request,
         state: Option<&LoadedState>,
     ) {
-        let create_reply = move |reply| Box::new(CatchUpMessage::Reply { id, reply }.into());
         let Some(state) =
             state.filter(|state| self.serving_count < MAX_SERVED_REQUESTS && !state.is_replaying())
         else {
             return self.actions.push(CatchUpAction::Send(
                 peer,
-                create_reply(Err(Refusal::Unavailable)),
+                create_reply(id, Err(Refusal::Unavailable)),
             ));
         };
         self.serving_count += 1;
         self.counters.served_count += 1;
-        let (chain, max_bytes) = (
-            DurableChain::new(state.chain(), state.storage()),
-            self.max_reply_bytes,
-        );
-        let serve = move || {
-            CatchUpEvent::Served(
-                peer,
-                create_reply(chain.answer_request(target, request, max_bytes)),
-            )
+        let (epoch, max_bytes) = (self.epoch, self.max_reply_bytes);
+        let chain = DurableChain::new(state.chain(), state.storage(), epoch);
+        let serve = move || CatchUpEvent::Served {
+            peer,
+            id,
+            epoch,
+            message: create_reply(id, chain.answer_request(target, request, max_bytes)),
         };
         self.actions.push(CatchUpAction::Run(Box::new(serve)));
     }
@@ -242,8 +249,17 @@ impl CatchUp {
         event: CatchUpEvent,
     ) -> Result<TransferProgress> {
         let step = match event {
-            CatchUpEvent::Served(peer, message) => {
+            CatchUpEvent::Served {
+                peer,
+                id,
+                epoch,
+                mut message,
+            } => {
                 self.serving_count -= 1;
+                // A new epoch may have replaced the uncommitted records under the job.
+                if epoch != self.epoch {
+                    message = create_reply(id, Err(Refusal::Unavailable));
+                }
                 self.actions.push(CatchUpAction::Send(peer, message));
                 return Ok(TransferProgress::None);
             }
@@ -336,7 +352,7 @@ impl CatchUp {
         let job = self.transfer.poll_write(0);
         self.run_transfer_job(job);
         let leader = epochs.leader()?;
-        let header_height = state.chain().headers().last_known_height();
+        let header_height = state.chain().get_header_height();
         let target =
             missing.or((header_height < leader.committed.height).then_some(leader.committed));
         // Every block that the replica acknowledged is then at or below the replacement's committed
@@ -389,6 +405,7 @@ impl CatchUp {
                 Request::Records {
                     held_versions,
                     header_height,
+                    epoch: self.epoch,
                 },
             );
         }
@@ -422,6 +439,10 @@ impl CatchUp {
         let help = "Requests to other replicas that were refused, invalid or unanswered.";
         metrics.add_counter("catch_up_failures", help, self.peers.total_failure_count());
     }
+}
+
+fn create_reply(id: u64, reply: Result<Reply, Refusal>) -> Box<Message> {
+    Box::new(CatchUpMessage::Reply { id, reply }.into())
 }
 
 fn list_held_versions(state: &LoadedState) -> Vec<StateVersion> {

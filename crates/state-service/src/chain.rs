@@ -2,6 +2,10 @@
 //!
 //! Versions are ordered by height, so the children of one are among the few at the next height.
 //! Only the removal of versions visits them all.
+//!
+//! A version names its blocks, but two builds may give it different outcomes. A logged version from
+//! an earlier epoch is therefore *unconfirmed* until its outcome is known to be this epoch's. Until
+//! then it is neither committed, read, served nor built on (P1).
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -44,6 +48,8 @@ pub(crate) struct StagedVersion {
     outcome: Option<Outcome>,
     /// Whether it is an ancestor of the current epoch's `start` or of a committed version.
     is_adopted: bool,
+    /// False only for a suffix of the logged versions.
+    is_confirmed: bool,
     /// Number of leading builds of `output` that are logged or being logged.
     logged_build_count: usize,
     /// Number of leading builds of `output` that are synced; 0 unless the version is durable.
@@ -134,6 +140,7 @@ impl Chain {
             chain.push_logged(record.version);
             chain.mark_durable(record.version);
         }
+        chain.end_epoch();
         chain
     }
 
@@ -199,10 +206,11 @@ impl Chain {
             .filter_map(move |(&version, staged)| (staged.get_base() == base).then_some(version))
     }
 
-    /// Returns the watermark or a staged version at `height`.
+    /// Returns the watermark or a confirmed version at `height`.
     pub(crate) fn find_version_at(&self, height: u64) -> Option<StateVersion> {
         let watermark = Some(self.get_watermark()).filter(|watermark| watermark.height == height);
-        watermark.or_else(|| Some(*self.versions.range(span_height(height)).next_back()?.0))
+        let mut versions = self.versions.range(span_height(height));
+        watermark.or_else(|| Some(*versions.rfind(|(_, staged)| staged.is_confirmed)?.0))
     }
 
     /// Returns whether `version` is the watermark or is staged above it.
@@ -210,13 +218,61 @@ impl Chain {
         version == self.get_watermark() || self.versions.contains_key(&version)
     }
 
+    /// Returns whether `version` is staged, and may have another outcome in this epoch.
+    pub(crate) fn is_unconfirmed(&self, version: StateVersion) -> bool {
+        (self.versions.get(&version)).is_some_and(|staged| !staged.is_confirmed)
+    }
+
+    /// Returns the lowest unconfirmed version.
+    pub(crate) fn find_unconfirmed(&self) -> Option<StateVersion> {
+        let index = (self.logged).partition_point(|&version| !self.is_unconfirmed(version));
+        self.logged.get(index).copied()
+    }
+
+    /// Returns whether the staged `version` has the outcome that was committed, or else the one in
+    /// `adopted`; `None` while either side is unknown.
+    pub(crate) fn compare_outcome(
+        &self,
+        version: StateVersion,
+        adopted: &[AdoptedBuild],
+    ) -> Option<bool> {
+        let staged = self.versions.get(&version)?;
+        let own = staged.outcome?;
+        if let Some((header, Some(root))) = self.headers.find_pending(version) {
+            return Some(own.root == root && has_receipts_of(&staged.output, own, &header));
+        }
+        let adopted = adopted.iter().find(|adopted| adopted.version == version)?;
+        Some(own == adopted.outcome?)
+    }
+
+    /// Confirms the logged versions up to `confirmed_height`, and the following ones whose outcome
+    /// is the expected one.
+    pub(crate) fn confirm_versions(&mut self, confirmed_height: u64, adopted: &[AdoptedBuild]) {
+        while let Some(version) = self.find_unconfirmed()
+            && (version.height <= confirmed_height
+                || self.compare_outcome(version, adopted) == Some(true))
+            && let Some(staged) = self.versions.get_mut(&version)
+        {
+            staged.is_confirmed = true;
+        }
+    }
+
+    /// Returns the height up to which every committed header is known, and so is the committed root
+    /// that the lowest unconfirmed version waits for.
+    pub(crate) fn get_header_height(&self) -> u64 {
+        let unconfirmed = self.find_unconfirmed();
+        (unconfirmed.filter(|version| !self.headers.has_peer_root(version.height)))
+            .map_or(u64::MAX, |version| version.height - 1)
+            .min(self.headers.last_known_height())
+    }
+
     /// Returns how many consecutive descendants of `base` may be staged now. The limit in bytes
     /// does not apply to a `start`, which commits only after all of it is staged.
     pub(crate) fn count_free_depth(&self, base: StateVersion, is_start: bool) -> usize {
         let branch_bytes = match self.versions.get(&base) {
-            Some(staged) => staged.lineage_bytes - self.committed_bytes,
+            Some(staged) if staged.is_confirmed => staged.lineage_bytes - self.committed_bytes,
             None if base == self.get_watermark() => 0,
-            None => return 0,
+            _ => return 0,
         };
         if branch_bytes >= MAX_BRANCH_BYTES && !is_start {
             return 0;
@@ -281,12 +337,12 @@ impl Chain {
         }
     }
 
-    /// Discards what the previous epoch has not logged, and what it has adopted.
+    /// Discards what the previous epoch has not logged, and forgets what it has adopted or confirmed.
     pub(crate) fn end_epoch(&mut self) {
         self.retain_versions(|_, _| false);
         self.versions
             .values_mut()
-            .for_each(|staged| staged.is_adopted = false);
+            .for_each(|staged| (staged.is_adopted, staged.is_confirmed) = (false, false));
     }
 
     /// Adds the version that a job staged in the store, and returns its staging id.
@@ -310,6 +366,7 @@ impl Chain {
             lineage_bytes: base_bytes + byte_count,
             outcome: None,
             is_adopted: false,
+            is_confirmed: true,
             logged_build_count: 0,
             durable_build_count: 0,
         };
@@ -356,13 +413,14 @@ impl Chain {
             || staged.is_some_and(|staged| staged.output.builds().contains(&adopted.build))
     }
 
-    /// Adds the build of `adopted` to its version once both outcomes are known. Fails if they differ.
+    /// Adds the build of `adopted` to its confirmed version once both outcomes are known. Fails if
+    /// they differ.
     pub(crate) fn adopt_build(&mut self, adopted: &AdoptedBuild) -> Result {
         let AdoptedBuild { version, build, .. } = *adopted;
         let staged = self
             .versions
             .get(&version)
-            .filter(|_| !self.has_build(adopted));
+            .filter(|staged| staged.is_confirmed && !self.has_build(adopted));
         let Some((staging_id, own, expected)) =
             staged.and_then(|staged| Some((staged.staging_id, staged.outcome?, adopted.outcome?)))
         else {
@@ -448,13 +506,13 @@ impl Chain {
         self.retain_versions(|_, version| removed.front() != Some(&version));
     }
 
-    /// Moves the watermark to the next version if that is committed, durable and hashed, and
-    /// returns its header.
+    /// Moves the watermark to the next version if that is committed, durable, confirmed and hashed,
+    /// and returns its header.
     pub(crate) fn commit_next(&mut self) -> Result<Option<CommittedHeader>> {
         let Some(&version) = self
             .logged
             .front()
-            .filter(|&&version| self.is_durable(version))
+            .filter(|&&version| self.is_durable(version) && !self.is_unconfirmed(version))
         else {
             return Ok(None);
         };
@@ -467,6 +525,11 @@ impl Chain {
         let subtree_root = outcome.root;
         if let Some(peer_root) = peer_root {
             check_peer_root(version, subtree_root, peer_root)?;
+        }
+        if !has_receipts_of(&staged.output, outcome, &header) {
+            let (own, expected) = (outcome.receipts_root, header.receipts_root);
+            let detail = format!("the receipts root is {own}, but the header has {expected}");
+            return Err(ReplicaError::Divergence { version, detail });
         }
         let header = CommittedHeader {
             header,
@@ -497,6 +560,11 @@ impl Chain {
         }
         self.durable_height = self.get_watermark().height;
     }
+}
+
+/// Returns whether the receipts of `output`, if its partition stores any, are those of `header`.
+fn has_receipts_of(output: &BlockOutput, outcome: Outcome, header: &Header) -> bool {
+    output.receipts().is_empty() || outcome.receipts_root == header.receipts_root
 }
 
 /// Fails unless this replica's `root` at `version` equals another replica's (P1).

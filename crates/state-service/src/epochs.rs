@@ -16,6 +16,7 @@ pub(crate) struct Epochs {
     leader: Option<Leader>,
     /// From the leader's last heartbeat.
     adopted_builds: Vec<AdoptedBuild>,
+    best_log_epoch: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -92,8 +93,21 @@ impl Epochs {
         &self.adopted_builds
     }
 
-    pub(crate) fn set_adopted_builds(&mut self, builds: Vec<AdoptedBuild>) {
-        self.adopted_builds = builds;
+    pub(crate) fn set_adoption(&mut self, builds: Vec<AdoptedBuild>, best_log_epoch: u64) {
+        (self.adopted_builds, self.best_log_epoch) = (builds, best_log_epoch);
+    }
+
+    /// Returns the height up to which a log that is aligned with `log_epoch` has the outcomes of
+    /// the promised epoch.
+    ///
+    /// An epoch executes each height with one build, and no epoch after the best log's has executed
+    /// anything before this one. So all logs from that epoch on agree up to `start` (P1).
+    pub(crate) fn get_confirmed_height(&self, log_epoch: u64) -> u64 {
+        match self.leader {
+            _ if log_epoch == self.promise => u64::MAX,
+            Some(leader) if log_epoch >= self.best_log_epoch => leader.start.height,
+            _ => 0,
+        }
     }
 
     pub(crate) fn forget_leader(&mut self) {

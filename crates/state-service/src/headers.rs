@@ -6,7 +6,10 @@ use bytes::Bytes;
 use kiroa_storage::CommittedHeader;
 use kiroa_types::{Header, StateVersion, SubtreeRoot};
 
-use crate::error::{ReplicaError, Result};
+use crate::{
+    chain::check_peer_root,
+    error::{ReplicaError, Result},
+};
 
 /// Bound on the headers kept above the watermark. The excess is fetched from a peer.
 const MAX_PENDING_HEADERS: usize = 4096;
@@ -109,6 +112,11 @@ impl Headers {
         entry.filter(|(header, _)| header.version == version)
     }
 
+    /// Returns whether the committed root at `height`, which is above the watermark, is known.
+    pub(crate) fn has_peer_root(&self, height: u64) -> bool {
+        (self.pending.get(&height)).is_some_and(|(_, root)| root.is_some())
+    }
+
     /// Records that `header` is committed. `peer_root` is another replica's root at its version.
     pub(crate) fn insert_header(
         &mut self,
@@ -116,6 +124,9 @@ impl Headers {
         peer_root: Option<SubtreeRoot>,
     ) -> Result {
         self.check_history(header.version)?;
+        if let Some((own, peer_root)) = self.find_block(header.version.height).zip(peer_root) {
+            check_peer_root(header.version, own.header.subtree_root, peer_root)?;
+        }
         let watermark_height = self.get_watermark().height;
         if header.version.height > watermark_height {
             let (_, root) = self

@@ -136,7 +136,7 @@ impl Intake {
         slot: &mut StateSlot,
     ) -> Result {
         let chain = slot.get_loaded().map(LoadedState::chain);
-        // Any complete attempt of a committed block has the right output.
+        // All attempts of a block in one epoch have one build, and thus the committed output.
         let is_awaited = |version: StateVersion, live: &LiveAttempt| {
             chain.is_some_and(|chain| {
                 version.height > chain.get_watermark().height

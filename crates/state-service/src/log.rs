@@ -139,8 +139,13 @@ impl Log {
         }
         // Without a leader nothing is final, so no block follows the answer to an election.
         if let Some(leader) = epochs.leader() {
-            // The rival is staged, so the replacement is at hand before anything is removed.
-            if let Some(height) = chain.find_adopted_rival().map(|rival| rival.height - 1) {
+            // The rival is staged, so the replacement is at hand before anything is removed. A
+            // record with another outcome than this epoch's has counted in no commit.
+            let refuted = chain.find_unconfirmed().filter(|&version| {
+                chain.compare_outcome(version, epochs.adopted_builds()) == Some(false)
+            });
+            if let Some(version) = chain.find_adopted_rival().or(refuted) {
+                let height = version.height - 1;
                 chain.truncate_above(height);
                 batch.leading_entries.push(LogEntry::TruncateAbove(height));
             }
@@ -155,6 +160,7 @@ impl Log {
             }
             if !is_aligned
                 && chain.is_logged(leader.start)
+                && !chain.is_unconfirmed(leader.start)
                 && (epochs.adopted_builds().iter()).all(|adopted| chain.has_build(adopted))
             {
                 self.align_log(&mut batch, chain, leader.start);
@@ -184,7 +190,8 @@ impl Log {
             self.aligned_epoch < batch.epoch,
             "the log follows an epoch that was not promised"
         );
-        let last_adopted = chain.iter_logged().rfind(|&last| chain.is_adopted(last));
+        let last_adopted = (chain.iter_logged())
+            .rfind(|&last| chain.is_adopted(last) && !chain.is_unconfirmed(last));
         let height = last_adopted
             .unwrap_or(chain.get_watermark())
             .height

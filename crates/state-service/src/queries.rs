@@ -159,7 +159,9 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
         Query::Records { keys, .. } if keys.len() > MAX_QUERY_KEYS => Err(ReadRefusal::Overloaded),
         // A query may overtake the heartbeat that announces its version's commit. A durable
         // version is final, so a speculative one is never exposed.
-        Query::Records { version, .. } if !state.chain().is_durable(version) => {
+        Query::Records { version, .. }
+            if !state.chain().is_durable(version) || state.chain().is_unconfirmed(version) =>
+        {
             Err(ReadRefusal::NotCaughtUp)
         }
         Query::Records { version, keys } => {

@@ -136,7 +136,7 @@ pub(crate) struct Reads {
 /// Returns whether `version` can be read now, or else may be staged soon.
 fn check_readable(chain: &Chain, version: StateVersion) -> Result<bool, ReadRefusal> {
     match version.height.saturating_sub(chain.get_watermark().height) {
-        _ if chain.contains_version(version) => Ok(true),
+        _ if chain.contains_version(version) => Ok(!chain.is_unconfirmed(version)),
         0 if chain.store().contains_version(version) => Ok(true),
         0 => Err(ReadRefusal::VersionUnavailable),
         1..=MAX_PARKED_DEPTH => Ok(false),

@@ -287,7 +287,7 @@ impl Replica {
         if !self.epochs.raise_promise(epoch) {
             return Ok(());
         }
-        self.catch_up.end_epoch();
+        self.catch_up.end_epoch(epoch);
         if let Some(state) = self.slot.get_loaded_mut() {
             state.end_epoch();
         }
@@ -308,9 +308,9 @@ impl Replica {
             leadership.admitted_incarnation == Some(self.incarnation),
         );
         if let Some(state) = self.slot.get_loaded_mut() {
-            state.insert_headers(headers)?;
+            state.insert_headers(headers, &leadership.committed_roots)?;
         }
-        self.epochs.set_adopted_builds(leadership.adopted_builds);
+        (self.epochs).set_adoption(leadership.adopted_builds, leadership.best_log_epoch);
         let mut holders = leadership.token_holders;
         holders.retain(|&holder| holder < self.topology.replica_count);
         self.restart.set_holders(self.epochs.promise(), holders);
@@ -362,6 +362,8 @@ impl Replica {
                 self.restart.record_load(Some(&recovered.shutdown_tokens));
                 self.catch_up.start_loaded(recovered.has_replacement);
                 self.coordinators.forget_stagings();
+                // The state must not vote before it is compared with the roots of a heartbeat.
+                self.epochs.forget_leader();
                 self.slot.install_state(*recovered, headers);
                 epoch
             }

@@ -162,11 +162,18 @@ impl StagingJob {
 #[derive(Default)]
 pub(crate) struct Staging {
     claimed: BTreeSet<StateVersion>,
+    /// The claims of earlier epochs, whose inputs may have another outcome.
+    void_claims: BTreeSet<StateVersion>,
 }
 
 impl Staging {
     pub(crate) fn is_running(&self) -> bool {
         !self.claimed.is_empty()
+    }
+
+    /// Makes the results of the running jobs void.
+    pub(crate) fn end_epoch(&mut self) {
+        self.void_claims.clone_from(&self.claimed);
     }
 
     /// Returns a job for the descendants of `base` that `take_input` yields, at most
@@ -242,9 +249,9 @@ impl Staging {
             base,
             chain.count_free_depth(base, is_start),
             |_, is_unclaimed| {
-                let record = records
-                    .next()
-                    .filter(|record| is_unclaimed(record.version))?;
+                let record = records.next().filter(|record| {
+                    is_unclaimed(record.version) && !chain.is_unconfirmed(record.version)
+                })?;
                 Some((
                     record.version,
                     Input::Record(record.clone().into()),
@@ -276,9 +283,10 @@ impl Staging {
             Effect::Unused(output) => output.take().map(|output| *output),
             _ => None,
         };
-        let is_needed = tag.map_or(is_record_queued, |tag| {
-            collected.finish_output(version, &tag, unused)
-        });
+        let is_needed = !self.void_claims.remove(&version)
+            && tag.map_or(is_record_queued, |tag| {
+                collected.finish_output(version, &tag, unused)
+            });
         match effect {
             Effect::Staged(output, byte_count) => {
                 // The store lacks the version if its parent was discarded under the job.
@@ -375,6 +383,19 @@ mod tests {
             run_job(&mut chain, &mut collected, |_| ()),
             [Change::Staged; 2]
         );
+    }
+
+    #[test]
+    fn p1_result_from_an_earlier_epoch_is_not_taken_for_a_record_that_was_fetched_again() {
+        let (mut chain, mut staging) = (create_chain(), Staging::default());
+        let mut collected = collect_outputs([create_complete_output(1)]);
+        let job = staging.poll_output_job(&chain, &mut collected).unwrap();
+        staging.end_epoch();
+        let mut result = job.run(chain.store()).unwrap().remove(0);
+        result.tag = None;
+        let change = staging.finish_input(result, &mut chain, &mut collected, true);
+        assert_eq!(change, Change::None);
+        assert!(!chain.store().contains_version(create_version(1)));
     }
 
     #[test]

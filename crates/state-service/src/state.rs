@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
 use kiroa_storage::{BlockRecord, CommittedHeader, Recovered, Storage, StorageError};
 use kiroa_trie::Store;
-use kiroa_types::{Header, SessionId, StateVersion};
+use kiroa_types::{Header, SessionId, StateVersion, SubtreeRoot};
 
 use crate::{
     attempts::Attempts,
@@ -148,11 +148,15 @@ impl LoadedState {
         self.collected.insert_output(output);
     }
 
-    /// Records the committed `headers` that a leader sent.
-    pub(crate) fn insert_headers(&mut self, headers: &[Header]) -> Result {
-        headers
-            .iter()
-            .try_for_each(|&header| self.chain.insert_header(header, None))
+    /// Records the committed `headers` that a leader sent, with the partition's `roots` at them.
+    pub(crate) fn insert_headers(
+        &mut self,
+        headers: &[Header],
+        roots: &[Option<SubtreeRoot>],
+    ) -> Result {
+        (headers.iter().enumerate()).try_for_each(|(index, &header)| {
+            (self.chain).insert_header(header, roots.get(index).copied().flatten())
+        })
     }
 
     /// Takes over a peer's valid `records`, which continue `base`, and its `headers`. Returns
@@ -163,23 +167,25 @@ impl LoadedState {
         records: Vec<BlockRecord>,
         headers: &[CommittedHeader],
     ) -> Result<bool> {
-        let (header_height, has_records) = (
-            self.chain.headers().last_known_height(),
-            !records.is_empty(),
-        );
+        let header_height = self.chain.get_header_height();
         for entry in headers {
             self.chain
                 .insert_header(entry.header, Some(entry.subtree_root))?;
         }
         self.chain.adopt_version(base);
-        self.fetched.push_records(records);
-        Ok(has_records || self.chain.headers().last_known_height() > header_height)
+        self.chain.confirm_versions(0, &[]);
+        let has_records = !records.is_empty() && !self.chain.is_unconfirmed(base);
+        if has_records {
+            self.fetched.push_records(records);
+        }
+        Ok(has_records || self.chain.get_header_height() > header_height)
     }
 
     /// Drops all that the previous epoch has not logged yet.
     pub(crate) fn end_epoch(&mut self) {
         self.collected.retain_outputs(|_| false);
         self.fetched.clear_records();
+        self.staging.end_epoch();
         self.chain.end_epoch();
     }
 
@@ -331,6 +337,8 @@ impl LoadedState {
         pending_bytes: u64,
     ) -> Result<Option<StateVersion>> {
         self.check_leader(epochs);
+        let confirmed_height = epochs.get_confirmed_height(self.log.aligned_epoch());
+        (self.chain).confirm_versions(confirmed_height, epochs.adopted_builds());
         while let Some(header) = self.chain.commit_next()? {
             self.log.push_header(deadlines.now(), header);
             self.maintenance.record_commit(&self.chain);

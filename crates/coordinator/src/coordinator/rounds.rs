@@ -38,6 +38,8 @@ impl Coordinator {
             (self.led_epoch).map(|_| self.pipeline.publish_live_attempts(height).clone());
         for replica in self.replicas.iter() {
             let watermark = replica.status().map_or(0, get_watermark);
+            let (history, partition) = (self.commits.history(), replica.get_partition());
+            let headers = history.list_headers_after(watermark);
             let phase = match self.election.get_demand(&self.replicas, replica) {
                 Demand::Probe => Phase::Probe {
                     committed_height: height,
@@ -51,7 +53,9 @@ impl Coordinator {
                     token_holders,
                 } => Phase::Lead(Leadership {
                     start,
-                    headers: self.commits.history().list_headers_after(watermark),
+                    best_log_epoch: self.election.get_best_log_epoch(partition),
+                    committed_roots: history.list_roots(partition, &headers),
+                    headers,
                     admitted_incarnation,
                     token_holders,
                     adopted_builds: self

@@ -17,7 +17,7 @@ use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
 
 use self::{
     lease::Lease,
-    prefix::{list_adopted_builds, select_prefix},
+    prefix::{find_committed_roots, list_adopted_builds, list_best_log_epochs, select_prefix},
     token_holders::TokenHolders,
 };
 use crate::{
@@ -86,6 +86,8 @@ pub(crate) struct Election {
     admitted: BTreeMap<NodeId, (u64, u64)>,
     /// The replicas whose logs elections leave out, because peers could not fetch their end.
     excluded: BTreeSet<NodeId>,
+    /// The `log_epoch` of each partition's best log in the election of `epoch`.
+    best_log_epochs: Vec<u64>,
     token_holders: TokenHolders,
     adoption_backoff: Backoff,
     election_count: u64,
@@ -108,6 +110,7 @@ impl Election {
             lease: Lease::new(incarnation),
             admitted: BTreeMap::new(),
             excluded: BTreeSet::new(),
+            best_log_epochs: Vec::new(),
             token_holders: TokenHolders::default(),
             adoption_backoff: Backoff::new(incarnation),
             election_count: 0,
@@ -128,6 +131,16 @@ impl Election {
 
     pub(crate) fn is_standby(&self) -> bool {
         matches!(self.role, Role::Standby)
+    }
+
+    /// Returns whether the highest epoch seen is this coordinator's.
+    pub(crate) fn is_epoch_owner(&self) -> bool {
+        get_epoch_owner(self.epoch) == NodeId::Coordinator(self.id)
+    }
+
+    /// Returns [`kiroa_protocol::Leadership::best_log_epoch`]. This coordinator must lead.
+    pub(crate) fn get_best_log_epoch(&self, partition: u16) -> u64 {
+        self.best_log_epochs[usize::from(partition)]
     }
 
     /// Returns whether this coordinator won `epoch`.
@@ -179,7 +192,11 @@ impl Election {
     ) -> Vec<AdoptedBuild> {
         match (&self.role, replica) {
             (Role::Adopting { prefix, .. }, NodeId::State { partition, .. }) => {
-                list_adopted_builds(prefix.iter(), replicas.get_partition(partition))
+                list_adopted_builds(
+                    prefix.iter(),
+                    replicas.get_partition(partition),
+                    self.get_best_log_epoch(partition),
+                )
             }
             _ => Vec::new(),
         }
@@ -299,8 +316,7 @@ impl Election {
         let position = (self.epoch, context.commits.history().committed_height());
         let is_due = (self.lease).is_takeover_due(now, context.lag, position, is_silent)
             || is_replacement_due
-            || (get_epoch_owner(self.epoch) == NodeId::Coordinator(self.id)
-                && !self.has_rival_process);
+            || (self.is_epoch_owner() && !self.has_rival_process);
         let has_quorum = |partition| {
             replicas.has_quorum(partition, |replica: &Replica| {
                 replica.get_recent_status(now)
@@ -387,8 +403,17 @@ impl Election {
                     .collect()
             })
             .collect();
-        match select_prefix(context.commits.history().committed(), &quorums) {
-            Ok(prefix) => self.start_adoption(context, prefix),
+        let committed = context.commits.history().committed();
+        let selection = select_prefix(committed, &quorums)
+            .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));
+        match selection {
+            Ok((prefix, roots)) => {
+                if let Some(roots) = roots {
+                    context.commits.set_partition_roots(roots);
+                }
+                self.best_log_epochs = list_best_log_epochs(&quorums);
+                self.start_adoption(context, prefix)
+            }
             Err(refusal) => self.wait_for_promises(Some(quorum_since), Some(refusal)),
         }
     }

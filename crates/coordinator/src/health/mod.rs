@@ -353,6 +353,15 @@ impl Health {
     /// suspicion, the most common build (one block's output comes from one build), and paths to
     /// each other.
     pub(crate) fn select_shards(&self, height: u64) -> Selection {
+        self.select_shards_for_build(height, None)
+    }
+
+    /// As [`Self::select_shards`], with `preferred_build` if one of the best shards has it.
+    pub(crate) fn select_shards_for_build(
+        &self,
+        height: u64,
+        preferred_build: Option<BuildId>,
+    ) -> Selection {
         let rules_version = self.build.rules.get_version(height);
         let mut candidates: Vec<_> = (self.shards.iter())
             .filter(|(_, shard)| !shard.is_unreachable && !shard.is_removed)
@@ -377,8 +386,13 @@ impl Health {
         for (_, build, _) in &candidates {
             counts.entry(build.id).or_insert((0, build)).0 += 1;
         }
-        let most_common =
-            (counts.into_values()).max_by_key(|(count, build)| (*count, build.id == self.build.id));
+        let most_common = (counts.into_values()).max_by_key(|(count, build)| {
+            (
+                Some(build.id) == preferred_build,
+                *count,
+                build.id == self.build.id,
+            )
+        });
         let build = most_common.map_or(&self.build, |(_, build)| build);
         candidates.retain(|(_, other, _)| other.id == build.id);
         // A shard that was added gets work once the others have loaded the new membership.

@@ -11,7 +11,7 @@ use kiroa_protocol::{
     LiveAttempts, Message, Metrics, Outbox, SERIAL_SLICE, SliceFailure, Stage, Tag, Timestamp,
     api::{ApiError, RunSource},
 };
-use kiroa_types::{AttemptId, Hash, NodeId, SessionId};
+use kiroa_types::{AttemptId, BuildId, Hash, NodeId, SessionId};
 
 use super::{
     attempt::Attempt,
@@ -61,6 +61,10 @@ pub(super) struct Attempts {
     /// The last attempt of each session that awaits another. It shows where the runs are.
     retired: BTreeMap<SessionId, Attempt>,
     chains: BTreeMap<u64, Chain>,
+    /// The build of all attempts so far at each uncommitted height.
+    builds: BTreeMap<u64, BuildId>,
+    /// Whether a session waits because no usable shard has the build of its height.
+    is_build_lost: bool,
     /// The start of each running planning job.
     planning_jobs: BTreeMap<(u64, u64), Timestamp>,
     /// The attempts whose assignment has changed since it was sent.
@@ -96,6 +100,25 @@ impl Attempts {
 
     pub(super) fn get_retired(&self, session: &SessionId) -> Option<&Attempt> {
         self.retired.get(session)
+    }
+
+    pub(super) fn get_build(&self, height: u64) -> Option<BuildId> {
+        self.builds.get(&height).copied()
+    }
+
+    pub(super) fn is_build_lost(&self) -> bool {
+        self.is_build_lost
+    }
+
+    /// Binds `height` to `build` for the rest of the epoch, or returns false if it has another.
+    ///
+    /// Builds may differ in their results, and a replica may hold the output of any earlier attempt.
+    /// With one build, each version has one outcome in the epoch, whichever copy or attempt a read,
+    /// a chain or a commit uses (P1). Only a new epoch makes the replicas confirm or drop their copies.
+    pub(super) fn bind_build(&mut self, height: u64, build: BuildId) -> bool {
+        let is_bound = *self.builds.entry(height).or_insert(build) == build;
+        self.is_build_lost |= !is_bound;
+        is_bound
     }
 
     /// Returns the attempt of `session` in order to change its hosts.
@@ -250,6 +273,7 @@ impl Attempts {
                 ..*self.live.get(&session.id())?.live()
             })
         });
+        self.builds = self.builds.split_off(&(committed_height + 1));
         // Shards only answer attempts that this fence has seen, so nothing useful was early.
         self.fence.install_live_attempts(LiveAttempts {
             epoch: self.epoch,

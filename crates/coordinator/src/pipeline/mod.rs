@@ -113,12 +113,14 @@ impl Pipeline {
         self.is_eviction_requested = true;
     }
 
-    /// Returns whether the lowest final block must be dropped, which only a new epoch can do.
+    /// Returns whether the lowest final block must be dropped, or a height needs another build.
+    /// Only a new epoch can do either; see [`Attempts::bind_build`].
     ///
     /// A replica may have logged any final block, and an election ranks logs by epoch and height.
     /// So one epoch must never have two final blocks at one height (P3).
     pub(crate) fn needs_new_epoch(&self) -> bool {
         self.is_eviction_requested
+            || self.attempts.is_build_lost()
             || (self.sessions.iter_final().next()).is_some_and(Session::is_invalid)
     }
 

@@ -100,8 +100,8 @@ fn start_attempt(
     context: &mut PipelineContext<'_>,
 ) -> Result<(), ApiError> {
     let (id, block, health) = (session.id(), session.block(), &*context.health);
-    let selection = health.select_shards(id.height);
-    if selection.shards.is_empty() {
+    let selection = health.select_shards_for_build(id.height, attempts.get_build(id.height));
+    if selection.shards.is_empty() || !attempts.bind_build(id.height, selection.build) {
         return Err(ApiError::NoUsableShard);
     }
     let (mut assignment, unsupplied) =

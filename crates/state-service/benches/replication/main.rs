@@ -172,6 +172,8 @@ impl Coordinator {
                 sequence: self.live_attempts.revision,
             };
             let phase = Phase::Lead(Leadership {
+                best_log_epoch: 0,
+                committed_roots: Vec::new(),
                 start: self.headers[0].version,
                 headers: self.headers[self.headers.len().saturating_sub(RECENT_HEADER_COUNT)..]
                     .to_vec(),

@@ -40,6 +40,9 @@ pub(super) enum Request {
         held_versions: Vec<StateVersion>,
         /// The sender has all committed headers up to this height.
         header_height: u64,
+        /// The sender's promise. Only a peer with the same one serves uncommitted records, because
+        /// their outcomes may differ between epochs.
+        epoch: u64,
     },
     Piece(TransferRequest),
 }

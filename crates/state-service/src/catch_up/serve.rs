@@ -18,6 +18,11 @@ pub(super) struct DurableChain {
     /// Consecutive headers that end at the watermark. The last ones may not be in `storage` yet.
     recent_headers: Vec<CommittedHeader>,
     uncommitted: Vec<StateVersion>,
+    /// The replica's promise.
+    epoch: u64,
+    watermark_height: u64,
+    /// The records up to this height have the outcomes of `epoch`.
+    confirmed_height: u64,
 }
 
 impl From<StorageError> for Refusal {
@@ -28,7 +33,7 @@ impl From<StorageError> for Refusal {
 }
 
 impl DurableChain {
-    pub(super) fn new(chain: &Chain, storage: &Arc<Storage>) -> Self {
+    pub(super) fn new(chain: &Chain, storage: &Arc<Storage>, epoch: u64) -> Self {
         Self {
             storage: storage.clone(),
             store: chain.store().clone(),
@@ -37,6 +42,9 @@ impl DurableChain {
                 .iter_logged()
                 .filter(|&version| chain.is_durable(version))
                 .collect(),
+            epoch,
+            watermark_height: chain.get_watermark().height,
+            confirmed_height: (chain.find_unconfirmed()).map_or(u64::MAX, |it| it.height - 1),
         }
     }
 
@@ -78,11 +86,13 @@ impl DurableChain {
     fn read_range(
         &self,
         base: StateVersion,
-        target: StateVersion,
+        last_height: u64,
         header_height: u64,
         max_bytes: usize,
     ) -> Result<RecordRange, Refusal> {
-        let record_count = (target.height - base.height).min(MAX_REPLY_RECORDS as u64);
+        let record_count = last_height
+            .saturating_sub(base.height)
+            .min(MAX_REPLY_RECORDS as u64);
         let heights = base.height + 1..base.height + 1 + record_count;
         let records = self.storage.read_blocks(heights.clone(), max_bytes)?;
         if records.is_empty() && record_count > 0 {
@@ -94,10 +104,6 @@ impl DurableChain {
             );
         }
         let last = records.last().map_or(base, |record| record.version);
-        // A new epoch may have replaced the uncommitted records since the request arrived.
-        if !self.contains_version(last)? {
-            return Err(Refusal::TargetMissing);
-        }
         let max_header_height = header_height.saturating_add(MAX_REPLY_HEADERS as u64);
         Ok(RecordRange {
             base,
@@ -119,9 +125,14 @@ impl DurableChain {
             Request::Records {
                 held_versions,
                 header_height,
+                epoch,
             } => {
                 let base = self.find_common_version(target, &held_versions)?;
-                Reply::Records(self.read_range(base, target, header_height, max_bytes)?)
+                let last_height = target.height.min(match epoch == self.epoch {
+                    true => self.confirmed_height,
+                    false => self.watermark_height,
+                });
+                Reply::Records(self.read_range(base, last_height, header_height, max_bytes)?)
             }
             Request::Piece(request) => Reply::Piece(self.storage.serve(&self.store, &request)?),
         })

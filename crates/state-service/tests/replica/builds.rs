@@ -1,11 +1,11 @@
 //! The builds that a version is attributed to, and the copies of backup slices.
 
-use kiroa_protocol::{Body, JobClass, VotingStatus};
+use kiroa_protocol::{Body, JobClass, Phase, VotingStatus};
 use kiroa_types::{BuildId, NodeId, UpdateListBuilder};
 
 use crate::{
     cluster::Cluster,
-    leader::{Attempt, create_epoch, create_key},
+    leader::{Attempt, create_epoch, create_key, list_keys},
 };
 
 /// Returns whether the first version is durable, and its builds.
@@ -171,4 +171,129 @@ fn p3_admitted_replica_votes_only_after_its_disk_proves_the_commit() {
     cluster.assert_current(0);
     cluster.restart_node(0);
     assert_eq!(cluster.get_metric(0, "committed_height"), 1);
+}
+
+/// Returns a cluster in which only replica `index` logged block 1 in epoch 2, from a build with
+/// another output if `is_different`. The others logged it in epoch 4, without that replica.
+fn log_with_two_builds(index: usize, is_different: bool) -> (Cluster, Attempt) {
+    let mut cluster = Cluster::create_voting(3);
+    let mut first = cluster.announce_next_block();
+    if is_different {
+        alter_output(&mut first);
+    }
+    cluster.send_output(index, &first);
+    assert_eq!(cluster.probe_versions(index), [(first.version, true)]);
+    cluster.nodes[index].is_isolated = true;
+    cluster.start_epoch(create_epoch(4), cluster.leader.get_committed());
+    let second = execute_with_build(&mut cluster, 2, true);
+    (cluster, second)
+}
+
+#[test]
+fn p1_copy_from_an_earlier_epoch_is_committed_and_read_only_with_the_committed_outcome() {
+    for case in 0..16 {
+        let [is_different, is_sending_roots, is_restarted, is_start] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let (mut cluster, attempt) = log_with_two_builds(0, is_different);
+        cluster.leader.is_sending_roots = is_sending_roots;
+        cluster.commit_block(&attempt);
+        if is_start {
+            cluster.leader.best_log_epoch = create_epoch(4);
+            cluster.start_epoch(create_epoch(6), attempt.version);
+        }
+        cluster.nodes[0].is_isolated = false;
+        if is_restarted {
+            cluster.restart_node(0);
+        }
+        cluster.peer_filter = Box::new(|_, message| *message = None);
+        let reader = cluster.announce_next_block();
+        cluster.send_read(0, &reader, 0, &list_keys());
+        let is_confirmed = is_sending_roots && !is_different;
+        assert_eq!(
+            cluster.get_metric(0, "committed_height"),
+            u64::from(is_confirmed)
+        );
+        cluster.peer_filter = Box::new(|_, _| ());
+        cluster.run_heartbeats(2000);
+        if !is_restarted {
+            cluster.assert_read_answered(0, &reader);
+        }
+        cluster.assert_current(0);
+        cluster.restart_node(0);
+        cluster.publish_live_attempts();
+        cluster.assert_current(0);
+    }
+}
+
+#[test]
+fn p1_adoption_replaces_the_copy_of_an_older_log() {
+    let (mut cluster, attempt) = log_with_two_builds(0, true);
+    let outcome = cluster.probe_status(1).versions[0].outcome;
+    cluster.nodes[0].is_isolated = false;
+    cluster.leader.best_log_epoch = create_epoch(4);
+    cluster.leader.adopted_builds = vec![kiroa_protocol::AdoptedBuild {
+        version: attempt.version,
+        build: BuildId(2),
+        outcome,
+    }];
+    cluster.start_epoch(create_epoch(6), attempt.version);
+    cluster.run_heartbeats(500);
+    cluster.restart_node(0);
+    let status = cluster.probe_status(0);
+    assert_eq!(status.log_epoch, create_epoch(6));
+    assert_eq!(status.versions[0].outcome, outcome);
+}
+
+#[test]
+fn p1_peer_serves_no_record_that_it_has_not_confirmed_in_the_requests_epoch() {
+    for has_promised in [false, true] {
+        let (mut cluster, attempt) = log_with_two_builds(1, true);
+        let outcome = cluster.probe_status(2).versions[0].outcome;
+        cluster.nodes[0].disk = Cluster::create_voting(1).nodes[0].disk.copy_contents();
+        cluster.restart_node(0);
+        cluster.nodes[1].is_isolated = false;
+        let (leader, epoch) = (cluster.leader.get_node(), create_epoch(6));
+        if has_promised {
+            cluster.send_phase(leader, 1, Phase::Elect { epoch });
+        }
+        cluster.leader.live_attempts.epoch = epoch;
+        (cluster.leader.start, cluster.leader.best_log_epoch) = (attempt.version, create_epoch(4));
+        for index in [2, 0] {
+            let phase = Phase::Lead(cluster.create_leadership(index));
+            cluster.send_phase(leader, index, phase);
+        }
+        assert_eq!(cluster.probe_status(0).versions[0].outcome, outcome);
+    }
+}
+
+#[test]
+fn p1_root_or_receipts_that_differ_from_the_commit_of_the_same_epoch_stop_the_node() {
+    for is_root_different in [false, true] {
+        let mut cluster = Cluster::create_voting(1);
+        cluster.leader.is_sending_roots = true;
+        let mut attempt = cluster.announce_next_block();
+        match is_root_different {
+            true => alter_output(&mut attempt),
+            false => attempt.contributions[0].receipts[0].1 = vec![9].into(),
+        }
+        cluster.send_output(0, &attempt);
+        cluster.commit_block(&attempt);
+        cluster.assert_stopped(0, "results disagree");
+        assert_eq!(cluster.get_metric(0, "committed_height"), 0);
+    }
+}
+
+#[test]
+fn p1_replica_whose_base_has_another_root_than_the_leaders_never_votes() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.leader.is_sending_roots = true;
+    let base = cluster.leader.get_committed();
+    cluster.leader.counters.get_mut(&base).unwrap()[0] += 1;
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.restart_node(0);
+    cluster.start_epoch(create_epoch(2), base);
+    cluster.release_jobs(0);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    cluster.publish_live_attempts();
+    cluster.assert_stopped(0, "results disagree");
 }

@@ -75,7 +75,10 @@ impl Attempt {
 pub(crate) struct Leader {
     pub(crate) live_attempts: LiveAttempts,
     pub(crate) start: StateVersion,
+    pub(crate) best_log_epoch: u64,
     pub(crate) headers: Vec<Header>,
+    /// Whether heartbeats have the model's root at each header.
+    pub(crate) is_sending_roots: bool,
     /// The build of new attempts.
     pub(crate) build: BuildId,
     pub(crate) token_holders: Vec<u16>,
@@ -91,7 +94,9 @@ impl Leader {
         Self {
             live_attempts: LiveAttempts::default(),
             start: base.version,
+            best_log_epoch: 0,
             headers: vec![base],
+            is_sending_roots: false,
             build: BuildId(1),
             is_admitting: true,
             adopted_builds: Vec::new(),
@@ -216,9 +221,15 @@ impl Cluster {
         let leader = &mut self.leader;
         leader.live_attempts.revision += 1;
         leader.live_attempts.committed_height = leader.get_committed().height;
+        let headers = leader.headers[leader.headers.len().saturating_sub(8)..].to_vec();
+        let compute_root = |header: &Header| {
+            (leader.is_sending_roots).then(|| leader.compute_root(header.version))
+        };
         Leadership {
             start: leader.start,
-            headers: leader.headers[leader.headers.len().saturating_sub(8)..].to_vec(),
+            best_log_epoch: leader.best_log_epoch,
+            committed_roots: headers.iter().map(compute_root).collect(),
+            headers,
             admitted_incarnation: leader.is_admitting.then_some(self.nodes[index].incarnation),
             is_status_requested: false,
             are_receipts_requested: false,
