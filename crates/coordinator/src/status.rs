@@ -16,7 +16,11 @@ pub(crate) fn find_partition_problem(
 ) -> Option<ApiError> {
     let is_available = |partition: &[Replica]| match active_epoch {
         Some(epoch) => replicas.has_majority(partition, |replica| replica.is_usable(now, epoch)),
-        None => replicas.has_quorum(partition, |replica| replica.get_recent_status(now)),
+        None => replicas.has_quorum(partition, |replica| {
+            replica
+                .get_recent_status(now)
+                .filter(|status| !status.is_log_stalled)
+        }),
     };
     // A status from before the last commit may be behind only because it is old.
     let get_stale_height = |replica: &Replica| {
@@ -54,6 +58,9 @@ pub(crate) fn find_partition_problem(
 fn describe_replica(now: Timestamp, replica: &Replica) -> String {
     let state = match summarize_replica(now, replica).standing {
         None => "does not answer",
+        _ if replica.status().is_some_and(|it| it.is_log_stalled) => {
+            "has a log write that does not finish"
+        }
         Some(VotingStatus::Loading) => "is loading",
         Some(VotingStatus::Empty) => "has no state",
         Some(VotingStatus::Unverified) => "has restarted and is not verified",

@@ -47,6 +47,7 @@ pub(crate) fn create_report(builds: &[u64]) -> VersionReport {
 pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
     ReplicaStatus {
         damage: None,
+        is_log_stalled: false,
         heartbeat: HeartbeatId::default(),
         incarnation: 1,
         sequence: 1,

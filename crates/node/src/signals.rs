@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::driver::Driver;
 
 /// A state node ends this long after a signal at the latest, even if its disk hangs.
-pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Delays SIGTERM and SIGINT until `replica` has stopped. Needs a current tokio runtime.
 pub(crate) fn stop_on_signal(replica: Arc<Driver<Replica>>) -> io::Result<()> {

@@ -235,6 +235,9 @@ pub struct Leadership {
     /// Indexes of replicas in the partition. A voting replica that stops asks exactly these for a
     /// shutdown token. An admitted one votes only after each has erased any token that it holds.
     pub token_holders: Vec<u16>,
+    /// Whether the partition has too few voters for `token_holders` to be named. A voter that is
+    /// asked to stop then waits for a later heartbeat.
+    pub are_holders_pending: bool,
     /// Whether the replica must answer at once. Otherwise it answers when it has progress to report.
     pub is_status_requested: bool,
     /// Whether each status that echoes this heartbeat has the receipts of every hashed version.
@@ -311,6 +314,8 @@ pub struct ReplicaStatus {
     pub missing_slices: Vec<(u64, Vec<u16>)>,
     /// Damage in the replica's files that is not repaired yet.
     pub damage: Option<String>,
+    /// Whether a log write has been running for over a second.
+    pub is_log_stalled: bool,
     /// Indexes of the replicas whose shutdown token this one holds.
     pub held_tokens: Vec<u16>,
 }

@@ -110,6 +110,13 @@ impl Epochs {
         }
     }
 
+    /// Makes the replica wait for a further heartbeat that admits it.
+    pub(crate) fn forget_admission(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.admission_height = None;
+        }
+    }
+
     pub(crate) fn forget_leader(&mut self) {
         self.leader = None;
     }

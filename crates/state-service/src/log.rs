@@ -11,6 +11,9 @@ use crate::{
     attempts::Attempts, chain::Chain, deadlines::Deadlines, epochs::Epochs, output::BlockOutput,
 };
 
+/// An append that has run for this long is reported as stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
 pub(crate) struct Log {
     /// The epoch with which the log is aligned, the batch in flight included.
     aligned_epoch: u64,
@@ -26,6 +29,8 @@ pub(crate) struct Log {
 
 #[derive(Default)]
 struct InFlightBatch {
+    /// `None` for a replay, which may take any time.
+    started_at: Option<Timestamp>,
     promised_epoch: Option<u64>,
     first_header_height: Option<u64>,
     /// The versions whose block or whose further build is in the batch.
@@ -79,6 +84,11 @@ impl Log {
 
     pub(crate) fn is_appending(&self) -> bool {
         self.in_flight.is_some()
+    }
+
+    pub(crate) fn is_stalled(&self, now: Timestamp) -> bool {
+        let started_at = self.in_flight.as_ref().and_then(|batch| batch.started_at);
+        started_at.is_some_and(|time| now >= time + STALL_TIMEOUT)
     }
 
     /// Queues the header of the new watermark.
@@ -176,6 +186,7 @@ impl Log {
         }
         let promised_epoch = Some(batch.epoch);
         self.in_flight = Some(InFlightBatch {
+            started_at: Some(deadlines.now()),
             promised_epoch,
             first_header_height: self.get_first_unlogged_height(),
             versions,

@@ -100,9 +100,9 @@ impl Replica {
                 &options,
             ),
             restart: Restart::new(
-                disk.identity.partition,
+                &disk.identity,
+                &topology,
                 incarnation,
-                topology.majority(),
                 options.is_disk_trusted,
             ),
             coordinators: Coordinators::default(),
@@ -171,7 +171,7 @@ impl Replica {
     ) {
         match request {
             ReplicaRequest::Stop => {
-                if !self.restart.begin_stop(now, id, self.get_voting_epoch()) {
+                if !self.restart.begin_stop(now, id) {
                     outbox.send_response(id, Err(ReadRefusal::Overloaded));
                 }
                 self.request_pass();
@@ -273,6 +273,7 @@ impl Replica {
             (self.promisees).record_promise(epoch, heartbeat.id.incarnation, durable_promise);
         }
         self.raise_promise(now, epoch)?;
+        self.restart.record_election(epoch);
         self.lease.record_heartbeat(
             leadership
                 .as_ref()
@@ -313,7 +314,13 @@ impl Replica {
         (self.epochs).set_adoption(leadership.adopted_builds, leadership.best_log_epoch);
         let mut holders = leadership.token_holders;
         holders.retain(|&holder| holder < self.topology.replica_count);
-        self.restart.set_holders(self.epochs.promise(), holders);
+        holders.sort_unstable();
+        holders.dedup();
+        (self.restart).set_holders(
+            self.epochs.promise(),
+            holders,
+            leadership.are_holders_pending,
+        );
         self.intake
             .install_live_attempts(now, leadership.live_attempts, &mut self.slot)
     }
@@ -359,17 +366,18 @@ impl Replica {
         let durable_promise = match loaded {
             Loaded::State(recovered, headers) => {
                 let epoch = recovered.promised_epoch;
-                self.restart.record_load(Some(&recovered.shutdown_tokens));
+                self.restart
+                    .record_load(epoch, Some(&recovered.shutdown_tokens));
                 self.catch_up.start_loaded(recovered.has_replacement);
                 self.coordinators.forget_stagings();
                 // The state must not vote before it is compared with the roots of a heartbeat.
-                self.epochs.forget_leader();
+                self.epochs.forget_admission();
                 self.slot.install_state(*recovered, headers);
                 epoch
             }
             Loaded::Empty(receiver) => {
                 let epoch = receiver.get_promised_epoch();
-                self.restart.record_load(None);
+                self.restart.record_load(epoch, None);
                 self.catch_up.start_empty(receiver);
                 self.slot.mark_empty();
                 epoch
@@ -387,9 +395,9 @@ impl Replica {
     /// Starts all work whose preconditions hold, the most urgent first.
     fn advance(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) -> Result {
         let deadlines = &mut Deadlines::new(now);
+        let storage = self.slot.get_loaded().map(LoadedState::storage);
+        (self.restart).advance_stop(deadlines, self.get_voting_epoch(), storage);
         if self.restart.is_stopping() {
-            self.restart
-                .advance_stop(deadlines, self.slot.get_loaded().map(LoadedState::storage));
             self.next_pass_at = deadlines.get_earliest();
             return Ok(());
         }

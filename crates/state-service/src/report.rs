@@ -1,6 +1,6 @@
 //! The content of the replica's statuses.
 
-use kiroa_protocol::{ReplicaGenerations, ReplicaStatus, VotingStatus};
+use kiroa_protocol::{ReplicaGenerations, ReplicaStatus, Timestamp, VotingStatus};
 use kiroa_types::SubtreeRoot;
 
 use crate::{
@@ -35,7 +35,7 @@ impl StatusSources<'_> {
     }
 
     /// Returns a status without the fields that depend on its recipient.
-    pub(crate) fn create_status(&self) -> ReplicaStatus {
+    pub(crate) fn create_status(&self, now: Timestamp) -> ReplicaStatus {
         let (state, log_epoch) = (self.slot.get_loaded(), self.get_log_epoch());
         ReplicaStatus {
             heartbeat: Default::default(),
@@ -53,6 +53,7 @@ impl StatusSources<'_> {
             versions: Vec::new(),
             missing_slices: self.intake.list_missing_slices(state),
             damage: state.and_then(LoadedState::get_damage).cloned(),
+            is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
             held_tokens: self.restart.list_held_tokens(),
         }
     }

@@ -1,15 +1,18 @@
 //! What lets a replica vote without an admission: a confirmed clean stop, or the operator's trust.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc, time::Duration};
 
 use kiroa_protocol::{RequestId, ShutdownMessage, ShutdownStep, Timestamp};
-use kiroa_storage::{ShutdownToken, Storage, StorageError};
-use kiroa_types::NodeId;
+use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
+use kiroa_types::{NodeId, Topology};
 
 use crate::{
     deadlines::Deadlines,
     tokens::{HeldTokens, Redemption, TokenRequest},
 };
+
+/// A voter that is asked to stop waits at most this long for its holders and their tokens.
+const MAX_STOP_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) enum RestartAction {
     Send(NodeId, ShutdownMessage),
@@ -29,8 +32,26 @@ enum Origin {
     Peer,
 }
 
+/// The token holders in the last heartbeat of an epoch's leader.
+#[derive(Default)]
+struct Designation {
+    epoch: u64,
+    holders: Vec<u16>,
+    /// Whether a later heartbeat must show which holders a stop needs.
+    is_pending: bool,
+}
+
+/// A request to stop, while the replica still votes.
+struct PendingStop {
+    id: RequestId,
+    deadline: Timestamp,
+    request: Option<TokenRequest>,
+}
+
 pub(crate) struct Restart {
     partition: u16,
+    /// The indexes of the partition's other replicas.
+    peers: Vec<u16>,
     incarnation: u64,
     /// With this many holders, every quorum without this replica includes one.
     min_holder_count: usize,
@@ -38,26 +59,34 @@ pub(crate) struct Restart {
     is_trusted: bool,
     held: HeldTokens,
     redemption: Redemption,
-    /// The peers that the leader of this epoch named in its last heartbeat.
-    holders: (u64, Vec<u16>),
+    /// The promise on the disk with which the node started.
+    loaded_epoch: u64,
+    designation: Designation,
     is_stopping: bool,
-    request: Option<(RequestId, TokenRequest)>,
+    stop: Option<PendingStop>,
     actions: Vec<RestartAction>,
 }
 
 impl Restart {
-    pub(crate) fn new(partition: u16, incarnation: u64, majority: usize, is_trusted: bool) -> Self {
+    pub(crate) fn new(
+        identity: &Identity,
+        topology: &Topology,
+        incarnation: u64,
+        is_trusted: bool,
+    ) -> Self {
         Self {
-            partition,
+            partition: identity.partition,
+            peers: Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica)),
             incarnation,
-            min_holder_count: majority - 1,
+            min_holder_count: topology.majority() - 1,
             origin: Origin::NotLoaded,
             is_trusted,
             held: HeldTokens::new(incarnation),
             redemption: Redemption::default(),
-            holders: (0, Vec::new()),
+            loaded_epoch: 0,
+            designation: Designation::default(),
             is_stopping: false,
-            request: None,
+            stop: None,
             actions: Vec::new(),
         }
     }
@@ -84,10 +113,11 @@ impl Restart {
         self.held.list_peers()
     }
 
-    /// Records the result of a load: the tokens of a state, or `None` without one.
-    pub(crate) fn record_load(&mut self, tokens: Option<&[ShutdownToken]>) {
+    /// Records the result of a load: its promise, and the tokens of a state or `None` without one.
+    pub(crate) fn record_load(&mut self, epoch: u64, tokens: Option<&[ShutdownToken]>) {
         match (self.origin, tokens) {
             (Origin::NotLoaded, Some(tokens)) => {
+                self.loaded_epoch = epoch;
                 (self.origin, self.redemption) = (Origin::InitialDisk, Redemption::new(tokens))
             }
             _ => self.origin = Origin::Peer,
@@ -101,13 +131,24 @@ impl Restart {
         is_applicable
     }
 
-    pub(crate) fn set_holders(&mut self, epoch: u64, holders: Vec<u16>) {
-        self.holders = (epoch, holders);
+    pub(crate) fn set_holders(&mut self, epoch: u64, holders: Vec<u16>, is_pending: bool) {
+        self.designation = Designation {
+            epoch,
+            holders,
+            is_pending,
+        };
+    }
+
+    /// Records a heartbeat in which the owner of `epoch` names no holders yet.
+    pub(crate) fn record_election(&mut self, epoch: u64) {
+        if self.designation.epoch < epoch {
+            self.set_holders(epoch, Vec::new(), true);
+        }
     }
 
     fn get_holders(&self, epoch: u64) -> &[u16] {
-        if self.holders.0 == epoch {
-            &self.holders.1
+        if self.designation.epoch == epoch {
+            &self.designation.holders
         } else {
             &[]
         }
@@ -118,9 +159,12 @@ impl Restart {
         self.has_initial_disk() && (self.is_trusted || self.redemption.is_confirmed())
     }
 
-    /// Returns whether the leader of `epoch` knows of no token with which an old disk could vote.
+    /// Returns whether no old disk can vote by its tokens: the holders that the leader of `epoch`
+    /// names have answered, or too few peers have not for any disk to have only their tokens.
     pub(crate) fn are_tokens_erased(&self, epoch: u64) -> bool {
+        let silent_peers = (self.peers.iter()).filter(|&&it| !self.redemption.are_erased(&[it]));
         self.redemption.are_erased(self.get_holders(epoch))
+            || silent_peers.count() < self.min_holder_count
     }
 
     /// Handles `message` from replica `peer`. `voting_epoch` is the promise of a voting replica.
@@ -130,7 +174,8 @@ impl Restart {
         message: ShutdownMessage,
         voting_epoch: Option<u64>,
     ) {
-        match (message.step, &mut self.request) {
+        let request = self.stop.as_mut().and_then(|stop| stop.request.as_mut());
+        match (message.step, request) {
             (ShutdownStep::Request { .. } | ShutdownStep::Erase(_), _) => {
                 let answer = self.held.answer_peer(
                     peer,
@@ -140,7 +185,7 @@ impl Restart {
                 answer.inspect(|&answer| self.send_message(peer, answer));
             }
             _ if message.incarnation != self.incarnation => {}
-            (ShutdownStep::Issue(token), Some((_, request))) => request.record_token(peer, token),
+            (ShutdownStep::Issue(token), Some(request)) => request.record_token(peer, token),
             (ShutdownStep::Issue(_), None) => {}
             (ShutdownStep::Erased { was_held }, _) => self.redemption.record_answer(peer, was_held),
         }
@@ -161,55 +206,87 @@ impl Restart {
         });
     }
 
-    /// Asks the holders of the stored tokens to erase them, and those that the leader of
-    /// `unverified_epoch` names, which is the promise of a replica that does not vote.
+    /// Asks the holders of the stored tokens to erase them. If the leader of `unverified_epoch`,
+    /// which is the promise of a replica that does not vote, names any holder, asks every peer.
     pub(crate) fn erase_tokens(
         &mut self,
         deadlines: &mut Deadlines,
         unverified_epoch: Option<u64>,
     ) {
-        let holders = unverified_epoch.map_or(Vec::new(), |epoch| self.get_holders(epoch).to_vec());
-        let requests = self.redemption.poll_requests(deadlines, &holders);
+        let has_holders = unverified_epoch.is_some_and(|epoch| !self.get_holders(epoch).is_empty());
+        let peers = if has_holders { &self.peers[..] } else { &[] };
+        let requests = self.redemption.poll_requests(deadlines, peers);
         self.send_requests(requests);
     }
 
     /// Begins to stop, and returns false if that has begun before.
-    pub(crate) fn begin_stop(
-        &mut self,
-        now: Timestamp,
-        id: RequestId,
-        voting_epoch: Option<u64>,
-    ) -> bool {
-        if std::mem::replace(&mut self.is_stopping, true) {
+    pub(crate) fn begin_stop(&mut self, now: Timestamp, id: RequestId) -> bool {
+        if self.is_stopping || self.stop.is_some() {
             return false;
         }
-        let holders = voting_epoch.map(|epoch| self.get_holders(epoch));
-        let holders = holders
-            .filter(|holders| holders.len() >= self.min_holder_count)
-            .unwrap_or_default();
-        tracing::info!(token_holders = ?holders, "stopping");
-        self.request = Some((id, TokenRequest::new(now, self.holders.0, holders)));
+        self.stop = Some(PendingStop {
+            id,
+            deadline: now + MAX_STOP_DELAY,
+            request: None,
+        });
         true
     }
 
-    /// Collects the tokens, and writes them to `storage`.
+    /// Returns the holders that a voter must ask when it stops in `epoch`; `None` until they are known.
+    fn list_stop_holders(&self, epoch: u64) -> Option<Vec<u16>> {
+        let holders = match self.designation.epoch.cmp(&epoch) {
+            _ if self.peers.len() <= self.min_holder_count => Vec::new(),
+            Ordering::Equal if !self.designation.is_pending => self.designation.holders.clone(),
+            // The leader still names them, because this process has answered none of its heartbeats.
+            Ordering::Less if epoch == self.loaded_epoch && self.redemption.is_confirmed() => {
+                self.redemption.list_holders()
+            }
+            _ => return None,
+        };
+        Some(
+            Some(holders)
+                .filter(|it| it.len() >= self.min_holder_count)
+                .unwrap_or_default(),
+        )
+    }
+
+    /// Collects the tokens of a pending stop, then ends the vote and writes them to `storage`.
+    /// `voting_epoch` is the promise of a voting replica.
+    ///
+    /// The replica votes until it has them, because an election may need it before a leader can name
+    /// holders. Only the tokens of the holders that it knows last reach the disk (P3).
     pub(crate) fn advance_stop(
         &mut self,
         deadlines: &mut Deadlines,
+        voting_epoch: Option<u64>,
         storage: Option<&Arc<Storage>>,
     ) {
-        let Some((id, request)) = &mut self.request else {
+        let Some(mut stop) = self.stop.take() else {
             return;
         };
-        let Some(tokens) = request.poll_tokens(deadlines) else {
-            let requests = request.poll_requests(deadlines);
-            return self.send_requests(requests);
+        let epoch = voting_epoch.unwrap_or_default();
+        let holders = voting_epoch.map_or(Some(Vec::new()), |it| self.list_stop_holders(it));
+        stop.request = holders.map(|holders| {
+            (stop.request.take())
+                .filter(|request| request.is_addressed_to(epoch, &holders))
+                .unwrap_or_else(|| TokenRequest::new(deadlines.now(), epoch, &holders))
+        });
+        let tokens = (stop.request.as_ref())
+            .and_then(|request| request.poll_tokens(deadlines))
+            .or_else(|| deadlines.poll_deadline(stop.deadline).then(Vec::new));
+        let Some(tokens) = tokens else {
+            let requests = (stop.request.as_mut()).map(|it| it.poll_requests(deadlines));
+            self.send_requests(requests.unwrap_or_default());
+            self.stop = Some(stop);
+            return;
         };
+        self.is_stopping = true;
+        let holders = Vec::from_iter(tokens.iter().map(|(holder, _)| holder));
+        tracing::info!(token_holders = ?holders, "stopping");
         let storage = storage.filter(|_| !tokens.is_empty()).cloned();
         let write_tokens =
             move || storage.map_or(Ok(()), |storage| storage.write_shutdown_tokens(tokens));
         self.actions
-            .push(RestartAction::RecordStop(*id, Box::new(write_tokens)));
-        self.request = None;
+            .push(RestartAction::RecordStop(stop.id, Box::new(write_tokens)));
     }
 }

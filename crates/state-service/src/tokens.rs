@@ -110,6 +110,10 @@ impl Redemption {
         }
     }
 
+    pub(crate) fn list_holders(&self) -> Vec<u16> {
+        self.stored.keys().copied().collect()
+    }
+
     pub(crate) fn record_answer(&mut self, peer: u16, was_held: bool) {
         self.answers.entry(peer).or_insert(was_held);
     }
@@ -163,7 +167,7 @@ fn select_due_requests(
     requests
 }
 
-/// The collection of this replica's tokens, after it has stopped voting.
+/// The collection of this replica's tokens, just before it stops voting.
 pub(crate) struct TokenRequest {
     epoch: u64,
     tokens: BTreeMap<u16, Option<u128>>,
@@ -180,6 +184,11 @@ impl TokenRequest {
             retry_at: now,
             deadline: now + STOP_TIMEOUT,
         }
+    }
+
+    /// Returns whether the request asks the ascending `holders` in `epoch`.
+    pub(crate) fn is_addressed_to(&self, epoch: u64, holders: &[u16]) -> bool {
+        self.epoch == epoch && self.tokens.keys().eq(holders)
     }
 
     pub(crate) fn record_token(&mut self, holder: u16, token: u128) {

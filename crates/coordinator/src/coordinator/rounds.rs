@@ -51,6 +51,7 @@ impl Coordinator {
                     start,
                     admitted_incarnation,
                     token_holders,
+                    are_holders_pending,
                 } => Phase::Lead(Leadership {
                     start,
                     best_log_epoch: self.election.get_best_log_epoch(partition),
@@ -58,6 +59,7 @@ impl Coordinator {
                     headers,
                     admitted_incarnation,
                     token_holders,
+                    are_holders_pending,
                     adopted_builds: self
                         .election
                         .list_adopted_builds(&self.replicas, replica.node()),

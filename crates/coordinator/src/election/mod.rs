@@ -23,8 +23,8 @@ use self::{
 use crate::{
     commits::Commits,
     heartbeats::Heartbeats,
-    replicas::{Replica, Replicas, get_watermark, has_state, is_voter},
-    timeouts::{ANSWER_TIMEOUT, MAX_BACKOFF, RESPONSE_WINDOW},
+    replicas::{Replica, Replicas, get_watermark, has_state, holds_version, is_voter},
+    timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
 
 enum Role {
@@ -53,6 +53,7 @@ pub(crate) enum Demand {
         start: StateVersion,
         admitted_incarnation: Option<u64>,
         token_holders: Vec<u16>,
+        are_holders_pending: bool,
     },
 }
 
@@ -180,6 +181,7 @@ impl Election {
                     .filter(|it| is_voter(it) || replicas.are_revocations_stored(replica))
                     .map(|status| status.incarnation),
                 token_holders: self.token_holders.list_holders(replica.node()),
+                are_holders_pending: self.token_holders.are_pending(replica.node()),
             },
         }
     }
@@ -467,32 +469,55 @@ impl Election {
             self.adoption_backoff.reset();
             self.excluded.clear();
             context.heartbeats.schedule_round(now);
-        } else if self.is_adoption_stuck(now, replicas, now - since) {
+        } else if self.is_adoption_stuck(now, replicas, start, now - since) {
             self.step_down(context.commits.history().committed_height());
         }
         committed
     }
 
-    /// A slow adoption starts again if the set of available replicas has changed, or without the
-    /// logs that its replicas cannot fetch.
+    /// An adoption starts again at once if it has lost a replica that it needs. A slow one also does
+    /// if the set of available replicas has changed, or without the logs that its replicas cannot
+    /// fetch. Each new epoch cancels their fetches, so that delay doubles without a bound.
     ///
     /// A minority that alone holds the end of `start` may answer heartbeats and still not serve its
     /// peers. Those blocks cannot be committed, so the other replicas may elect without it: any
     /// voting majority is a quorum.
-    fn is_adoption_stuck(&mut self, now: Timestamp, replicas: &Replicas, age: Duration) -> bool {
+    fn is_adoption_stuck(
+        &mut self,
+        now: Timestamp,
+        replicas: &Replicas,
+        start: StateVersion,
+        age: Duration,
+    ) -> bool {
         let has_changed = |replica: &Replica| {
             let run = identify_run(replica).filter(|_| self.is_candidate_voter(now, replica));
             self.admitted.get(&replica.node()) != run.as_ref()
         };
-        if age >= LEADER_LEASE && replicas.iter().any(has_changed) {
+        let is_remaining = |replica: &Replica| self.is_admitted(replica) && !has_changed(replica);
+        let holds_start = |replica: &Replica| {
+            let partition = replica.get_partition();
+            replica.status().is_some_and(|status| {
+                holds_version(status, start)
+                    && status.log_epoch >= self.get_best_log_epoch(partition)
+            })
+        };
+        let can_adopt = |partition: &[Replica]| {
+            replicas.has_majority(partition, is_remaining)
+                && (partition.iter()).any(|it| is_remaining(it) && holds_start(it))
+        };
+        if age >= LEADER_LEASE && !replicas.iter_partitions().all(can_adopt) {
             return true;
         }
-        if age < (self.adoption_backoff).compute_delay(RESPONSE_WINDOW, 4 * MAX_BACKOFF) {
+        if age < (self.adoption_backoff).compute_delay(RESPONSE_WINDOW, Duration::MAX) {
             return false;
+        }
+        if replicas.iter().any(has_changed) {
+            self.adoption_backoff.advance();
+            return true;
         }
         let is_source = |replica: &Replica| {
             self.excluded.contains(&replica.node())
-                || replica.get_voting_status(self.epoch).is_some()
+                || (self.is_admitted(replica) && holds_start(replica))
         };
         let excluded = select_exclusions(replicas, is_source, |replica| self.is_admitted(replica));
         let is_stuck = excluded != self.excluded;

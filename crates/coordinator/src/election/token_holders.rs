@@ -18,6 +18,8 @@ struct Holders {
     sequence: u64,
     /// What earlier heartbeats named, while the replica may have stopped with one of them.
     earlier: BTreeSet<u16>,
+    /// Whether the partition has too few voters to show which holders the replica needs.
+    is_pending: bool,
 }
 
 impl Holders {
@@ -72,12 +74,14 @@ impl TokenHolders {
         sequence: u64,
     ) {
         for partition in replicas.iter_partitions() {
-            let voters = partition
-                .iter()
-                .filter(|replica| replica.is_usable(now, epoch));
-            let voter_count = voters.clone().count();
-            let is_degraded =
-                voter_count == replicas.topology().majority() && voter_count < partition.len();
+            let majority = replicas.topology().majority();
+            let mut voters = Vec::from_iter(partition.iter().filter(|it| it.is_usable(now, epoch)));
+            // A voter whose disk hangs answers heartbeats, but could promise no further epoch.
+            let can_write = |voter: &&Replica| voter.status().is_some_and(|it| !it.is_log_stalled);
+            if voters.iter().copied().filter(can_write).count() >= majority {
+                voters.retain(can_write);
+            }
+            let is_degraded = voters.len() == majority && majority < partition.len();
             for replica in partition {
                 let holders = self.0.entry(replica.node()).or_default();
                 if replica
@@ -86,9 +90,11 @@ impl TokenHolders {
                 {
                     holders.earlier.clear();
                 }
+                holders.is_pending = voters.len() < majority || !replica.is_usable(now, epoch);
                 let peers = if replica.is_usable(now, epoch) {
                     let peers = voters
-                        .clone()
+                        .iter()
+                        .copied()
                         .filter(|peer| is_degraded && peer.node() != replica.node());
                     peers.map(get_index).collect()
                 } else {
@@ -97,6 +103,11 @@ impl TokenHolders {
                 holders.designate_peers(peers, sequence);
             }
         }
+    }
+
+    /// Returns [`kiroa_protocol::Leadership::are_holders_pending`].
+    pub(super) fn are_pending(&self, replica: NodeId) -> bool {
+        self.0.get(&replica).is_none_or(|it| it.is_pending)
     }
 
     pub(super) fn list_holders(&self, replica: NodeId) -> Vec<u16> {
@@ -157,6 +168,23 @@ mod tests {
             record_status(&mut replicas, 0, 4, VotingStatus::Empty);
             assert_eq!(send_heartbeat(&mut holders, &replicas, 5), expected);
         }
+    }
+
+    #[test]
+    fn voter_with_a_stalled_log_is_no_holder_and_a_sole_voter_must_wait_for_one() {
+        let (mut holders, mut replicas) =
+            (TokenHolders::default(), create_replicas(Default::default()));
+        let status = ReplicaStatus {
+            sequence: 2,
+            is_log_stalled: true,
+            ..create_status(None)
+        };
+        replicas.record_status(name_replica(2), status, 1);
+        assert_eq!(send_heartbeat(&mut holders, &replicas, 1), [1]);
+        assert!(!holders.are_pending(name_replica(0)));
+        (1..3).for_each(|index| replicas.record_reachability(name_replica(index), false));
+        assert_eq!(send_heartbeat(&mut holders, &replicas, 2), []);
+        assert!(holders.are_pending(name_replica(0)));
     }
 
     #[test]

@@ -28,6 +28,8 @@ impl Scenario {
         scenario.base_height = random.choose_item(&[0, 0, 0, 0, 1, 5]);
         scenario.trust_probability = random.choose_item(&[0.0, 0.0, 0.0, 0.0, 0.3, 1.0]);
         scenario.are_builds_mixed = Random::new(seed, 83).draw_bool(0.25);
+        scenario.are_rules_mixed =
+            scenario.are_builds_mixed && Random::new(seed, 85).draw_bool(0.4);
         scenario.draw_overlap(&mut Random::new(seed, 61));
         scenario.draw_client_crashes(&mut Random::new(seed, 84));
         scenario

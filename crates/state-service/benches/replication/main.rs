@@ -172,6 +172,7 @@ impl Coordinator {
                 sequence: self.live_attempts.revision,
             };
             let phase = Phase::Lead(Leadership {
+                are_holders_pending: false,
                 best_log_epoch: 0,
                 committed_roots: Vec::new(),
                 start: self.headers[0].version,

@@ -203,6 +203,7 @@ fn alignment_keeps_records_above_start_that_the_epoch_committed() {
     let first = cluster.execute_block(base, 0, true);
     cluster.execute_block(first.version, 0, true);
     cluster.leader.commit_attempt(&first);
+    cluster.leader.is_sending_roots = true;
     cluster.start_epoch(create_epoch(3), base);
     cluster.assert_current(0);
     assert_eq!(cluster.probe_versions(0), []);

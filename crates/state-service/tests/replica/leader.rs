@@ -82,6 +82,7 @@ pub(crate) struct Leader {
     /// The build of new attempts.
     pub(crate) build: BuildId,
     pub(crate) token_holders: Vec<u16>,
+    pub(crate) are_holders_pending: bool,
     pub(crate) adopted_builds: Vec<kiroa_protocol::AdoptedBuild>,
     pub(crate) is_admitting: bool,
     pub(crate) heartbeat_sequence: u64,
@@ -101,6 +102,7 @@ impl Leader {
             is_admitting: true,
             adopted_builds: Vec::new(),
             token_holders: Vec::new(),
+            are_holders_pending: false,
             heartbeat_sequence: 0,
             counters: [(base.version, (0..KEY_COUNT).collect())].into(),
         }
@@ -234,6 +236,7 @@ impl Cluster {
             is_status_requested: false,
             are_receipts_requested: false,
             is_lease_withheld: false,
+            are_holders_pending: leader.are_holders_pending,
             adopted_builds: leader.adopted_builds.clone(),
             token_holders: leader
                 .token_holders

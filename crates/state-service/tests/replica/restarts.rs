@@ -1,10 +1,10 @@
 //! Clean stops, and the operator's trust.
 
-use kiroa_protocol::{ReadRefusal, VotingStatus};
+use kiroa_protocol::{JobClass, Phase, ReadRefusal, VotingStatus};
 use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
 use kiroa_storage::MemoryDisk;
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, leader::create_epoch};
 
 /// Returns a cluster whose replica 0 has stopped with a token of replica 1, and a copy of its disk.
 fn stop_first_replica() -> (Cluster, MemoryDisk) {
@@ -128,4 +128,111 @@ fn trust_applies_only_to_the_inspected_incarnation_and_to_its_own_disk() {
         );
         assert_eq!(cluster.get_voting_status(index), expected);
     }
+}
+
+fn request_stop(cluster: &mut Cluster, index: usize) {
+    let now = cluster.now;
+    (cluster.get_endpoint(index)).handle_request(now, 0, ReplicaRequest::Stop);
+    cluster.advance_time(0);
+}
+
+/// Asserts that replica 0 has stopped, and that it votes again without a leader.
+#[track_caller]
+fn assert_clean_stop(cluster: &mut Cluster) {
+    let response = cluster.nodes[0].responses.pop();
+    assert_eq!(response, Some(Ok(ReplicaResponse::Done)));
+    cluster.restart_node(0);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
+}
+
+#[test]
+fn stop_during_an_election_waits_for_the_holders_of_the_new_leader() {
+    for promised_indexes in [&[0, 1][..], &[1]] {
+        let mut cluster = Cluster::create_voting(3);
+        cluster.leader.token_holders = vec![0, 1];
+        cluster.commit_blocks(1);
+        let epoch = create_epoch(4);
+        for &index in promised_indexes {
+            cluster.send_phase(cluster.leader.get_node(), index, Phase::Elect { epoch });
+        }
+        request_stop(&mut cluster, 0);
+        cluster.advance_time(300);
+        cluster.start_epoch(epoch, cluster.leader.get_committed());
+        assert_clean_stop(&mut cluster);
+    }
+}
+
+#[test]
+fn sole_voter_waits_for_a_holder_but_no_longer_than_two_seconds() {
+    for has_holder in [false, true] {
+        let mut cluster = Cluster::create_voting(3);
+        cluster.leader.are_holders_pending = true;
+        cluster.publish_live_attempts();
+        request_stop(&mut cluster, 0);
+        cluster.run_heartbeats(1900);
+        assert_eq!(cluster.nodes[0].responses, []);
+        if has_holder {
+            (
+                cluster.leader.token_holders,
+                cluster.leader.are_holders_pending,
+            ) = (vec![1], false);
+            cluster.publish_live_attempts();
+            assert_clean_stop(&mut cluster);
+        } else {
+            cluster.advance_time(100);
+            assert_eq!(cluster.nodes[0].responses, [Ok(ReplicaResponse::Done)]);
+        }
+    }
+}
+
+#[test]
+fn clean_restart_can_be_repeated_without_a_leader() {
+    let (mut cluster, _) = stop_first_replica();
+    cluster.restart_node(0);
+    cluster.advance_time(1000);
+    for _ in 0..3 {
+        request_stop(&mut cluster, 0);
+        cluster.advance_time(500);
+        assert_clean_stop(&mut cluster);
+    }
+}
+
+/// The leader takes the answer to its heartbeat to mean that the earlier holders are not needed.
+#[test]
+fn p3_redeemed_holders_are_not_asked_again_after_a_heartbeat_of_their_epoch() {
+    let (mut cluster, _) = stop_first_replica();
+    cluster.restart_node(0);
+    cluster.advance_time(1000);
+    let epoch = create_epoch(2);
+    cluster.send_phase(cluster.leader.get_node(), 0, Phase::Elect { epoch });
+    request_stop(&mut cluster, 0);
+    cluster.advance_time(2000);
+    assert_eq!(cluster.probe_status(1).held_tokens, []);
+}
+
+#[test]
+fn p3_admission_waits_only_while_the_silent_peers_could_hold_all_tokens_of_a_disk() {
+    for (silent_count, expected) in [(1, VotingStatus::Voting), (2, VotingStatus::Unverified)] {
+        let mut cluster = Cluster::create_voting(5);
+        cluster.commit_blocks(1);
+        cluster.leader.token_holders = vec![3, 4];
+        (5 - silent_count..5).for_each(|index| cluster.nodes[index].is_isolated = true);
+        cluster.nodes[0].disk.wipe_contents();
+        cluster.restart_node(0);
+        cluster.run_heartbeats(3000);
+        assert_eq!(cluster.get_voting_status(0), expected);
+    }
+}
+
+#[test]
+fn log_write_that_does_not_finish_is_reported() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Log];
+    cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    assert!(!cluster.probe_status(0).is_log_stalled);
+    cluster.advance_time(1000);
+    assert!(cluster.probe_status(0).is_log_stalled);
+    cluster.release_jobs(0);
+    assert!(!cluster.probe_status(0).is_log_stalled);
 }
