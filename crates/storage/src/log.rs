@@ -5,12 +5,14 @@
 mod entry;
 mod frame;
 mod index;
+mod salvage;
 mod scan;
 mod scrub;
 mod writer;
 
 pub use entry::{BlockRecord, LogEntry};
 pub(crate) use index::{BlockLocation, LogIndex};
+pub(crate) use salvage::Salvage;
 pub(crate) use scan::{read_logged_headers, scan_log};
 pub(crate) use scrub::{LogCheck, check_sectors, check_spare_sectors};
 pub(crate) use writer::{LogWriter, Spare};

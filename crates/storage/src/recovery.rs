@@ -11,7 +11,7 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
-    log::{self, LogIndex, scan_log},
+    log::{self, LogIndex, Salvage, scan_log},
     manifest::Manifest,
     replacement::has_replacement,
     shutdown::{ShutdownToken, read_shutdown_tokens},
@@ -111,7 +111,8 @@ pub(crate) fn recover(
         .collect::<Result<_>>()?;
 
     let shutdown_tokens = read_shutdown_tokens(directory, index.end)?;
-    let writer = tail.repair(directory, options)?;
+    let salvage = Salvage::load_from(directory)?;
+    let writer = tail.repair(directory, options, &salvage)?;
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
     let storage = Storage::new(
         context.clone(),
@@ -120,6 +121,7 @@ pub(crate) fn recover(
         writer,
         index,
         required_headers,
+        salvage,
     );
     Ok(Recovered {
         storage: storage.into(),

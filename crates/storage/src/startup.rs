@@ -12,7 +12,7 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::{HEADER_FILE_NAME, HeaderFile},
-    log::{LogWriter, parse_segment_name},
+    log::{LogWriter, Salvage, parse_segment_name},
     manifest::Manifest,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
@@ -40,6 +40,7 @@ pub enum Opened {
 pub(crate) fn is_data_file(name: &str) -> bool {
     name == HEADER_FILE_NAME
         || name == ShutdownRecord::NAME
+        || name == Salvage::NAME
         || CHECKPOINT_FILE_NAMES.contains(&name)
         || parse_segment_name(name).is_some()
 }

@@ -6,7 +6,7 @@ mod scrub;
 use std::{
     ops::Range,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
@@ -25,7 +25,7 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::HeaderFile,
-    log::{self, LogIndex, LogWriter, Spare, parse_segment_name},
+    log::{self, LogIndex, LogWriter, Salvage, Spare, parse_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
     transfer::FragmentCache,
@@ -62,6 +62,7 @@ pub struct Storage {
     writer: Mutex<LogWriter>,
     index: RwLock<LogIndex>,
     damage: Mutex<KnownDamage>,
+    salvage: Mutex<Arc<Salvage>>,
     /// One entry for each export that needs its version retained.
     pinned_heights: Mutex<Vec<u64>>,
     /// Why the handle is closed. Another job may report its failure before the one that caused it.
@@ -98,6 +99,7 @@ impl Storage {
         writer: LogWriter,
         index: LogIndex,
         required_headers: Vec<CommittedHeader>,
+        salvage: Salvage,
     ) -> Self {
         let due_position = compute_due_position(&manifest.checkpoint, &context.options);
         Self {
@@ -114,6 +116,7 @@ impl Storage {
             index: index.into(),
             fragments: FragmentCache::default(),
             damage: Mutex::default(),
+            salvage: Mutex::new(salvage.into()),
             pinned_heights: Mutex::default(),
             close_cause: OnceLock::new(),
         }
@@ -167,7 +170,8 @@ impl Storage {
         self.index.read().get_committed()
     }
 
-    /// Returns the heights of the retained blocks, uncommitted ones included. Does not block.
+    /// Returns the heights of the blocks in the log, uncommitted ones included. After a repair of
+    /// the log, some lower ones are retained too. Does not block.
     pub fn get_block_heights(&self) -> Range<u64> {
         self.index.read().get_block_heights()
     }
@@ -177,11 +181,51 @@ impl Storage {
     pub fn read_blocks(&self, heights: Range<u64>, max_bytes: usize) -> Result<Vec<BlockRecord>> {
         let locations = self.index.read().select_blocks(heights.clone(), max_bytes);
         let read_block = |location| log::read_block(&self.context.directory, location);
-        match locations.iter().map(read_block).collect() {
-            // A checkpoint released the segment during the read.
-            Err(_) if heights.start < self.get_block_heights().start => Ok(Vec::new()),
-            result => result.map_err(|error| self.convert_read_error(error)),
+        let result = match locations.iter().map(read_block).collect::<Result<Vec<_>>>() {
+            Ok(records) if !records.is_empty() => Ok(records),
+            // A checkpoint may also have released the segment during the read.
+            _ if heights.start < self.get_block_heights().start => {
+                (self.get_salvage()).read_blocks(&self.context.directory, heights, max_bytes)
+            }
+            result => result,
+        };
+        result.map_err(|error| self.convert_read_error(error))
+    }
+
+    fn get_salvage(&self) -> Arc<Salvage> {
+        self.salvage.lock().clone()
+    }
+
+    /// Durably lists the retained blocks that a repair of the log leaves before the start in the
+    /// new `manifest`, and removes the files of those that have expired.
+    fn update_salvage(&self, manifest: &Manifest, stored_log_start: u64) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let previous = self.get_salvage();
+        let has_damage = self.damage.lock().get_log_position().is_some();
+        let extended =
+            has_damage.then(|| previous.add_blocks(&self.index.read(), manifest.log_start));
+        let (height, log_end) = (self.get_committed().get_height(), manifest.log_synced_end);
+        let salvage = (extended.as_ref().unwrap_or(&previous))
+            .remove_expired(directory, options, height, log_end)?;
+        if salvage == *previous {
+            return Ok(());
         }
+        match salvage.is_empty() {
+            true => directory.remove_file(Salvage::NAME)?,
+            false => salvage.write_to(directory)?,
+        }
+        // A listed segment is still in the log if a crash interrupted its repair.
+        directory.remove_files(|name| {
+            parse_segment_name(name).is_some_and(|position| {
+                position < stored_log_start
+                    && previous.contains_segment(position)
+                    && !salvage.contains_segment(position)
+            })
+        })?;
+        *self.salvage.lock() = salvage.into();
+        Ok(())
     }
 
     /// Returns the receipts of the committed block at `height`, if it is retained.
@@ -367,6 +411,7 @@ impl Storage {
         } = &self.context;
         let (manifest, headers) = self.prepare_manifest(checkpoint, log_start)?;
         self.header_file.write_headers(&headers)?;
+        self.update_salvage(&manifest, log_start)?;
         // The checkpoint file may be new, and must not be lost while the manifest survives.
         directory.sync_entries()?;
         manifest.write_to(directory)?;
@@ -385,8 +430,11 @@ impl Storage {
         if self.clear_replaced_damage(&manifest) {
             // A damaged segment must not become a spare.
             self.writer.lock().abandon_segments(manifest.log_start);
+            let salvage = self.get_salvage();
             directory.remove_files(|name| {
-                parse_segment_name(name).is_some_and(|position| position < manifest.log_start)
+                parse_segment_name(name).is_some_and(|position| {
+                    position < manifest.log_start && !salvage.contains_segment(position)
+                })
             })?;
         }
         let released = self.writer.lock().release_segments(manifest.log_start);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiroa_protocol::{JobClass, VotingStatus};
 use kiroa_state_service::{ReplicaOptions, ReplicaRequest, ReplicaResponse};
-use kiroa_storage::{Assembly, PieceAssembler, TransferPiece, TransferRequest};
+use kiroa_storage::{Assembly, Disk, PieceAssembler, TransferPiece, TransferRequest};
 
 use crate::cluster::Cluster;
 
@@ -170,7 +170,7 @@ fn replaced_replica_copies_the_longest_history_of_its_peers() {
         cluster.start_nodes();
         cluster.commit_blocks(20);
         let disk = &cluster.nodes[repaired_index].disk;
-        disk.corrupt_bit("log-0000000000000000", 77);
+        disk.remove_file("log-0000000000000000").unwrap();
         cluster.run_heartbeats(4000);
         assert!(get_retained_height(&mut cluster, repaired_index) > 1);
         cluster.nodes[2].disk.wipe_contents();

@@ -3,11 +3,12 @@
 use std::{collections::VecDeque, ops::Range};
 
 use kiroa_types::{BuildId, StateVersion};
+use serde::{Deserialize, Serialize};
 
 use crate::{CommittedHeader, LogEntry, Options};
 
 /// The position of a block record.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BlockLocation {
     pub(crate) version: StateVersion,
     pub(super) base_version: StateVersion,

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{
-    BlockLocation, LogEntry, LogIndex, LogWriter, format_segment_name,
+    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage, format_segment_name,
     frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
     index::IndexEntry,
     list_segments, parse_segment_name,
@@ -163,7 +163,12 @@ fn check_torn_tail(bytes: &[u8], end: u64) -> Result<(), String> {
 
 impl LogTail {
     /// Removes torn frames and unused segments, makes the rest durable and returns its writer.
-    pub(crate) fn repair(self, directory: &Directory, options: &Options) -> Result<LogWriter> {
+    pub(crate) fn repair(
+        self,
+        directory: &Directory,
+        options: &Options,
+        salvage: &Salvage,
+    ) -> Result<LogWriter> {
         let file = directory.open_file(&format_segment_name(self.segment))?;
         // After a failed fsync the page cache holds data that no later fsync writes, so frames
         // that are not known to be synced are written again.
@@ -176,7 +181,8 @@ impl LogTail {
         file.sync_data()?;
         let log_start = *self.sealed_segments.first().unwrap_or(&self.segment);
         directory.remove_files(|name| {
-            parse_segment_name(name).is_some_and(|position| position < log_start)
+            parse_segment_name(name)
+                .is_some_and(|position| position < log_start && !salvage.contains_segment(position))
         })?;
         LogWriter::open(
             directory,

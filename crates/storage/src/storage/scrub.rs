@@ -112,6 +112,10 @@ impl Storage {
             Stage::SealedFiles => {
                 self.scrub_sealed_file(&self.context.identity)?;
                 self.scrub_sealed_file(manifest)?;
+                let salvage = self.get_salvage();
+                if !salvage.is_empty() {
+                    self.scrub_sealed_file(&*salvage)?;
+                }
                 self.scrub_required_headers(required_headers)?;
                 let height = self.context.get_base_height();
                 Some(Stage::Headers { height })

@@ -9,7 +9,7 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
-    log::{LogWriter, parse_segment_name, scan_log},
+    log::{LogWriter, Salvage, parse_segment_name, scan_log},
     manifest::Manifest,
     recovery::recover,
     sealed::SealedFile,
@@ -104,7 +104,7 @@ impl TransferReceiver {
         let (index, tail) = scan_log(directory, &self.manifest, last_header)?;
         let heights = index.get_block_heights();
         if !heights.is_empty() || !self.manifest.checkpoint.segments.is_empty() {
-            let writer = tail.repair(directory, options)?;
+            let writer = tail.repair(directory, options, &Salvage::default())?;
             self.enter_state_phase(writer, heights.end, index.get_committed().header.version);
         }
         Ok(())

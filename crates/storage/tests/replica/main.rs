@@ -9,6 +9,7 @@ mod harness;
 mod log;
 mod ownership;
 mod retention;
+mod salvage;
 mod scrub;
 mod spares;
 mod startup;

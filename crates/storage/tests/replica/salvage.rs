@@ -1,0 +1,97 @@
+//! The repair of a log segment keeps the retained blocks that are intact.
+
+use kiroa_storage::*;
+
+use crate::{harness::*, scrub::run_scrub_pass};
+
+fn create_options() -> Options {
+    Options {
+        retained_block_count: 50,
+        max_retained_bytes: 1 << 30,
+        ..Options::for_tests()
+    }
+}
+
+/// Returns a replica at height 40 with a flipped bit in the record of block 20.
+fn create_damaged_replica() -> (MemoryDisk, Replica) {
+    let disk = create_marked_disk();
+    let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+    replica.commit_through(40).unwrap();
+    replica.0.storage.append(&[], true).unwrap();
+    let block_hash = &CHAIN.blocks[20].block_hash.0;
+    let find_record = |(name, bytes): (String, Vec<u8>)| {
+        let offset = bytes.windows(32).position(|window| window == block_hash)?;
+        name.starts_with("log-").then_some((name, offset))
+    };
+    let (name, offset) = disk
+        .export_files()
+        .into_iter()
+        .find_map(find_record)
+        .unwrap();
+    disk.corrupt_bit(&name, offset as u64 * 8);
+    (disk, replica)
+}
+
+fn repair_log(replica: &Replica) -> Result<()> {
+    run_scrub_pass(replica)?;
+    while replica.0.storage.is_checkpoint_due() {
+        replica.0.storage.step_checkpoint(&replica.0.store)?;
+    }
+    Ok(())
+}
+
+/// Returns the heights up to 40 without receipts. Any other receipts must be the right ones.
+fn list_lost_heights(replica: &Replica) -> Vec<u64> {
+    let is_lost = |&height: &u64| {
+        let receipts = replica.0.storage.read_receipts(height).unwrap();
+        let expected = &CHAIN.blocks[height as usize].receipts;
+        assert!(
+            receipts
+                .as_ref()
+                .is_none_or(|receipts| receipts == expected)
+        );
+        receipts.is_none()
+    };
+    (1..=40).filter(is_lost).collect()
+}
+
+#[test]
+fn repair_of_the_log_loses_only_the_damaged_block_until_the_others_expire() {
+    let (disk, replica) = create_damaged_replica();
+    repair_log(&replica).unwrap();
+    assert_eq!(replica.0.storage.list_damage(), [""; 0]);
+    assert_eq!(list_lost_heights(&replica), [20]);
+    let records = replica.0.storage.read_blocks(1..40, usize::MAX).unwrap();
+    assert!(records == CHAIN.blocks[1..20]);
+
+    disk.corrupt_bit("salvage", 200);
+    run_scrub_pass(&replica).unwrap();
+    let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+    replica.commit_through(50).unwrap();
+    replica.complete_checkpoint();
+    assert_eq!(list_lost_heights(&replica), [20]);
+
+    replica.commit_through(110).unwrap();
+    replica.complete_checkpoint();
+    assert_eq!(list_lost_heights(&replica).len(), 40);
+    for name in ["salvage", "log-0000000000000000"] {
+        assert!(!disk.export_files().contains_key(name), "{name}");
+    }
+}
+
+#[test]
+fn power_loss_at_every_operation_of_a_repair_leaves_the_damage_or_every_other_block() {
+    for operation_count in 0.. {
+        let (disk, replica) = create_damaged_replica();
+        disk.fail_after(operation_count);
+        let is_finished = repair_log(&replica).is_ok();
+        disk.lose_power(operation_count);
+        match Replica::open_with(share_disk(&disk), &create_options()) {
+            Ok(replica) => assert_eq!(list_lost_heights(&replica), [20]),
+            Err(error) => assert!(error.is_damage() && !is_finished, "{error}"),
+        }
+        if is_finished {
+            break;
+        }
+    }
+}
