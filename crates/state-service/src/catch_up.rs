@@ -10,12 +10,12 @@ mod transfer;
 
 use std::{collections::VecDeque, time::Duration};
 
-use kiroa_protocol::{Message, Metrics, Timestamp};
+use kiroa_protocol::{Backlogs, Message, Metrics, Timestamp};
 use kiroa_storage::{
     AcceptOutcome, Identity, StorageError, TransferPiece, TransferReceiver, TransferRequest,
 };
 use kiroa_types::{NodeId, StateVersion};
-use message::{CatchUpMessage, MAX_HELD_VERSIONS, Refusal, Reply, Request};
+use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
 use peers::Peers;
 use serve::DurableChain;
 use transfer::{Transfer, TransferJob, TransferStep};
@@ -68,7 +68,7 @@ pub(crate) enum TransferProgress {
 }
 
 pub(crate) struct CatchUp {
-    base_height: u64,
+    base: StateVersion,
     max_reply_bytes: usize,
     /// The replica's promise.
     epoch: u64,
@@ -94,7 +94,7 @@ impl CatchUp {
         let indexes = (own_index..replica_count).skip(1).chain(0..own_index);
         let nodes = indexes.map(|replica| NodeId::State { partition, replica });
         Self {
-            base_height: identity.base.version.height,
+            base: identity.base.version,
             max_reply_bytes: options.catch_up_reply_bytes,
             epoch: 0,
             repair_peers: nodes.clone().collect(),
@@ -117,6 +117,10 @@ impl CatchUp {
 
     pub(crate) fn set_reachability(&mut self, now: Timestamp, peer: NodeId, is_reachable: bool) {
         self.peers.set_reachability(now, peer, is_reachable);
+    }
+
+    pub(crate) fn observe_transfers(&mut self, now: Timestamp, backlogs: &Backlogs) {
+        self.peers.observe_transfers(now, backlogs);
     }
 
     pub(crate) fn record_lateness(&mut self, lateness: Duration) {
@@ -160,7 +164,14 @@ impl CatchUp {
                 self.serve_peer(peer, id, target, body, state.as_deref())
             }
             Ok(CatchUpMessage::Reply { id, reply }) => {
-                if let Some(target) = self.peers.accept_reply(now, peer, id) {
+                let is_useful = |piece| match &reply {
+                    Ok(Reply::Piece(_)) => piece == self.transfer.find_next_request(),
+                    Ok(Reply::Records(range)) => {
+                        (state.as_deref()).is_some_and(|state| is_new_range(state, range))
+                    }
+                    Err(_) => false,
+                };
+                if let Some(target) = self.peers.accept_reply(now, peer, id, is_useful) {
                     self.counters.byte_count += bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
                 } else if let (REPAIR_REQUEST_ID, Some(state)) = (id, state)
@@ -324,13 +335,18 @@ impl CatchUp {
         let job = self
             .transfer
             .poll_write(epochs.promise())
-            .or_else(|| self.transfer.poll_finish(self.base_height));
+            .or_else(|| self.transfer.poll_finish(self.base.height));
         self.run_transfer_job(job);
         // A blank disk waits for a leader's target: any source could be an old disk, which would
         // then count twice in an election. A transfer that has begun needs no leader, because an
         // election may in turn need this replica's state.
+        // With two replicas, every commit needed the only peer, and no leader is elected without
+        // this replica.
         let leader_target = epochs.leader().map(|leader| leader.get_target());
-        if let Some(target) = leader_target.or(self.transfer.stored_version())
+        let pair_target = (self.repair_peers.len() == 1).then_some(self.base);
+        if let Some(target) = leader_target
+            .or(self.transfer.stored_version())
+            .or(pair_target)
             && let Some(request) = self.transfer.find_next_request()
             && self.peers.poll_ready(deadlines)
         {
@@ -443,6 +459,22 @@ impl CatchUp {
 
 fn create_reply(id: u64, reply: Result<Reply, Refusal>) -> Box<Message> {
     Box::new(CatchUpMessage::Reply { id, reply }.into())
+}
+
+/// Returns whether `range` ends with a record or a header that `state` lacks.
+fn is_new_range(state: &LoadedState, range: &RecordRange) -> bool {
+    let chain = state.chain();
+    let is_new = |version: StateVersion| {
+        version.height > chain.get_watermark().height
+            && !chain.contains_version(version)
+            && !state.fetched().contains_version(version)
+    };
+    match range.records.last() {
+        Some(record) => is_new(record.version),
+        None => {
+            (range.headers.last()).is_some_and(|it| it.get_height() > chain.get_header_height())
+        }
+    }
 }
 
 fn list_held_versions(state: &LoadedState) -> Vec<StateVersion> {

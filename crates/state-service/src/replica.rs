@@ -404,6 +404,7 @@ impl Replica {
         self.intake
             .release_parked_reads(self.slot.get_readable_chain());
         self.perform_actions(outbox);
+        self.catch_up.observe_transfers(now, outbox.backlogs());
         if let Some(load) = self.slot.poll_load() {
             run_job(outbox, JobClass::Background, || Event::Loaded(load()));
         }

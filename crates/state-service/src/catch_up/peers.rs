@@ -1,8 +1,14 @@
 //! The one outstanding request to another replica: peer rotation, deadlines and backoff.
+//!
+//! A reply may take any time, so a timeout adds a request but voids no reply.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use kiroa_protocol::{Backoff, Message, Timestamp};
+use kiroa_protocol::{Backlogs, Backoff, Message, Timestamp};
+use kiroa_storage::TransferRequest;
 use kiroa_types::{NodeId, StateVersion};
 
 use super::message::{CatchUpMessage, Request};
@@ -12,6 +18,8 @@ use crate::deadlines::Deadlines;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(256);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// Bound on the requests whose late reply is still recognized.
+const MAX_OVERDUE_REQUESTS: usize = 256;
 
 pub(super) struct Peers {
     /// The other replicas of the partition; the first gets the next request.
@@ -19,9 +27,11 @@ pub(super) struct Peers {
     unreachable: BTreeSet<NodeId>,
     next_id: u64,
     outstanding: Option<OutstandingRequest>,
+    /// The unanswered requests that are no longer waited for, the oldest first.
+    overdue: VecDeque<OutstandingRequest>,
     min_timeout: Duration,
-    /// The duration of the last request, whether it was answered or timed out.
-    last_latency: Duration,
+    /// The duration of the last request to each peer, whether it was answered or timed out.
+    latencies: BTreeMap<NodeId, Duration>,
     backoff: Backoff,
     retry_at: Timestamp,
     /// Failures in the current round over the peers.
@@ -33,9 +43,14 @@ pub(super) struct Peers {
 }
 
 struct OutstandingRequest {
+    peer: NodeId,
     id: u64,
     target: StateVersion,
+    /// `None` in a request for records.
+    piece: Option<TransferRequest>,
     sent_at: Timestamp,
+    /// When the request was sent, or a part of a message from `peer` last arrived.
+    advanced_at: Timestamp,
 }
 
 impl Peers {
@@ -46,7 +61,8 @@ impl Peers {
             next_id: incarnation,
             outstanding: None,
             min_timeout,
-            last_latency: Duration::ZERO,
+            overdue: VecDeque::new(),
+            latencies: BTreeMap::new(),
             backoff: Backoff::new(incarnation),
             retry_at: Timestamp::ZERO,
             failure_count: 0,
@@ -81,21 +97,31 @@ impl Peers {
         }
     }
 
+    /// Restarts the timer of the outstanding request while its reply may be arriving.
+    pub(super) fn observe_transfers(&mut self, now: Timestamp, backlogs: &Backlogs) {
+        if let Some(request) = &mut self.outstanding
+            && backlogs.measure_transfer(now, request.peer) == Some(Duration::MAX)
+        {
+            request.advanced_at = now;
+        }
+    }
+
     /// Handles the outstanding request's deadline, and returns whether a request may be sent now.
     pub(super) fn poll_ready(&mut self, deadlines: &mut Deadlines) -> bool {
-        if let Some(sent_at) = self.outstanding.as_ref().map(|request| request.sent_at) {
-            let timeout = self.get_timeout();
-            if !deadlines.poll_deadline(sent_at + timeout) {
+        if let Some(request) = &self.outstanding {
+            let timeout = self.get_timeout(request.peer);
+            if !deadlines.poll_deadline(request.advanced_at + timeout) {
                 return false;
             }
-            self.last_latency = timeout;
+            self.latencies.insert(request.peer, timeout);
             self.fail_request(deadlines.now(), false);
         }
         !self.nodes.is_empty() && deadlines.poll_deadline(self.retry_at)
     }
 
-    fn get_timeout(&self) -> Duration {
-        self.min_timeout + (self.last_latency * 2).min(MAX_REQUEST_TIMEOUT)
+    fn get_timeout(&self, peer: NodeId) -> Duration {
+        let latency = self.latencies.get(&peer).copied().unwrap_or_default();
+        self.min_timeout + (latency * 2).min(MAX_REQUEST_TIMEOUT)
     }
 
     /// Returns the request to send after [`Self::poll_ready`] returned true, to a reachable peer if
@@ -109,37 +135,61 @@ impl Peers {
         let reachable_index = (self.nodes.iter()).position(|node| !self.unreachable.contains(node));
         self.nodes.rotate_left(reachable_index.unwrap_or(0));
         self.next_id = self.next_id.wrapping_add(1);
-        let (id, sent_at) = (self.next_id, deadlines.now());
+        let (peer, id, sent_at) = (self.nodes[0], self.next_id, deadlines.now());
         let previous = self.outstanding.replace(OutstandingRequest {
+            peer,
             id,
             target,
+            piece: match body {
+                Request::Piece(piece) => Some(piece),
+                Request::Records { .. } => None,
+            },
             sent_at,
+            advanced_at: sent_at,
         });
         assert!(previous.is_none(), "one request is outstanding at a time");
-        deadlines.poll_deadline(sent_at + self.get_timeout());
-        (
-            self.nodes[0],
-            CatchUpMessage::Request { id, target, body }.into(),
-        )
+        deadlines.poll_deadline(sent_at + self.get_timeout(peer));
+        (peer, CatchUpMessage::Request { id, target, body }.into())
     }
 
-    /// Ends the outstanding request and returns its target, if the reply `id` answers it.
+    /// Ends the outstanding request and returns its target, if the reply `id` answers it. The reply
+    /// to an overdue request does so too if `is_useful` accepts that request's piece.
     pub(super) fn accept_reply(
         &mut self,
         now: Timestamp,
         peer: NodeId,
         id: u64,
+        is_useful: impl FnOnce(Option<TransferRequest>) -> bool,
     ) -> Option<StateVersion> {
-        let is_answered =
-            |request: &mut OutstandingRequest| request.id == id && self.nodes[0] == peer;
-        let request = self.outstanding.take_if(is_answered)?;
-        self.last_latency = now - request.sent_at;
+        let is_answered = |request: &OutstandingRequest| (request.peer, request.id) == (peer, id);
+        let current = self.outstanding.take_if(|request| is_answered(request));
+        let is_current = current.is_some();
+        let request = current.or_else(|| {
+            self.overdue
+                .remove(self.overdue.iter().position(is_answered)?)
+        })?;
+        self.latencies.insert(peer, now - request.sent_at);
+        if !is_current && !is_useful(request.piece) {
+            return None;
+        }
+        self.stop_waiting();
+        let index = self.nodes.iter().position(|&node| node == peer)?;
+        self.nodes.rotate_left(index);
         Some(request.target)
     }
 
-    /// Forgets the outstanding request and the failures so far.
+    /// Makes the outstanding request overdue.
+    fn stop_waiting(&mut self) {
+        self.overdue.extend(self.outstanding.take());
+        if self.overdue.len() > MAX_OVERDUE_REQUESTS {
+            self.overdue.pop_front();
+        }
+    }
+
+    /// Forgets all requests and the failures so far.
     pub(super) fn cancel_request(&mut self) {
         self.outstanding = None;
+        self.overdue.clear();
         self.record_success();
     }
 
@@ -159,7 +209,7 @@ impl Peers {
         if self.nodes.is_empty() {
             return;
         }
-        self.outstanding = None;
+        self.stop_waiting();
         self.nodes.rotate_left(1);
         self.is_log_truncated |= is_log_truncated;
         self.failure_count = (self.failure_count + 1) % self.nodes.len();
@@ -174,8 +224,6 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use kiroa_storage::TransferRequest;
-
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_millis(250);
@@ -209,11 +257,41 @@ mod tests {
         let recipients =
             [Duration::ZERO, TIMEOUT / 2, TIMEOUT].map(|now| send_request(&mut peers, now));
         assert_eq!(recipients, [Some(NODES[0]), None, Some(NODES[1])]);
-        assert_eq!(peers.accept_reply(TIMEOUT, NODES[0], 1), None);
+        assert_eq!(peers.accept_reply(TIMEOUT, NODES[0], 1, |_| false), None);
         peers.fail_request(TIMEOUT, false);
         let recipients =
             [TIMEOUT, TIMEOUT + INITIAL_BACKOFF].map(|now| send_request(&mut peers, now));
         assert_eq!(recipients, [None, Some(NODES[0])]);
+    }
+
+    #[test]
+    fn quick_refusal_of_one_peer_does_not_shorten_the_timeout_of_another() {
+        let mut peers = Peers::new(NODES.into(), 0, TIMEOUT);
+        send_request(&mut peers, Timestamp::ZERO);
+        send_request(&mut peers, TIMEOUT);
+        assert!(
+            peers
+                .accept_reply(TIMEOUT, NODES[1], 2, |_| false)
+                .is_some()
+        );
+        peers.fail_request(TIMEOUT, false);
+        let recipients = [2, 4, 5].map(|factor| send_request(&mut peers, TIMEOUT * factor));
+        assert_eq!(recipients, [Some(NODES[0]), None, Some(NODES[1])]);
+    }
+
+    #[test]
+    fn p3_late_reply_is_accepted_once_and_not_after_its_epoch() {
+        for is_cancelled in [false, true] {
+            let mut peers = Peers::new(NODES.into(), 0, TIMEOUT);
+            send_request(&mut peers, Timestamp::ZERO);
+            send_request(&mut peers, TIMEOUT);
+            if is_cancelled {
+                peers.cancel_request();
+            }
+            let results =
+                [(); 2].map(|()| peers.accept_reply(TIMEOUT, NODES[0], 1, |_| true).is_some());
+            assert_eq!(results, [!is_cancelled, false]);
+        }
     }
 
     #[test]

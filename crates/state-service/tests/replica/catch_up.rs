@@ -5,7 +5,7 @@ use kiroa_types::{NodeId, UpdateListBuilder};
 
 use crate::leader::create_epoch;
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, get_node_id},
     leader::{Attempt, list_keys},
 };
 
@@ -453,4 +453,46 @@ fn p1_root_that_differs_from_a_peers_stops_the_node_before_it_votes() {
     cluster.run_heartbeats(100);
     cluster.assert_stopped(0, "but a peer has");
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+}
+
+#[test]
+fn catch_up_ends_although_every_reply_arrives_after_its_timeout() {
+    for is_wiped in [false, true] {
+        let mut cluster = create_lagging_cluster(3, false);
+        cluster.nodes[2].disk.wipe_contents();
+        cluster.nodes[2].deferred_classes = vec![JobClass::Background];
+        cluster.restart_node(2);
+        if is_wiped {
+            cluster.nodes[0].disk.wipe_contents();
+            cluster.restart_node(0);
+        }
+        // Replica 2 refuses at once, and each reply of replica 1 takes 20 s.
+        let (sender, receiver) = std::sync::mpsc::channel();
+        cluster.peer_filter = Box::new(move |index, message| {
+            if let Some(reply) = message.take_if(|_| index == 1) {
+                sender.send(reply).unwrap();
+            }
+        });
+        let mut replies = std::collections::VecDeque::new();
+        for second in 0..600 {
+            cluster.run_heartbeats(1000);
+            replies.extend(receiver.try_iter().map(|reply| (second + 20, reply)));
+            while let Some((_, reply)) = replies.pop_front_if(|(due, _)| *due <= second) {
+                cluster.send_message(get_node_id(1), 0, reply);
+            }
+        }
+        cluster.assert_current(0);
+    }
+}
+
+#[test]
+fn empty_one_of_two_replicas_copies_its_peer_without_a_leader() {
+    let mut cluster = Cluster::create_voting(2);
+    cluster.commit_blocks(5);
+    cluster.advance_time(100);
+    cluster.nodes[0].disk.wipe_contents();
+    (0..2).for_each(|index| cluster.restart_node(index));
+    cluster.advance_time(2000);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 5);
 }
