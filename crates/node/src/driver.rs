@@ -189,6 +189,11 @@ impl<M: Machine> Driver<M> {
         self.process_input(|core, _| core.endpoint.set_generations(generations));
     }
 
+    /// Returns the size of the bulk messages that `peer` has not acknowledged.
+    pub(crate) fn count_backlog_bytes(&self, peer: NodeId) -> usize {
+        self.core.lock().endpoint.backlogs().count_bytes(peer)
+    }
+
     pub(crate) fn collect_metrics(&self) -> Metrics {
         let mut metrics = self.core.lock().endpoint.collect_metrics();
         self.resources.transport.collect_metrics(&mut metrics);

@@ -499,3 +499,6 @@ fn record_evidence(attempt: &Attempt, has_backlog: bool, context: &mut PipelineC
         health.suspect_shard(now, shard, "a backup overtook it");
     }
 }
+
+#[cfg(test)]
+mod tests;

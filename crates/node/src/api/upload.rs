@@ -12,7 +12,7 @@ use kiroa_protocol::{
         SubmittedBlock,
     },
 };
-use kiroa_types::{BlockParser, Run, RunCutter};
+use kiroa_types::{BlockParser, NodeId, Run, RunCutter};
 use tonic::Status;
 
 use super::{
@@ -22,6 +22,9 @@ use super::{
 
 /// A smaller block arrives in about one piece, so forwarding would only add messages.
 const MIN_FORWARDED_BYTES: usize = 256 << 10;
+/// A shard whose link holds this many bytes gets no run of an arriving block, which may be far
+/// from its attempt or a resubmission. The attempt sends the run instead.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// Bound on a request apart from its encoded block. The largest manifest has under 4 MiB.
 const MAX_FIELD_BYTES: usize = 8 << 20;
 
@@ -89,6 +92,9 @@ impl Upload {
         while let Some(run) = self.cutter.cut_arriving_run(&self.parser, prefix) {
             let scheduler = service.driver.resources.run_scheduler.as_ref();
             let shard = scheduler.and_then(|it| it.lock().choose_shard(&self.weights));
+            let shard = shard.filter(|&shard| {
+                (service.driver).count_backlog_bytes(NodeId::Shard(shard)) < MAX_BACKLOG_BYTES
+            });
             if let Some(shard) = shard {
                 let (height, run) = (self.parser.context()?.height, run.clone());
                 let run = BlockRun { height, run };

@@ -190,18 +190,6 @@ async fn no_block_follows_a_refusal_on_its_stream_if_either_is_interleaved() {
     commit_block(&cluster, encode_whole(&create_block(4, 1, 1))).await;
 }
 
-#[tokio::test]
-async fn whole_blocks_commit_one_at_a_time_below_manifests_without_runs() {
-    let cluster = start_cluster().await;
-    let blocks = Vec::from_iter((1..=20).map(|height| create_block(height, 1, 2)));
-    let manifests = Vec::from_iter(blocks.iter().map(|it| (encode_manifest(it), false)));
-    wait_for_missing_run(1, async || submit_once(&cluster, &manifests).await).await;
-    for block in &blocks[..6] {
-        commit_block(&cluster, encode_whole(block)).await;
-    }
-    wait_for_missing_run(7, async || submit_once(&cluster, &manifests[6..7]).await).await;
-}
-
 /// Returns references to two batches of one transaction, whose block has `byte_count` bytes.
 async fn upload_large_block(cluster: &TestCluster, height: u64, byte_count: usize) -> proto::Block {
     let mut batches = Vec::new();

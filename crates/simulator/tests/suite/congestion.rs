@@ -1,7 +1,10 @@
-//! Backlogs and slow links, under which a repetition only lengthens the queue that it waits for.
+//! Slow links, on which a repetition only lengthens the queue that it waits for.
 
+use std::time::Duration;
+
+use kiroa_protocol::Connection;
 use kiroa_simulator::{
-    DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Phase, Scenario, TrafficProfile, Workload,
+    Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Phase, Scenario, TrafficProfile, Workload,
 };
 
 use crate::support::{assert_scenario_passes, build_topology, millis};
@@ -9,7 +12,7 @@ use crate::support::{assert_scenario_passes, build_topology, millis};
 fn build_loaded_scenario(shard_count: u16, max_transactions: usize) -> Scenario {
     let mut scenario = Scenario::new(0, build_topology(1, shard_count, 1, 1));
     scenario.workload = Workload::Generated(TrafficProfile {
-        account_count: 12,
+        account_count: 2 * max_transactions,
         idle_account_count: 0,
         max_transactions,
         min_fee: 0,
@@ -21,25 +24,28 @@ fn build_loaded_scenario(shard_count: u16, max_transactions: usize) -> Scenario 
     scenario
 }
 
+/// Every link of the only shard is slow, so no relay helps and no message is lost.
 #[test]
-fn backlog_commits_soon_after_repeated_restarts_of_all_shards() {
-    let mut scenario = build_loaded_scenario(3, 6);
-    scenario.options.coordinator.min_slice_transactions = 1;
-    scenario.options.coordinator.backup_burst_bytes = 1;
-    (scenario.client.window, scenario.client.burst_length) = (100, 60);
-    scenario.client.interval = millis(400);
-    let restart_shards = |index: u64| {
-        let kind = FaultKind::Crash(DiskOutcome::Intact);
-        Fault::new(millis(200 + 300 * index), millis(20), NodeSet::Shards, kind)
-    };
-    scenario.phases.push(Phase {
-        duration: millis(16_000),
-        latency_limit: Some(LatencyLimit {
-            start: millis(1200),
-            max_latency: millis(12_000),
-        }),
-        faults: (0..4).map(restart_shards).collect(),
-        ..Phase::default()
-    });
-    assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+fn blocks_commit_on_slow_links_with_few_repeated_reads() {
+    for upload_probability in [0.0, 1.0] {
+        let mut scenario = build_loaded_scenario(1, 200);
+        scenario.client.upload_probability = upload_probability;
+        scenario.options.link.max_control_bytes = 1000;
+        scenario.options.coordinator.probe_bytes = 64;
+        let filter = FrameFilter::Connection(Connection::Bulk);
+        let kind = FaultKind::affect_links(NodeSet::All, filter, FrameAction::LimitRate(100_000));
+        scenario.phases.push(Phase {
+            required_block_count: 12,
+            faults: vec![Fault::new(
+                Duration::ZERO,
+                Fault::WHOLE_PHASE,
+                NodeSet::Shards,
+                kind,
+            )],
+            ..Phase::default()
+        });
+        let coverage = assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+        let hedge_count = coverage.get_count("node.read_hedges");
+        assert!(hedge_count < 2 * coverage.get_count("node.committed_blocks"));
+    }
 }

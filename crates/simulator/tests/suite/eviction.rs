@@ -13,26 +13,22 @@ fn replacing_a_manifest_ends_the_submissions_that_follow_it() {
         FrameFilter::Kind("summary"),
         FrameAction::Drop,
     );
-    let faults = (0..4)
-        .map(|index| {
-            let start = millis(100 + 2000 * index);
-            Fault::new(
-                start,
-                millis(1200),
-                NodeSet::Shards,
-                block_summaries.clone(),
-            )
-        })
-        .collect();
-    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(8000), faults);
+    let create_fault = |index: u64| {
+        let start = millis(100 + 1300 * index);
+        Fault::new(start, millis(900), NodeSet::Shards, block_summaries.clone())
+    };
+    let faults = (0..6).map(create_fault).collect();
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(7800), faults);
     scenario.options.coordinator.request_timeout = millis(600);
-    scenario.client.timeout = millis(350);
-    // Empty blocks are equal, so the new chain can repeat a block of an abandoned stream.
+    // Few empty blocks differ, so the new chain can repeat a block of an abandoned stream.
     if let Workload::Generated(profile) = &mut scenario.workload {
-        profile.max_transactions = 1;
+        (profile.account_count, profile.max_transactions) = (2, 0);
     }
-    scenario.client.window = 12;
-    scenario.client.upload_probability = 1.0;
-    scenario.client.replacement_probability = 0.7;
+    let client = &mut scenario.client;
+    (client.timeout, client.interval) = (millis(320), millis(100));
+    (client.window, client.burst_length) = (24, 12);
+    client.query_probability = 0.0;
+    client.upload_probability = 1.0;
+    client.replacement_probability = 0.5;
     assert_scenario_passes(scenario, &["client.replaced_block", "error.not_active"]);
 }

@@ -1,0 +1,128 @@
+use kiroa_protocol::{Build, ShardStatus, api::RunPlacement};
+use kiroa_types::{BlockContext, Hash};
+
+use super::*;
+use crate::test_support::{EPOCH, create_genesis, create_replicas};
+
+const SHARD_COUNT: u16 = 4;
+
+fn create_build() -> Build {
+    Build {
+        has_compact_records: true,
+        ..Build::default()
+    }
+}
+
+/// A pipeline whose shards answer every poll, but have lost all of their assignments.
+struct Fixture {
+    pipeline: Pipeline,
+    health: Health,
+}
+
+impl Fixture {
+    fn new(options: CoordinatorOptions) -> Self {
+        let mut pipeline = Pipeline::new(options, 1);
+        pipeline.start_epoch(EPOCH);
+        let health = Health::new(create_build(), SHARD_COUNT);
+        Self { pipeline, health }
+    }
+
+    /// Adds a manifest of `run_count` runs on shard 0, and returns its version.
+    fn insert_manifest(&mut self, base: StateVersion, name: u8, run_count: usize) -> StateVersion {
+        let run = RunPlacement {
+            digest: Hash::ZERO,
+            is_whole_batch: false,
+            transaction_count: 1,
+            byte_count: 1,
+            shard: Some(0),
+        };
+        let block = SubmittedBlock {
+            context: BlockContext {
+                height: base.height + 1,
+                fee_recipient: Default::default(),
+            },
+            hash: Hash::digest(&[name]),
+            runs: vec![run; run_count],
+            source: RunSource::Sender,
+        };
+        let id = (self.pipeline).insert_block(Timestamp::ZERO, base, block, false);
+        id.unwrap().derive_version()
+    }
+
+    fn advance_pipeline(&mut self, now: Timestamp) {
+        let replicas = &create_replicas(Default::default());
+        for shard in 0..SHARD_COUNT {
+            let status = ShardStatus {
+                epoch: EPOCH,
+                revision: self.pipeline.publish_live_attempts(0).revision,
+                build: create_build(),
+                ..ShardStatus::default()
+            };
+            self.health.record_status(shard, status, replicas);
+        }
+        let context = &mut PipelineContext {
+            now,
+            lag: Duration::ZERO,
+            epoch: EPOCH,
+            replicas,
+            health: &mut self.health,
+            commits: &mut Commits::new(create_genesis()),
+            heartbeats: &mut Heartbeats::new(1),
+            outbox: &mut Outbox::default(),
+        };
+        self.pipeline.advance(true, context);
+    }
+}
+
+#[test]
+fn window_is_bounded_in_slices() {
+    for (run_count, expected_count) in [(4, 40), (256, 4)] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        let mut tip = create_genesis().version;
+        for name in 0..40 {
+            tip = fixture.insert_manifest(tip, name, run_count);
+            (fixture.pipeline.finalize_version(Timestamp::ZERO, tip)).unwrap();
+            fixture.pipeline.window.record_execution(40, false);
+        }
+        fixture.advance_pipeline(Timestamp::ZERO);
+        assert_eq!(fixture.pipeline.attempts.iter().count(), expected_count);
+    }
+}
+
+#[test]
+fn backups_for_lost_assignments_need_no_credit() {
+    let mut fixture = Fixture::new(CoordinatorOptions {
+        backup_burst_bytes: 0,
+        ..CoordinatorOptions::default()
+    });
+    for name in 0..16 {
+        fixture.insert_manifest(create_genesis().version, name, 1);
+    }
+    for step in 0..25 {
+        fixture.advance_pipeline(Duration::from_millis(10) * step);
+    }
+    let attempts = fixture.pipeline.attempts.iter();
+    let repaired = attempts.filter(|attempt| !attempt.assignment().backups.is_empty());
+    assert_eq!(repaired.count(), 16);
+}
+
+#[test]
+fn retried_block_does_not_wait_for_later_manifests_without_runs() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let mut tip = create_genesis().version;
+    for name in 0..20 {
+        tip = fixture.insert_manifest(tip, name, 2);
+        (fixture.pipeline.finalize_version(Timestamp::ZERO, tip)).unwrap();
+    }
+    // A block is planned only after every block that reads below it.
+    let lowest = fixture.pipeline.sessions.iter().next().unwrap().id();
+    for expected_count in [4, 1] {
+        fixture.advance_pipeline(Timestamp::ZERO);
+        let Pipeline {
+            attempts, sessions, ..
+        } = &mut fixture.pipeline;
+        let readers = (attempts.iter()).filter(|it| it.live().read_version.height < lowest.height);
+        assert_eq!(readers.count(), expected_count);
+        attempts.retire_attempt(&lowest, sessions);
+    }
+}
