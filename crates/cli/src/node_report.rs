@@ -1,10 +1,11 @@
 //! The build and the revision of `cluster.toml` that each node runs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use kiroa_client::Client;
+use kiroa_client::{Client, ClientError, ClientOptions};
+use kiroa_config::ClientRole;
 use kiroa_types::NodeId;
 
 /// A node that is down must not delay `kiroa status` for long.
@@ -18,7 +19,19 @@ pub(crate) struct NodeReport {
     pub(crate) has_reload_failure: bool,
 }
 
+/// Opens a client that only queries. If the admin's credentials are unusable, as after their
+/// revocation, it has the query credentials of `directory`.
+pub(crate) fn open_query_client(
+    directory: &Path,
+    options: ClientOptions,
+) -> Result<Client, ClientError> {
+    let role = Some(ClientRole::Query);
+    Client::open(directory, options)
+        .or_else(|error| Client::open(directory, ClientOptions { role, ..options }).or(Err(error)))
+}
+
 async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
+    client.wait_for_lookup(node).await;
     let call = tokio::time::timeout(REPORT_TIMEOUT, client.get_diagnostics(node, None));
     let diagnostics = (call.await).with_context(|| format!("{node} does not answer"))??;
     let samples = diagnostics.samples.iter();

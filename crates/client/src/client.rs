@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    io,
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -13,33 +12,27 @@ use std::{
 
 use hyper_util::rt::TokioIo;
 use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES};
-use kiroa_config::{
-    ClientRole, Cluster, ClusterConfig, HTTP2_ALPN, Holder, Identity, NodeAddress, get_server_name,
-};
+use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
 use kiroa_types::{NodeId, Topology};
 use parking_lot::Mutex;
-use tokio::{net::TcpStream, sync::watch, time::timeout};
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio::sync::watch;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::{
     ClientError,
     causes::Causes,
-    directory::{Directory, Revision},
+    connection::NodeStream,
+    directory::Directory,
     leader::Leader,
     sender::{Sender, SenderHandle},
 };
 
-/// Timeout of the TCP and TLS handshakes together.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Pings detect a peer that vanished without a TCP reset.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Pings on the connections of the block path keep them from being idle for TCP's minimum
 /// retransmission timeout of 200 ms, after which Linux restarts slow start.
 const WARM_PING_INTERVAL: Duration = Duration::from_millis(150);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
-/// Ciphertext that rustls accumulates for one `writev`: a whole HTTP/2 frame.
-const WRITE_BUFFER_BYTES: usize = 2 * HTTP2_FRAME_BYTES as usize;
 
 /// Settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
@@ -194,6 +187,15 @@ impl Client {
         self.connect_node(node, Connection::Default)
     }
 
+    /// Waits for the first lookup of the host of `node`. A name server can take longer than the
+    /// timeout of a call, so that should start afterwards.
+    pub async fn wait_for_lookup(&self, node: NodeId) {
+        let directory = &self.shared.directory;
+        if let Ok(address) = directory.get_revision().get_address(node) {
+            directory.get_dialer(address).wait_for_lookup().await;
+        }
+    }
+
     pub(crate) fn connect_node(
         &self,
         node: NodeId,
@@ -219,33 +221,11 @@ impl Client {
     }
 }
 
-async fn connect_stream(node: NodeId, revision: &Revision) -> io::Result<TlsStream<TcpStream>> {
-    let address = revision.get_address(node).map_err(io::Error::other)?;
-    let handshake = async {
-        let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
-        socket.set_nodelay(true)?;
-        // An older kernel keeps its default.
-        let _ = kiroa_config::shorten_retransmission_timeout(&socket);
-        let connector = TlsConnector::from(revision.credentials.build_client_config(HTTP2_ALPN));
-        let mut stream = connector.connect(get_server_name(node), socket).await?;
-        let session = stream.get_mut().1;
-        session.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        let certificate = session.peer_certificates().and_then(<[_]>::first);
-        if let Some(holder) = certificate.and_then(Holder::from_certificate) {
-            (revision.credentials.check_holder(&holder)).map_err(io::Error::other)?;
-        }
-        io::Result::Ok(stream)
-    };
-    let result = timeout(CONNECT_TIMEOUT, handshake).await;
-    (result.map_err(io::Error::from).flatten())
-        .map_err(|cause| io::Error::other(format!("cannot connect to {address}: {cause}")))
-}
-
 /// Each connection of the channel uses the address and the credentials of that moment.
 fn create_channel(node: NodeId, connection: Connection, directory: Arc<Directory>) -> Channel {
     let connect = move |_| {
-        let revision = directory.get_revision();
-        async move { connect_stream(node, &revision).await.map(TokioIo::new) }
+        let stream = NodeStream::connect(node, directory.clone());
+        async move { stream.await.map(TokioIo::new) }
     };
     let is_warm = matches!(connection, Connection::Bulk(_));
     // The connector chooses the address and performs TLS, so the URI only fills the headers.

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kiroa_config::{
-    Cluster, ConfigError, Credentials, DirectoryChange, DirectoryWatcher, Identity, NodeAddress,
-    RELOAD_INTERVAL,
+    Cluster, ConfigError, Credentials, DirectoryWatcher, Identity, NodeAddress, RELOAD_INTERVAL,
 };
+use kiroa_transport::Dialer;
 use kiroa_types::NodeId;
 use parking_lot::Mutex;
 
@@ -27,6 +27,29 @@ struct State {
     watcher: DirectoryWatcher,
     polled_at: Instant,
     current: Arc<Revision>,
+    dialers: BTreeMap<NodeAddress, Arc<Dialer>>,
+}
+
+impl State {
+    /// An invalid `cluster.toml` changes nothing. Beside unusable credentials, the loaded ones stay.
+    fn reload_files(&mut self) {
+        self.polled_at = Instant::now();
+        let log_error =
+            |error: &ConfigError| tracing::debug!(%error, "cannot reload the cluster directory");
+        let Ok(Some(change)) = self.watcher.poll_change().inspect_err(log_error) else {
+            return;
+        };
+        let config = &change.cluster.config;
+        let credentials = (change.credentials.inspect_err(log_error))
+            .unwrap_or_else(|_| self.current.credentials.apply_revocations(config));
+        let mut addresses = self.current.addresses.clone();
+        addresses.extend(config.nodes.clone());
+        self.current = Arc::new(Revision {
+            cluster: change.cluster,
+            credentials,
+            addresses,
+        });
+    }
 }
 
 pub(crate) struct Directory(Mutex<State>);
@@ -42,35 +65,30 @@ impl Directory {
             watcher: DirectoryWatcher::new(cluster, identity),
             polled_at: Instant::now(),
             current: current.into(),
+            dialers: BTreeMap::new(),
         })))
     }
 
-    /// Reads the files again if [`RELOAD_INTERVAL`] has passed. Invalid ones change nothing.
+    /// Reads the files again if [`RELOAD_INTERVAL`] has passed.
     pub(crate) fn get_revision(&self) -> Arc<Revision> {
         let state = &mut *self.0.lock();
         if state.polled_at.elapsed() >= RELOAD_INTERVAL {
-            state.polled_at = Instant::now();
-            match state.watcher.poll_change() {
-                Ok(None) => {}
-                Ok(Some(DirectoryChange {
-                    cluster,
-                    credentials: Ok(credentials),
-                })) => {
-                    let mut addresses = state.current.addresses.clone();
-                    addresses.extend(cluster.config.nodes.clone());
-                    state.current = Arc::new(Revision {
-                        cluster,
-                        credentials,
-                        addresses,
-                    });
-                }
-                Ok(Some(DirectoryChange {
-                    credentials: Err(error),
-                    ..
-                }))
-                | Err(error) => tracing::debug!(%error, "cannot reload the cluster directory"),
-            }
+            state.reload_files();
         }
         state.current.clone()
+    }
+
+    /// Reads the files again at once.
+    pub(crate) fn reload_revision(&self) -> Arc<Revision> {
+        let state = &mut *self.0.lock();
+        state.reload_files();
+        state.current.clone()
+    }
+
+    /// Returns the dialer that all connections to `address` share.
+    pub(crate) fn get_dialer(&self, address: &NodeAddress) -> Arc<Dialer> {
+        let create_dialer = || Dialer::new(address.clone()).into();
+        let dialers = &mut self.0.lock().dialers;
+        (dialers.entry(address.clone()).or_insert_with(create_dialer)).clone()
     }
 }

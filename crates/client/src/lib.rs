@@ -21,6 +21,7 @@
 
 mod causes;
 mod client;
+mod connection;
 mod directory;
 mod error;
 mod feed;

@@ -44,6 +44,7 @@ impl Client {
         index: u16,
         connection: Connection,
     ) -> Result<ClusterStatus, ClientError> {
+        self.wait_for_lookup(NodeId::Coordinator(index)).await;
         let mut coordinator = self.connect_coordinator(index, connection)?;
         let call = coordinator.get_status(proto::GetStatusRequest {});
         parse_response(call_node(NodeId::Coordinator(index), CALL_TIMEOUT, call).await?)
@@ -76,6 +77,7 @@ impl Client {
         node: NodeId,
         trace_index: Option<u64>,
     ) -> Result<proto::NodeDiagnostics, ClientError> {
+        self.wait_for_lookup(node).await;
         let mut service = DiagnosticsClient::new(self.get_channel(node)?)
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
         let call = service.get_diagnostics(proto::GetDiagnosticsRequest { trace_index });
@@ -91,6 +93,7 @@ impl Client {
         outbound_peers: &[NodeId],
     ) -> Result<(), ClientError> {
         let format_names = |peers: &[NodeId]| peers.iter().map(NodeId::to_string).collect();
+        self.wait_for_lookup(node).await;
         let mut service = AdminClient::new(self.get_channel(node)?);
         let call = service.set_faults(proto::SetFaultsRequest {
             blocked_inbound_peers: format_names(inbound_peers),
@@ -120,6 +123,7 @@ impl Client {
         &self,
         node: NodeId,
     ) -> Result<proto::DiskEvidence, ClientError> {
+        self.wait_for_lookup(node).await;
         let mut service = StateClient::new(self.get_channel(node)?);
         call_node(
             node,
@@ -132,6 +136,7 @@ impl Client {
     /// Lets `incarnation` of the state node `node` vote. If its disk is an old copy, committed
     /// blocks can be lost.
     pub async fn trust_disk(&self, node: NodeId, incarnation: u64) -> Result<(), ClientError> {
+        self.wait_for_lookup(node).await;
         let mut service = StateClient::new(self.get_channel(node)?);
         call_node(
             node,

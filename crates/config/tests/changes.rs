@@ -226,3 +226,133 @@ fn watcher_reports_each_change_once_and_refuses_what_is_no_successor() {
         changed.config
     );
 }
+
+fn read_certificate(cluster: &Cluster, name: &str) -> CertificateDer<'static> {
+    let path = (cluster.get_credentials_directory()).join(format!("{name}.crt"));
+    CertificateDer::from_pem_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+#[test]
+fn removed_node_stays_revoked_and_can_be_revoked_later() {
+    let (revoke, remove): (Change, Change) = (
+        |it| it.revoke_credentials("shard-1"),
+        |it| it.remove_node(NodeId::Shard(1)),
+    );
+    for changes in [[revoke, remove], [remove, revoke]] {
+        let (directory, cluster) = create_cluster();
+        let certificate = read_certificate(&cluster, "shard-1");
+        let [_, cluster] = changes.map(|change| apply_change(directory.path(), change).unwrap());
+        let verifier = cluster.load_credentials(ADMIN).unwrap();
+        let error = verifier.verify_certificate(&certificate).unwrap_err();
+        assert!(error.to_string().contains("shard-1 is revoked"), "{error}");
+    }
+}
+
+#[test]
+fn truncated_file_that_loses_a_revocation_is_invalid() {
+    let (directory, _) = create_cluster();
+    let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    let text = cluster.config.to_toml();
+    for length in 0..text.len() {
+        fs::write(directory.path().join("cluster.toml"), &text[..length]).unwrap();
+        if let Ok(truncated) = Cluster::open(directory.path()) {
+            assert_eq!(truncated.config.credentials, cluster.config.credentials);
+        }
+    }
+}
+
+#[test]
+fn file_without_a_loaded_revocation_is_no_successor_and_a_restart_restores_it() {
+    let (directory, _) = create_cluster();
+    let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    cluster.store_revocations(REPLICA).unwrap();
+    let mut config = cluster.config.clone();
+    config.credentials.clear();
+    fs::write(directory.path().join("cluster.toml"), config.to_toml()).unwrap();
+    let error = cluster.open_successor().unwrap_err();
+    assert!(
+        error.to_string().contains("lacks the revocation"),
+        "{error}"
+    );
+    for (cluster_id, expected) in [(config.cluster_id, true), (Hash::ZERO, false)] {
+        let mut restarted = Cluster::open(directory.path()).unwrap();
+        restarted.config.cluster_id = cluster_id;
+        restarted.restore_revocations(REPLICA).unwrap();
+        let record = restarted.config.get_credential_record("query");
+        assert_eq!(record.is_revoked(), expected);
+    }
+}
+
+#[test]
+fn revoked_authority_is_refused_while_it_is_still_in_the_authority_file() {
+    let (directory, cluster) = create_cluster();
+    let old_certificate = read_certificate(&cluster, "admin");
+    apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap();
+    let path = cluster.get_credentials_directory().join("ca.crt");
+    let both_authorities = fs::read(&path).unwrap();
+    let changes: [Change; 2] = [
+        |it| (it.list_active_names().iter()).try_for_each(|name| it.rotate_credentials(name)),
+        |it| it.revoke_previous_credentials("ca"),
+    ];
+    let [_, cluster] = changes.map(|change| apply_change(directory.path(), change).unwrap());
+    fs::write(path, both_authorities).unwrap();
+    let verifier = cluster.load_credentials(ADMIN).unwrap();
+    (verifier.verify_certificate(&read_certificate(&cluster, "admin"))).unwrap();
+    let error = verifier.verify_certificate(&old_certificate).unwrap_err();
+    assert!(error.to_string().contains("of ca is revoked"), "{error}");
+}
+
+#[test]
+fn credentials_from_before_a_rotation_are_not_current() {
+    let changes: [(Change, _); 2] = [
+        (|it| it.rotate_credentials("admin"), "admin.crt"),
+        (|it| it.rotate_credentials("ca"), "ca.crt"),
+    ];
+    for (change, expected) in changes {
+        let (directory, cluster) = create_cluster();
+        let previous = cluster.load_credentials(ADMIN).unwrap();
+        let cluster = apply_change(directory.path(), change).unwrap();
+        let error = cluster.check_credentials_current(&previous).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        (cluster.check_credentials_current(&cluster.load_credentials(ADMIN).unwrap())).unwrap();
+    }
+}
+
+#[test]
+fn change_after_an_interrupted_one_reaches_the_bundles_and_completes_it() {
+    let (directory, cluster) = create_cluster();
+    let mut editor = ClusterEditor::open(directory.path()).unwrap();
+    add_shard(&mut editor, "a.example", None).unwrap();
+    editor.move_node(NodeId::Shard(0), None, None).unwrap();
+    let mut config = editor.config().clone();
+    config.revision = 1;
+    fs::write(directory.path().join("cluster.toml"), config.to_toml()).unwrap();
+    drop(editor);
+    let open_bundle = |node| Cluster::open(cluster.get_host_bundle(&config.nodes[&node].host));
+
+    let key_path = cluster.get_credentials_directory().join("ca.key");
+    let offline_path = directory.path().join("offline.key");
+    fs::rename(&key_path, &offline_path).unwrap();
+    let error = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap_err();
+    assert!(error.to_string().contains("ca.key"), "{error}");
+    let bundle = open_bundle(NodeId::Shard(2)).unwrap();
+    assert!(bundle.config.get_credential_record("query").is_revoked());
+
+    fs::rename(offline_path, key_path).unwrap();
+    apply_change(directory.path(), |_| Ok(())).unwrap();
+    for node in [NodeId::Shard(0), NodeId::Shard(2)] {
+        (open_bundle(node)
+            .unwrap()
+            .load_credentials(Identity::Node(node)))
+        .unwrap();
+    }
+}
+
+#[test]
+fn authority_key_that_others_may_read_signs_nothing() {
+    let (directory, cluster) = create_cluster();
+    let path = cluster.get_credentials_directory().join("ca.key");
+    fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
+    let error = apply_change(directory.path(), |it| it.rotate_credentials("admin")).unwrap_err();
+    assert!(error.to_string().contains("mode 600, not 644"), "{error}");
+}

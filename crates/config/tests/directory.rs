@@ -269,3 +269,19 @@ fn interrupted_creation_can_be_repeated_but_not_joined() {
     let result = create_cluster(path, &spec);
     assert!(matches!(result, Err(ConfigError::AlreadyExists(_))));
 }
+
+#[test]
+fn every_spelling_of_a_loopback_host_listens_on_it_and_a_name_on_both_families() {
+    for (host, expected) in [
+        ("localhost.", "127.0.0.1:1"),
+        ("LOCALHOST", "127.0.0.1:1"),
+        ("::ffff:127.0.0.1", "127.0.0.1:1"),
+        ("::1", "[::1]:1"),
+        ("192.0.2.1", "0.0.0.0:1"),
+        ("a.example", "[::]:1"),
+    ] {
+        let (host, port) = (host.to_owned(), 1);
+        let address = kiroa_config::NodeAddress { host, port };
+        assert_eq!(address.get_listen_address().to_string(), expected);
+    }
+}

@@ -405,3 +405,34 @@ fn invalid_frame_closes_only_its_connection_p5() {
     dialer.send_frame(LISTENER, build_frame(Control, 7, 8));
     assert_eq!(listener.receive_sequence(), 7);
 }
+
+#[test]
+fn old_process_of_a_moved_peer_does_not_replace_the_new_one() {
+    let cluster = TestCluster::create();
+    let old_credentials = cluster.cluster.load_credentials(Identity::Node(DIALER));
+    let mut editor = kiroa_config::ClusterEditor::open(&cluster.cluster.directory).unwrap();
+    editor.rotate_credentials(&DIALER.to_string()).unwrap();
+    editor.commit_changes().unwrap();
+    let (new_process, listener) = cluster.connect_pair(Faults::default());
+    let (config, credentials) = (&cluster.cluster.config, old_credentials.unwrap());
+    let connect_old_process = async {
+        let (socket, _) = Dialer::new(config.nodes[&LISTENER].clone())
+            .connect_socket()
+            .await;
+        let credentials = tokio::sync::watch::Sender::new(credentials);
+        let alpn = connect::format_peer_alpn(config, Control);
+        let connection =
+            connect::authenticate_server(socket, credentials.subscribe(), &alpn, LISTENER);
+        connection.await.unwrap().0.read_u8().await.unwrap_err();
+    };
+    new_process.runtime.block_on(connect_old_process);
+    listener.wait_for_metric("transport_refused_connections", |count| count == 1);
+    assert!(new_process.disconnects.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn listener_for_a_name_accepts_ipv4() {
+    let listener = crate::create_listener("[::]:0".parse().unwrap()).unwrap();
+    let address = ("127.0.0.1", listener.local_addr().unwrap().port());
+    tokio::net::TcpStream::connect(address).await.unwrap();
+}

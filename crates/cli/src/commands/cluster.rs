@@ -7,11 +7,11 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kiroa_client::{Client, ClientOptions};
+use kiroa_client::ClientOptions;
 use kiroa_config::{ClusterEditor, RELOAD_INTERVAL, StatelessRole};
 use kiroa_types::NodeId;
 
-use crate::node_report::{NodeReport, collect_reports};
+use crate::node_report::{NodeReport, collect_reports, open_query_client};
 
 /// Add, remove and move nodes, also while the cluster runs
 ///
@@ -94,7 +94,7 @@ pub(super) fn commit_changes(editor: ClusterEditor) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
-    let client = Client::open(directory, ClientOptions::default())?;
+    let client = open_query_client(directory, ClientOptions::default())?;
     let (revision, start) = (client.cluster().config.revision, Instant::now());
     let describe_problem = |(node, report): (NodeId, Result<NodeReport>)| match report {
         Ok(report) if report.has_reload_failure => Some(format!(

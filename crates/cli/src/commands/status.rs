@@ -10,13 +10,13 @@ use std::{
 
 use anyhow::{Result, bail};
 use kiroa_api::proto;
-use kiroa_client::{Client, ClientOptions, ClusterStatus};
+use kiroa_client::{ClientOptions, ClusterStatus};
 use kiroa_harness::format_voting_status;
 use kiroa_types::NodeId;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::node_report::{NodeReport, collect_reports};
+use crate::node_report::{NodeReport, collect_reports, open_query_client};
 
 /// Time between two polls of a cluster that takes blocks but reports a problem.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -150,7 +150,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         timeout: arguments.wait.unwrap_or_default(),
         ..ClientOptions::default()
     };
-    let client = Client::open(&arguments.dir, options)?;
+    let client = open_query_client(&arguments.dir, options)?;
     let deadline = Instant::now() + options.timeout;
     let (answer, reports) = loop {
         // After a failure, the status below describes the problem.

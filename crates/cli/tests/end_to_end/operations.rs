@@ -5,5 +5,6 @@ mod deployment;
 mod errors;
 mod logging;
 mod membership;
+mod reloading;
 mod trusted_root;
 mod versions;

@@ -1,0 +1,177 @@
+//! Changes to a cluster directory from which nodes and clients run directly.
+
+use std::{
+    fs::{self, Permissions},
+    net::TcpStream,
+    os::unix::fs::PermissionsExt,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
+
+use kiroa_config::{Cluster, ClusterEditor};
+use kiroa_node::STARTUP_EXIT_CODE;
+use kiroa_types::NodeId;
+
+use crate::fixture::{
+    Fixture, PROGRAM, Process, assert_refused, create_command, get_diagnostics, run_successfully,
+    wait_until,
+};
+
+const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
+const COORDINATOR: NodeId = NodeId::Coordinator(0);
+
+impl Fixture {
+    #[track_caller]
+    fn run_change(&self, arguments: &str) {
+        run_successfully(&mut self.create_command(arguments));
+    }
+
+    /// Adds the client `leaked`, and returns a copy of its bundle that no later change reaches.
+    fn leak_client(&self) -> PathBuf {
+        self.run_change("credentials add leaked");
+        let (source, copy) = (
+            self.cluster.get_client_bundle("leaked"),
+            self.directory.path().join("leaked"),
+        );
+        run_successfully(Command::new("cp").arg("-a").arg(source).arg(&copy));
+        copy
+    }
+
+    fn wait_for_reload_failure(&self) {
+        wait_until("the coordinator reports a reload failure", || {
+            self.read_metric(COORDINATOR, "config_reload_failure") == Some(1)
+        });
+    }
+}
+
+#[test]
+fn restart_with_an_older_file_keeps_a_revocation() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    let leaked = fixture.leak_client();
+    fixture.run_change("credentials revoke leaked");
+    fixture.run_change("cluster wait --timeout 120s");
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let path = fixture.cluster.directory.join("cluster.toml");
+    fs::copy(leaked.join("cluster.toml"), path).unwrap();
+    fixture.start_all_nodes();
+    let mut status = create_command("status --wait 120s --dir");
+    assert_refused(status.arg(leaked), "of leaked is revoked");
+    fixture.wait_for_reload_failure();
+}
+
+#[test]
+fn node_that_cannot_reload_its_key_applies_a_revocation() {
+    let fixture = Fixture::start("tiny", LAYOUT);
+    let leaked = fixture.leak_client();
+    let path = (fixture.cluster.get_credentials_directory()).join("coordinator-0.key");
+    fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap();
+    fixture.run_change("credentials revoke leaked");
+    wait_until("the client is refused", || {
+        let output = create_command("status --dir").arg(&leaked).output();
+        String::from_utf8_lossy(&output.unwrap().stderr).contains("of leaked is revoked")
+    });
+    fixture.wait_for_reload_failure();
+}
+
+#[test]
+fn unknown_tuning_fails_the_reload_and_every_change() {
+    let fixture = Fixture::start("tiny", LAYOUT);
+    let path = fixture.cluster.directory.join("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap() + "\n[tuning.link]\nprobe_dealy = \"2ms\"\n";
+    fs::write(path.with_extension("new"), text).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+    fixture.wait_for_reload_failure();
+    assert_refused(
+        &mut fixture.create_command("credentials add indexer"),
+        "probe_dealy",
+    );
+}
+
+#[test]
+fn wait_and_status_use_the_query_key_after_the_admin_is_revoked() {
+    let fixture = Fixture::start("tiny", LAYOUT);
+    fixture.run_change("credentials revoke admin");
+    fixture.run_change("cluster wait --timeout 120s");
+    fixture.assert_height(0);
+}
+
+#[test]
+fn client_leaves_an_open_connection_to_a_revoked_node() {
+    let fixture = Fixture::start("tiny", LAYOUT);
+    let (runtime, client) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        fixture.open_client(),
+    );
+    runtime.block_on(get_diagnostics(&client, COORDINATOR));
+    fixture.run_change("credentials revoke coordinator-0");
+    wait_until("the client loads the revocation", || {
+        client.get_config().revision == 1
+    });
+    runtime
+        .block_on(client.get_diagnostics(COORDINATOR, None))
+        .unwrap_err();
+    wait_until("the client names the revocation", || {
+        let result = runtime.block_on(client.get_diagnostics(COORDINATOR, None));
+        (result.unwrap_err().to_string()).contains("of coordinator-0 is revoked")
+    });
+}
+
+/// The client reads its directory just before each change, and connects as soon as the node has it.
+#[test]
+fn client_is_not_refused_for_a_key_that_was_just_rotated_and_revoked() {
+    let fixture = Fixture::start("tiny", LAYOUT);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for revision in 1..=20 {
+        let client = fixture.open_client();
+        let mut editor = ClusterEditor::open(&fixture.cluster.directory).unwrap();
+        editor.revoke_credentials("admin").unwrap();
+        editor.rotate_credentials("admin").unwrap();
+        editor.commit_changes().unwrap();
+        wait_until("the coordinator has the change", || {
+            fixture.read_metric(COORDINATOR, "config_revision") == Some(revision)
+        });
+        runtime.block_on(get_diagnostics(&client, COORDINATOR));
+        // The next change then falls at another time between two of the node's reloads.
+        std::thread::sleep(kiroa_config::RELOAD_INTERVAL * (revision as u32 % 4) / 4);
+    }
+}
+
+#[test]
+fn moved_sole_replica_writes_nothing_until_its_directory_has_followed() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    fixture.submit_prefix(1);
+    let node = "state-0-0".parse().unwrap();
+    fixture.supervisor.kill_node(node).unwrap();
+    let directory = fixture.cluster.get_data_directory(node);
+    let old_directory = fixture.directory.path().join("old-host");
+    fs::rename(&directory, &old_directory).unwrap();
+    fixture.run_change("cluster move state-0-0");
+    fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
+    let mut start = fixture.create_command("node --name state-0-0");
+    let output = assert_refused(&mut start, "copy that directory from the old host");
+    assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
+    assert!(!directory.exists());
+    fs::rename(old_directory, directory).unwrap();
+    fixture.supervisor.start_node(node).unwrap();
+    fixture.submit_prefix(2);
+}
+
+/// Like a file capability, the shell's fork leaves the node without the parent-death signal.
+#[test]
+fn node_that_lost_the_parent_death_signal_ends_with_its_supervisor() {
+    let fixture = Fixture::create("tiny", LAYOUT);
+    let script = r#"KIROA_SUPERVISOR_PID=$$ "$0" node --dir "$1" --name shard-0 & wait"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script, PROGRAM]);
+    let supervisor = Process(
+        command
+            .arg(&fixture.cluster.directory)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    let address = fixture.cluster.config.nodes[&NodeId::Shard(0)].to_string();
+    wait_until("the node listens", || TcpStream::connect(&address).is_ok());
+    drop(supervisor);
+    wait_until("the node ends", || TcpStream::connect(&address).is_err());
+}
