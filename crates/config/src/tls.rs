@@ -6,7 +6,7 @@ use kiroa_types::NodeId;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, aws_lc_rs, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
 };
@@ -71,12 +71,23 @@ impl Credentials {
         &self.holder
     }
 
-    /// Returns these credentials with the revocations of `config`.
+    /// Returns these credentials with the revocations of `config`. A revoked authority passes no
+    /// handshake, unless no other remains; [`Self::check_holder`] refuses it in either case.
     pub fn apply_revocations(&self, config: &ClusterConfig) -> Self {
-        Self {
+        let mut credentials = Self {
             records: config.credentials.clone().into(),
             ..self.clone()
+        };
+        let min_generation = config.get_credential_record(AUTHORITY_NAME).min_generation;
+        let is_valid = |root: &&TrustAnchor| parse_generation(&root.subject) >= min_generation;
+        let roots = self.roots.roots.iter().filter(is_valid).cloned();
+        let roots = Arc::new(RootCertStore::from_iter(roots));
+        let builder =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), self.provider.clone());
+        if let Ok(verifier) = builder.build() {
+            (credentials.roots, credentials.client_verifier) = (roots, verifier);
         }
+        credentials
     }
 
     /// Returns the highest generation among the trusted authorities.

@@ -287,6 +287,7 @@ fn file_without_a_loaded_revocation_is_no_successor_and_a_restart_restores_it() 
 fn revoked_authority_is_refused_while_it_is_still_in_the_authority_file() {
     let (directory, cluster) = create_cluster();
     let old_certificate = read_certificate(&cluster, "admin");
+    let old_credentials = cluster.load_credentials(ADMIN).unwrap();
     apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap();
     let path = cluster.get_credentials_directory().join("ca.crt");
     let both_authorities = fs::read(&path).unwrap();
@@ -298,7 +299,11 @@ fn revoked_authority_is_refused_while_it_is_still_in_the_authority_file() {
     fs::write(path, both_authorities).unwrap();
     let verifier = cluster.load_credentials(ADMIN).unwrap();
     (verifier.verify_certificate(&read_certificate(&cluster, "admin"))).unwrap();
-    let error = verifier.verify_certificate(&old_certificate).unwrap_err();
+    verifier.verify_certificate(&old_certificate).unwrap_err();
+    let error = (old_credentials
+        .apply_revocations(&cluster.config)
+        .verify_certificate(&old_certificate))
+    .unwrap_err();
     assert!(error.to_string().contains("of ca is revoked"), "{error}");
 }
 
