@@ -83,6 +83,9 @@ pub enum SnapshotError {
         /// The cluster's height.
         committed_height: u64,
     },
+    /// The logs that an export may select from lack committed blocks.
+    #[error("{0}")]
+    Behind(String),
     /// The path of an export is taken.
     #[error("{} already exists; an export never overwrites a file", .0.display())]
     AlreadyExists(PathBuf),

@@ -472,6 +472,56 @@ fn export_at_an_earlier_height_equals_the_export_at_that_time() {
     }
 }
 
+/// A source whose first piece of segments comes from a replica with `segment_count` segments.
+struct DividedCluster {
+    cluster: Cluster,
+    segment_count: usize,
+}
+
+impl PieceSource for DividedCluster {
+    fn fetch_piece(
+        &self,
+        partition: u16,
+        mut request: TransferRequest,
+        is_usable: &dyn Fn(&TransferPiece) -> bool,
+    ) -> Result<TransferPiece, String> {
+        if request != (TransferRequest::Segments { first_index: 0 }) {
+            return self.cluster.fetch_piece(partition, request, is_usable);
+        }
+        request = TransferRequest::SegmentsOfCount {
+            first_index: 0,
+            segment_count: self.segment_count,
+        };
+        let mut piece = self.cluster.fetch_piece(partition, request, is_usable)?;
+        if let TransferPiece::Segments { segments, .. } = &mut piece {
+            segments.truncate(1);
+        }
+        Ok(piece)
+    }
+}
+
+#[test]
+fn export_continues_from_a_replica_with_another_segment_count() {
+    let directory = tempfile::tempdir().unwrap();
+    let [expected_path, path] = ["expected", "actual"].map(|name| directory.path().join(name));
+    let cluster = Cluster::create(2, 300);
+    cluster.export_to(&expected_path).unwrap();
+    let source = DividedCluster {
+        segment_count: 2 * cluster.replicas[0].store.layout().segment_count(),
+        cluster,
+    };
+    let export = Export {
+        source: &source,
+        partitioning: source.cluster.partitioning,
+        runtime: "test-runtime",
+        path: &path,
+        layout: ExportLayout::SingleFile,
+        report_progress: &|_, _, _| (),
+    };
+    export.write_snapshot().unwrap();
+    assert!(fs::read(path).unwrap() == fs::read(expected_path).unwrap());
+}
+
 #[test]
 fn partition_files_of_separate_exports_are_verified_alone_and_together() {
     let directory = tempfile::tempdir().unwrap();

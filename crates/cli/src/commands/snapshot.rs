@@ -1,6 +1,7 @@
 //! `kiroa snapshot`.
 
 mod export;
+mod heights;
 mod import;
 mod replicas;
 mod summary;

@@ -7,11 +7,12 @@ use std::{
 };
 
 use kiroa_config::Cluster;
+use kiroa_storage::{TransferPiece, TransferRequest};
 use kiroa_types::NodeId;
 use serde_json::Value;
 
 use crate::fixture::{
-    Fixture, Vector, assert_refused, create_command, encode_block_file, parse_lines,
+    Fixture, POLL_INTERVAL, Vector, assert_refused, create_command, encode_block_file, parse_lines,
     run_successfully, wait_until,
 };
 
@@ -20,12 +21,17 @@ const STATE_NODE: NodeId = NodeId::State {
     replica: 0,
 };
 
+/// The log is truncated after every few blocks.
+const SHORT_LOG: &str = "--set storage.retained_block_count=1 \
+    --set storage.min_checkpoint_log_bytes=1 --set storage.checkpoint_log_percent=0 \
+    --set storage.log_segment_bytes=4096";
+
 pub(crate) struct ExportedFile {
     path: PathBuf,
     summary: Value,
 }
 
-fn create_export_command(fixture: &Fixture) -> Command {
+pub(crate) fn create_export_command(fixture: &Fixture) -> Command {
     let mut command = create_command("snapshot export --json --dir");
     command.arg(&fixture.cluster.directory).arg("--file");
     command.arg(fixture.directory.path().join("state.snapshot"));
@@ -283,10 +289,7 @@ fn partition_files_of_an_earlier_height_are_restored_together_and_separately() {
 
 #[test]
 fn export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained() {
-    let layout = "--shards 1 --partitions 1 --set storage.retained_block_count=1 \
-        --set storage.min_checkpoint_log_bytes=1 --set storage.checkpoint_log_percent=0 \
-        --set storage.log_segment_bytes=4096";
-    let fixture = Fixture::start("dense", layout);
+    let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {SHORT_LOG}"));
     fixture.submit_prefix(10);
     // Waiting for this timeout would fail the test.
     let create_command = |arguments: &str| {
@@ -366,4 +369,78 @@ fn segments_above_the_message_limit_reach_a_replaced_replica_and_an_export() {
         log.unwrap().matches("admitted as a voting replica").count() == 2
     });
     ExportedFile::export_from(&fixture).assert_import_continues("--shards 1 --partitions 1");
+}
+
+/// Starts a cluster whose replicas 0 stay at height 2 while the others commit up to height 10.
+#[tokio::main(flavor = "current_thread")]
+async fn start_with_lagging_replicas(settings: &str) -> Fixture {
+    let layout = format!("--shards 1 --partitions 2 --replicas 3 {settings}");
+    let mut fixture = Fixture::create("dense", &layout);
+    let (client, nodes) = (fixture.open_client(), fixture.list_nodes());
+    for &node in &nodes {
+        (fixture
+            .supervisor
+            .start_node_with(node, &["--enable-fault-control"]))
+        .unwrap();
+    }
+    fixture.wait_until_healthy();
+    fixture.submit_prefix(2);
+    for partition in 0..2 {
+        let node = NodeId::State {
+            partition,
+            replica: 0,
+        };
+        while client
+            .block_peers(node, &nodes, &nodes)
+            .await
+            .is_err_and(|it| it.is_retryable())
+        {}
+    }
+    (3..=10).for_each(|height| fixture.submit_prefix(height));
+    let request = postcard::to_stdvec(&TransferRequest::Headers { first_height: 10 }).unwrap();
+    let has_header = |payload: &[u8]| matches!(postcard::from_bytes(payload), Ok(TransferPiece::Headers { headers, .. }) if !headers.is_empty());
+    for partition in 0..2 {
+        let node = NodeId::State {
+            partition,
+            replica: 2,
+        };
+        while !(client
+            .get_snapshot_piece(node, request.clone().into())
+            .await)
+            .is_ok_and(|it| has_header(&it))
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    fixture
+}
+
+#[test]
+fn export_leaves_lagging_replicas_with_and_without_a_coordinator() {
+    for settings in [SHORT_LOG, "--set storage.max_piece_bytes=40"] {
+        let mut fixture = start_with_lagging_replicas(settings);
+        let assert_height = |fixture: &Fixture, arguments: &str| {
+            let exported = ExportedFile::export_with(fixture, arguments);
+            assert_eq!(exported.get_height(), 10, "{settings} {arguments}");
+            fs::remove_file(exported.path).unwrap();
+        };
+        assert_height(&fixture, "");
+        assert_height(&fixture, "--height 10");
+        fixture
+            .supervisor
+            .kill_node(NodeId::Coordinator(0))
+            .unwrap();
+        assert_height(&fixture, "");
+        // A restarted coordinator without a quorum is no evidence of a lower height.
+        let replicas = [0, 1].map(|partition| NodeId::State {
+            partition,
+            replica: 1,
+        });
+        fixture.supervisor.kill_nodes(replicas).unwrap();
+        fixture
+            .supervisor
+            .start_node(NodeId::Coordinator(0))
+            .unwrap();
+        assert_height(&fixture, "");
+    }
 }

@@ -32,6 +32,9 @@ pub trait PieceSource: Sync {
         is_usable: &dyn Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, String>;
 
+    /// Makes the next request for `partition` go to another replica first.
+    fn skip_replica(&self, _partition: u16) {}
+
     /// Returns what the snapshot must reach. It is called once, before any `fetch_piece`.
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
         Ok(ExportTarget::Unknown)
@@ -48,6 +51,13 @@ pub enum ExportTarget {
     Selected(Header),
     /// Exactly this committed height. The replicas must retain every later block.
     Exact(u64),
+    /// At least `height`, whose header perhaps only `partition` has logged.
+    Logged {
+        /// The highest committed height that any replica reported.
+        height: u64,
+        /// The partition of that replica.
+        partition: u16,
+    },
     /// The snapshot ends at the highest logged header.
     Unknown,
 }
@@ -67,6 +77,9 @@ pub(super) struct Spool<'a> {
     length: u64,
     /// Unknown until the first piece arrives.
     segment_count: Option<usize>,
+    /// Whether a replica had another segment count, so that requests must name this one. Nodes of
+    /// earlier releases do not know that request.
+    has_count_conflict: bool,
     segments: Vec<SpoolEntry>,
     /// The blocks that follow [`Self::get_lowest_height`].
     blocks: Vec<SpoolEntry>,
@@ -88,6 +101,7 @@ impl<'a> Spool<'a> {
             file: NamedFile::new(directory, file),
             length: 0,
             segment_count: None,
+            has_count_conflict: false,
             segments: Vec::new(),
             blocks: Vec::new(),
         })
@@ -120,6 +134,7 @@ impl<'a> Spool<'a> {
             }
             match assembly {
                 Assembly::Complete(piece) if is_usable(&piece) => return Ok(piece),
+                Assembly::Complete(_) => self.source.skip_replica(self.partition),
                 _ => {}
             }
         }
@@ -139,6 +154,11 @@ impl<'a> Spool<'a> {
         self.file.read_range(range.start, range.end - range.start)
     }
 
+    fn is_other_count(&self, segment_count: usize) -> bool {
+        self.segment_count
+            .is_some_and(|count| count != segment_count)
+    }
+
     fn has_all_segments(&self) -> bool {
         self.segment_count
             .is_some_and(|count| self.segments.len() >= count)
@@ -149,12 +169,34 @@ impl<'a> Spool<'a> {
         (self.blocks.last()).map_or(self.get_lowest_height(), |block| block.height)
     }
 
+    /// Returns the height that a replica must have committed to supply the first segment. The
+    /// blocks after a lagging replica's height may be retained nowhere.
+    fn get_start_height(&self) -> u64 {
+        match self.target {
+            ExportTarget::Committed(height) | ExportTarget::Exact(height) => height,
+            ExportTarget::Logged { height, partition } if partition == self.partition => height,
+            _ => 0,
+        }
+    }
+
     /// Returns the height below which no segment is accepted.
     fn get_lowest_height(&self) -> u64 {
-        match self.target {
-            ExportTarget::Exact(height) => height,
-            _ => self.segments.first().map_or(0, |segment| segment.height),
+        match (self.target, self.segments.first()) {
+            (ExportTarget::Exact(_), _) | (_, None) => self.get_start_height(),
+            (_, Some(segment)) => segment.height,
         }
+    }
+
+    /// Waits until the source has a replica at [`Self::get_start_height`], without moving segments.
+    fn wait_for_replica(&self) -> Result<(), SnapshotError> {
+        let request = TransferRequest::Headers {
+            first_height: u64::MAX,
+        };
+        let is_current = |piece: &TransferPiece| {
+            matches!(piece, TransferPiece::Headers { committed_height, .. }
+                if *committed_height >= self.get_start_height())
+        };
+        self.fetch_piece(request, is_current).map(drop)
     }
 
     fn get_highest_segment_height(&self) -> u64 {
@@ -172,17 +214,29 @@ impl<'a> Spool<'a> {
     fn fetch_segments(&mut self) -> Result<(), SnapshotError> {
         let first_index = self.segments.len();
         let lowest_height = self.get_lowest_height();
-        let request = match self.target {
-            ExportTarget::Selected(header) => TransferRequest::SegmentsUpTo {
+        let request = match (self.target, self.segment_count) {
+            (ExportTarget::Selected(header), _) => TransferRequest::SegmentsUpTo {
                 first_index,
                 max_height: header.version.height,
             },
+            (_, Some(segment_count)) if self.has_count_conflict => {
+                TransferRequest::SegmentsOfCount {
+                    first_index,
+                    segment_count,
+                }
+            }
             _ => TransferRequest::Segments { first_index },
         };
-        let piece = self.fetch_piece(request, |piece| {
-            matches!(piece, TransferPiece::Segments { segment_count, segments, .. }
-                if self.segment_count.is_none_or(|count| count == *segment_count)
-                    && segments.first().is_some_and(|segment| segment.height >= lowest_height))
+        let piece = self.fetch_piece(request, |piece| match piece {
+            TransferPiece::Segments { segment_count, .. }
+                if self.is_other_count(*segment_count) =>
+            {
+                matches!(request, TransferRequest::Segments { .. })
+            }
+            TransferPiece::Segments { segments, .. } => {
+                (segments.first()).is_some_and(|segment| segment.height >= lowest_height)
+            }
+            _ => false,
         })?;
         if let TransferPiece::Segments {
             segment_count,
@@ -190,6 +244,10 @@ impl<'a> Spool<'a> {
             ..
         } = piece
         {
+            if self.is_other_count(segment_count) {
+                self.has_count_conflict = true;
+                return Ok(());
+            }
             self.segment_count = Some(segment_count);
             for segment in segments {
                 let entry = self.write_entry(segment.height, &segment.records)?;
@@ -299,16 +357,25 @@ pub(super) fn download_partitions(
     target: ExportTarget,
     report_progress: &Progress<'_>,
 ) -> Result<Header, SnapshotError> {
+    let get_highest_height = |spools: &[Spool<'_>]| {
+        let heights = spools.iter().map(Spool::get_highest_segment_height);
+        heights.max().unwrap_or(0)
+    };
+    spools.par_iter().try_for_each(Spool::wait_for_replica)?;
     while !spools.iter().all(Spool::has_all_segments) {
-        spools
-            .par_iter_mut()
-            .try_for_each(Spool::advance_download)?;
+        let height = get_highest_height(spools);
+        spools.par_iter_mut().try_for_each(|spool| {
+            // This leaves a replica that has begun to lag, while its peers retain its next block.
+            if let ExportTarget::Committed(_) = target {
+                spool.fetch_blocks_through(height)?;
+            }
+            spool.advance_download()
+        })?;
         let done_count: usize = spools.iter().map(|spool| spool.segments.len()).sum();
         let total_count: usize = spools.iter().filter_map(|spool| spool.segment_count).sum();
         report_progress("downloading", done_count as u64, total_count as u64);
     }
-    let heights = spools.iter().map(Spool::get_highest_segment_height);
-    let height = heights.max().unwrap_or(0);
+    let height = get_highest_height(spools);
     let header = match target {
         ExportTarget::Committed(committed_height) => {
             let height = height.max(committed_height);
@@ -325,7 +392,7 @@ pub(super) fn download_partitions(
         }
         ExportTarget::Selected(header) => header,
         // Without a coordinator, a partition never learns a header that only another logged.
-        ExportTarget::Unknown => {
+        ExportTarget::Logged { .. } | ExportTarget::Unknown => {
             let holder = spools
                 .iter()
                 .find(|spool| spool.get_block_height() >= height);

@@ -13,7 +13,10 @@ use kiroa_config::Cluster;
 use kiroa_harness::OutputFile;
 use kiroa_storage::{Export, ExportLayout, Progress, Snapshot, SnapshotError};
 
-use super::{replicas::Replicas, summary::Summary};
+use super::{
+    replicas::{ReplicaOptions, Replicas},
+    summary::Summary,
+};
 
 /// Write a running cluster's state at a committed height to new files
 ///
@@ -42,6 +45,10 @@ pub(super) struct Arguments {
     /// The number of partitions to hold in memory and write at a time
     #[arg(long, default_value = "4", requires = "split")]
     jobs: NonZeroUsize,
+    /// Without an active coordinator, export the trusted replicas' logs even if they end below a
+    /// height that a running node knows to be committed
+    #[arg(long, conflicts_with = "height")]
+    accept_data_loss: bool,
     /// Fail once no replica of a partition has answered usefully for this long
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -78,12 +85,22 @@ impl Arguments {
     pub(super) fn export_snapshot(&self, report_progress: &Progress<'_>) -> Result<Summary> {
         let config = Cluster::open(&self.directory)?.config;
         let partitioning = config.topology.partitioning;
+        let layout = self.build_layout(partitioning.partition_count())?;
+        let options = ReplicaOptions {
+            timeout: self.timeout,
+            exact_height: self.height,
+            is_loss_accepted: self.accept_data_loss,
+            partitions: match &layout {
+                ExportLayout::Partitions { partitions, .. } => partitions.clone(),
+                ExportLayout::SingleFile => (0..partitioning.partition_count()).collect(),
+            },
+        };
         let export = Export {
-            source: &Replicas::open(&self.directory, self.timeout, self.height)?,
+            source: &Replicas::open(&self.directory, options)?,
             partitioning,
             runtime: &config.runtime,
             path: &self.file,
-            layout: self.build_layout(partitioning.partition_count())?,
+            layout,
             report_progress,
         };
         let header_file = self

@@ -8,79 +8,118 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::future::join_all;
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_storage::{
     ExportTarget, LogTail, PieceSource, Selection, SnapshotError, TransferPiece, TransferRequest,
 };
-use kiroa_types::{Header, NodeId};
-use tokio::runtime::Runtime;
+use kiroa_types::NodeId;
+use tokio::{runtime::Runtime, time::timeout};
+
+use super::heights::{HeightRange, ReplicaHeights};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time for which an export without a coordinator waits for replicas that do not listen yet.
 const STARTUP_GRACE: Duration = Duration::from_secs(2);
 
+/// Limit on the wait for a replica's heights while an active coordinator supplies the target.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the operator asked for.
+pub(super) struct ReplicaOptions {
+    pub(super) timeout: Duration,
+    pub(super) exact_height: Option<u64>,
+    /// Whether the trusted logs may end below a height that is known to be committed.
+    pub(super) is_loss_accepted: bool,
+    /// The exported partitions.
+    pub(super) partitions: Vec<u16>,
+}
+
 /// The state nodes of a running cluster.
 pub(super) struct Replicas {
     runtime: Runtime,
     client: Client,
-    timeout: Duration,
-    /// The height that the operator asked for.
-    exact_height: Option<u64>,
+    options: ReplicaOptions,
     /// For each partition, the replica that answered last.
     preferred_replicas: Vec<AtomicU16>,
 }
 
 impl Replicas {
-    pub(super) fn open(
-        directory: &Path,
-        timeout: Duration,
-        exact_height: Option<u64>,
-    ) -> Result<Self> {
+    pub(super) fn open(directory: &Path, options: ReplicaOptions) -> Result<Self> {
         let runtime = Runtime::new()?;
-        let options = ClientOptions {
+        let client_options = ClientOptions {
             // A paused replica must leave time for the others.
-            timeout: timeout / 4,
+            timeout: options.timeout / 4,
             ..ClientOptions::default()
         };
-        let client = runtime.block_on(async { Client::open(directory, options) })?;
+        let client = runtime.block_on(async { Client::open(directory, client_options) })?;
         let partitions = 0..client.topology().partitioning.partition_count();
         Ok(Self {
             runtime,
             client,
-            timeout,
-            exact_height,
+            options,
             preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
         })
     }
 
-    fn request_piece(
+    async fn request_piece(
         &self,
         node: NodeId,
         request: TransferRequest,
     ) -> Result<TransferPiece, ClientError> {
         let payload = postcard::to_stdvec(&request).expect("a request has a known length");
         let call = self.client.get_snapshot_piece(node, payload.into());
-        postcard::from_bytes(&self.runtime.block_on(call)?)
+        postcard::from_bytes(&call.await?)
             .map_err(|error| ClientError::InvalidResponse(error.to_string()))
     }
 
-    /// Fails if no replica of `partition` that answers retains the blocks after `height`.
-    fn check_retention(&self, partition: u16, height: u64) -> Result<(), String> {
-        let request = TransferRequest::Blocks {
-            first_height: u64::MAX,
-            last_height: 0,
-        };
-        let find_lowest_height =
-            |replica| match self.request_piece(NodeId::State { partition, replica }, request) {
-                Ok(TransferPiece::Blocks {
+    async fn request_heights(&self, node: NodeId) -> Option<HeightRange> {
+        let (first_height, last_height) = (u64::MAX, 0);
+        let pieces = tokio::try_join!(
+            self.request_piece(node, TransferRequest::Headers { first_height }),
+            self.request_piece(
+                node,
+                TransferRequest::Blocks {
+                    first_height,
+                    last_height
+                }
+            ),
+        );
+        match pieces.ok()? {
+            (
+                TransferPiece::Headers {
+                    committed_height, ..
+                },
+                TransferPiece::Blocks {
                     retained_height, ..
-                }) => Some(retained_height.saturating_sub(1)),
-                _ => None,
-            };
-        let replicas = 0..self.client.topology().replica_count;
-        match replicas.filter_map(find_lowest_height).min() {
-            Some(lowest_height) if lowest_height > height => Err(format!(
-                "height {height} is not retained; the lowest is {lowest_height}"
+                },
+            ) => Some(HeightRange {
+                lowest_height: retained_height.saturating_sub(1),
+                committed_height,
+            }),
+            _ => None,
+        }
+    }
+
+    /// Asks every replica at once, and waits for at most `max_wait`.
+    fn survey_replicas(&self, max_wait: Duration) -> ReplicaHeights {
+        let topology = self.client.topology();
+        let calls = (0..topology.partitioning.partition_count()).flat_map(|partition| {
+            (0..topology.replica_count).map(move |replica| async move {
+                let call = self.request_heights(NodeId::State { partition, replica });
+                Some(((partition, replica), timeout(max_wait, call).await.ok()??))
+            })
+        });
+        let answers = self.runtime.block_on(join_all(calls));
+        ReplicaHeights(answers.into_iter().flatten().collect())
+    }
+
+    /// Fails if, in an exported partition, no replica that answers retains the blocks after `height`.
+    fn check_retention(&self, height: u64) -> Result<(), String> {
+        let heights = self.survey_replicas(self.options.timeout);
+        match heights.find_lowest_height(&self.options.partitions, height) {
+            lowest_height if lowest_height > height => Err(format!(
+                "height {height} is not retained by the replicas that answer; the lowest is {lowest_height}"
             )),
             _ => Ok(()),
         }
@@ -103,7 +142,10 @@ impl Replicas {
             let (mut tails, mut voter_count, mut loading_node) = (BTreeMap::new(), 0, None);
             for replica in 0..replica_count {
                 let node = NodeId::State { partition, replica };
-                match self.request_piece(node, TransferRequest::LogTail) {
+                match self
+                    .runtime
+                    .block_on(self.request_piece(node, TransferRequest::LogTail))
+                {
                     Ok(TransferPiece::LogTail(tail)) => {
                         voter_count += 1;
                         tails.extend(tail.map(|tail| (replica, *tail)));
@@ -121,17 +163,20 @@ impl Replicas {
                 None => "no replica is voting or runs with --trust-disk".to_owned(),
                 Some(node) => format!("{node} is still loading"),
             };
-            if min_voter_count == 1 && start.elapsed() >= self.timeout {
-                let reason = format!("no usable answer within {:?}: {cause}", self.timeout);
+            if min_voter_count == 1 && start.elapsed() >= self.options.timeout {
+                let reason = format!(
+                    "no usable answer within {:?}: {cause}",
+                    self.options.timeout
+                );
                 return Err(SnapshotError::Partition { partition, reason });
             }
             std::thread::sleep(RETRY_DELAY);
         }
     }
 
-    /// Selects the longest prefix of the trusted replicas' logs, and prefers the replicas with it.
+    /// Selects the longest prefix of the trusted replicas' logs, whose `best_indices` are replica indexes.
     /// Returns `None` if a partition has no trusted replica.
-    fn select_header(&self) -> Result<Option<Header>, SnapshotError> {
+    fn select_header(&self) -> Result<Option<Selection>, SnapshotError> {
         let grace_deadline = Instant::now() + STARTUP_GRACE;
         let (mut replicas, mut partitions) = (Vec::new(), Vec::new());
         for partition in 0..self.client.topology().partitioning.partition_count() {
@@ -150,65 +195,107 @@ impl Replicas {
             replicas.push(indices);
             partitions.push(tails);
         }
-        let Selection {
-            header,
-            committed_height,
-            best_indices,
-        } = kiroa_storage::select_header(self, &partitions)?;
-        if header.version.height < committed_height {
-            eprintln!(
-                "warning: height {committed_height} was committed, but a partition has lost the \
-                 blocks above height {}; consensus must submit them again",
-                header.version.height
-            );
+        let mut selection = kiroa_storage::select_header(self, &partitions)?;
+        for (index, replicas) in selection.best_indices.iter_mut().zip(replicas) {
+            *index = replicas[*index].into();
         }
-        for (partition, best_index) in best_indices.into_iter().enumerate() {
-            self.preferred_replicas[partition].store(replicas[partition][best_index], Relaxed);
-        }
-        Ok(Some(header))
+        Ok(Some(selection))
     }
 
-    /// Returns whether a coordinator is active and its committed height, if one answers.
-    fn query_coordinators(&self) -> (bool, Option<u64>) {
-        match self.runtime.block_on(self.client.get_status()) {
-            Ok((_, status)) => (status.is_active, Some(status.committed.version.height)),
-            Err(_) => (false, None),
+    /// Accepts `selection` unless it ends below `known_height`, and prefers its replicas.
+    fn accept_selection(
+        &self,
+        selection: Selection,
+        known_height: u64,
+    ) -> Result<ExportTarget, SnapshotError> {
+        let height = selection.header.version.height;
+        let committed_height = known_height.max(selection.committed_height);
+        if height < committed_height {
+            let loss = format!(
+                "height {committed_height} was committed, but the trusted replicas of a partition \
+                 lack the blocks above height {height}"
+            );
+            if !self.options.is_loss_accepted {
+                let reason = format!(
+                    "{loss}; start and trust every replica that has its disk, or pass \
+                     --accept-data-loss"
+                );
+                return Err(SnapshotError::Behind(reason));
+            }
+            eprintln!("warning: {loss}; consensus must submit them again");
         }
+        for (preferred, replica) in self.preferred_replicas.iter().zip(selection.best_indices) {
+            preferred.store(replica as u16, Relaxed);
+        }
+        Ok(ExportTarget::Selected(selection.header))
+    }
+
+    /// Returns whether a coordinator is active, and the highest committed height that any knows.
+    fn query_coordinators(&self) -> (bool, u64) {
+        let indexes = self.client.get_config().list_coordinators().into_iter();
+        let calls = indexes.map(|index| self.client.get_coordinator_status(index));
+        let statuses = self.runtime.block_on(join_all(calls)).into_iter().flatten();
+        statuses.fold((false, 0), |(is_active, height), status| {
+            let height = height.max(status.committed.version.height);
+            (is_active || status.is_active, height)
+        })
     }
 }
 
 impl PieceSource for Replicas {
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
-        if let Some(height) = self.exact_height {
-            return match self.query_coordinators() {
-                (true, Some(committed_height)) if committed_height < height => {
-                    Err(SnapshotError::NotCommitted {
-                        height,
-                        committed_height,
-                    })
-                }
-                _ => Ok(ExportTarget::Exact(height)),
-            };
+        let (mut is_active, mut coordinator_height) = self.query_coordinators();
+        let (exact_height, mut selection) = (self.options.exact_height, None);
+        if !is_active && exact_height.is_none() {
+            selection = self.select_header()?;
+            // A coordinator may have become active meanwhile.
+            let (is_active_now, height) = self.query_coordinators();
+            (is_active, coordinator_height) = (is_active_now, coordinator_height.max(height));
         }
-        if let (true, Some(height)) = self.query_coordinators() {
-            return Ok(ExportTarget::Committed(height));
+        let heights = self.survey_replicas(match is_active {
+            true => SURVEY_TIMEOUT,
+            false => self.options.timeout,
+        });
+        for (partition, preferred) in (0..).zip(&self.preferred_replicas) {
+            let replica = heights.select_replica(partition, exact_height);
+            preferred.store(replica.unwrap_or(0), Relaxed);
         }
-        let selected = self.select_header()?;
-        // A coordinator may have become active meanwhile.
-        let (is_active, committed_height) = self.query_coordinators();
-        if selected.is_none() && !is_active {
-            eprintln!(
-                "warning: no coordinator is active and a partition has no replica restarted with \
-                 --trust-disk, so the snapshot may lack the last acknowledged blocks; see \
-                 docs/operations.md"
-            );
-        }
-        Ok(match selected {
-            Some(header) if Some(header.version.height) >= committed_height => {
-                ExportTarget::Selected(header)
+        let (logged_height, partition) = heights.find_highest_header().unwrap_or_default();
+        let committed_height = coordinator_height.max(logged_height);
+        match (exact_height, selection) {
+            (Some(height), _) if is_active && committed_height < height => {
+                Err(SnapshotError::NotCommitted {
+                    height,
+                    committed_height,
+                })
             }
-            _ => committed_height.map_or(ExportTarget::Unknown, ExportTarget::Committed),
-        })
+            (Some(height), _) => Ok(ExportTarget::Exact(height)),
+            _ if is_active => Ok(ExportTarget::Committed(committed_height)),
+            (_, Some(selection)) => self.accept_selection(selection, committed_height),
+            (_, None) => {
+                eprintln!(
+                    "warning: no coordinator is active and a partition has no replica restarted with \
+                     --trust-disk, so the snapshot may lack the last acknowledged blocks; see \
+                     docs/operations.md"
+                );
+                Ok(match committed_height > logged_height {
+                    true => ExportTarget::Committed(committed_height),
+                    false => ExportTarget::Logged {
+                        height: logged_height,
+                        partition,
+                    },
+                })
+            }
+        }
+    }
+
+    fn skip_replica(&self, partition: u16) {
+        let preferred_replica = &self.preferred_replicas[usize::from(partition)];
+        let replica_count = self.client.topology().replica_count;
+        preferred_replica.store(
+            (preferred_replica.load(Relaxed) + 1) % replica_count,
+            Relaxed,
+        );
     }
 
     fn fetch_piece(
@@ -222,30 +309,32 @@ impl PieceSource for Replicas {
         loop {
             let replica = preferred_replica.load(Relaxed);
             let node = NodeId::State { partition, replica };
-            let cause = match self.request_piece(node, request) {
+            let cause = match self.runtime.block_on(self.request_piece(node, request)) {
                 Ok(piece) if is_usable(&piece) => return Ok(piece),
                 Ok(TransferPiece::Blocks {
                     first_height,
                     retained_height,
                     ..
                 }) if first_height < retained_height => {
-                    self.check_retention(partition, first_height.saturating_sub(1))?;
+                    self.check_retention(first_height.saturating_sub(1))?;
                     format!("{node} no longer retains height {first_height}")
+                }
+                Ok(TransferPiece::Headers {
+                    committed_height, ..
+                }) => {
+                    format!("{node} lacks a header; its committed height is {committed_height}")
                 }
                 Ok(_) => format!("{node} has no data for {request:?}"),
                 Err(error) if error.is_permission_denied() => return Err(error.to_string()),
                 Err(error) => error.to_string(),
             };
-            if start.elapsed() >= self.timeout {
-                let timeout = self.timeout;
+            if start.elapsed() >= self.options.timeout {
+                let timeout = self.options.timeout;
                 return Err(format!(
                     "no usable answer within {timeout:?}; last cause: {cause}"
                 ));
             }
-            preferred_replica.store(
-                (replica + 1) % self.client.topology().replica_count,
-                Relaxed,
-            );
+            self.skip_replica(partition);
             std::thread::sleep(RETRY_DELAY);
         }
     }

@@ -239,7 +239,9 @@ fn export_ends_at_the_last_block_of_a_stale_survivor() {
     for node in [intact_node, survivor] {
         restart_trusted(&mut fixture, node);
     }
-    let exported = ExportedFile::export_from(&fixture);
+    let mut export = crate::snapshot::create_export_command(&fixture);
+    crate::fixture::assert_refused(&mut export, "lack the blocks above height 5");
+    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert_eq!(exported.get_height(), 5);
     exported.assert_import_continues(REPLICATED);
 }
