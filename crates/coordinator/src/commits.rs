@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kiroa_protocol::{
-    Outcome, RECEIPT_PARTITION, ReplicaStatus,
+    Outcome, RECEIPT_PARTITION, ReplicaStatus, Timestamp,
     api::{ApiError, BlockResult},
 };
 use kiroa_types::{
-    BuildId, Hash, Header, NodeId, SessionId, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
+    BuildId, Hash, Header, NodeId, SessionId, StateVersion, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
 };
 
 use crate::{
     history::History,
+    receipt_requests::ReceiptRequests,
     replicas::{Replica, Replicas, has_state},
 };
 
@@ -100,8 +101,7 @@ pub(crate) struct Commits {
     history: History,
     /// The receipts of uncommitted sessions with their digest. Replicas send them only once.
     receipts: BTreeMap<SessionId, (Hash, Bytes)>,
-    /// Whether a result has lacked its receipts since the last heartbeat round.
-    are_receipts_missing: bool,
+    receipt_requests: ReceiptRequests,
     /// Set once results disagree. Nothing commits until the process restarts.
     divergence: Option<ApiError>,
     block_count: u64,
@@ -113,7 +113,7 @@ impl Commits {
         Self {
             history: History::new(base),
             receipts: BTreeMap::new(),
-            are_receipts_missing: false,
+            receipt_requests: ReceiptRequests::default(),
             divergence: None,
             block_count: 0,
             transaction_count: 0,
@@ -133,9 +133,9 @@ impl Commits {
         (self.block_count, self.transaction_count)
     }
 
-    /// Returns whether the next heartbeat round must ask for receipts again.
-    pub(crate) fn take_receipt_request(&mut self) -> bool {
-        std::mem::take(&mut self.are_receipts_missing)
+    /// Returns the version whose receipts the heartbeat round at `now` must ask for.
+    pub(crate) fn take_receipt_request(&mut self, now: Timestamp) -> Option<StateVersion> {
+        self.receipt_requests.take_due_request(now)
     }
 
     /// Stops commits for good.
@@ -219,7 +219,7 @@ impl Commits {
             (self.receipts.get(&session)).filter(|(digest, _)| *digest == receipts_root)
         else {
             self.receipts.remove(&session);
-            self.are_receipts_missing = true;
+            (self.receipt_requests).record_missing(session.derive_version());
             return None;
         };
         let roots: Vec<_> = outcomes.iter().map(|outcome| outcome.root).collect();

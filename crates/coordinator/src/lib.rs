@@ -20,6 +20,7 @@ mod history;
 mod load;
 mod options;
 mod pipeline;
+mod receipt_requests;
 mod replicas;
 mod requests;
 mod status;

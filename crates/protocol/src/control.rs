@@ -240,8 +240,8 @@ pub struct Leadership {
     pub are_holders_pending: bool,
     /// Whether the replica must answer at once. Otherwise it answers when it has progress to report.
     pub is_status_requested: bool,
-    /// Whether each status that echoes this heartbeat has the receipts of every hashed version.
-    pub are_receipts_requested: bool,
+    /// The next status must have the receipts of this version, and may have those of higher ones.
+    pub requested_receipts: Option<StateVersion>,
     /// Whether the heartbeat ends the lease at once, because the coordinator cannot commit.
     pub is_lease_withheld: bool,
     /// The live attempts.
@@ -332,9 +332,9 @@ pub struct VersionReport {
     /// The builds that are known to have produced this output; never empty. If `is_durable`, the
     /// log has each of them.
     pub builds: Vec<BuildId>,
-    /// The bytes that `outcome.receipts_root` digests. Present only the first time that `outcome`
+    /// The bytes that `outcome.receipts_root` digests. Present at most the first time that `outcome`
     /// is reported to an incarnation of a coordinator, and on
-    /// [request](Leadership::are_receipts_requested).
+    /// [request](Leadership::requested_receipts).
     pub receipts: Option<Bytes>,
 }
 

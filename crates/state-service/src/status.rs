@@ -9,7 +9,7 @@ use kiroa_protocol::{
     HeartbeatId, Phase, RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, Timestamp,
     VotingStatus, get_epoch_owner,
 };
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, StateVersion};
 
 use crate::{chain::Chain, deadlines::Deadlines, report::StatusSources, state::LoadedState};
 
@@ -19,6 +19,9 @@ const MAX_TRACKED_INCARNATIONS: usize = 4;
 const MIN_BACKLOG_BLOCKS: usize = 8;
 /// Under a backlog, progress is reported at most this often.
 const BACKLOG_STATUS_INTERVAL: Duration = Duration::from_millis(8);
+
+/// A status with this many bytes of receipts gets only those that the leader needs now.
+const MAX_OPTIONAL_RECEIPT_BYTES: usize = 2 << 20;
 
 /// The coordinators that have sent a heartbeat.
 #[derive(Default)]
@@ -32,16 +35,9 @@ pub(crate) struct Coordinators {
 /// What a coordinator's last heartbeat asked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Request {
-    Probe {
-        committed_height: u64,
-    },
-    Elect {
-        epoch: u64,
-    },
-    Lead {
-        committed_height: u64,
-        are_receipts_requested: bool,
-    },
+    Probe { committed_height: u64 },
+    Elect { epoch: u64 },
+    Lead { committed_height: u64 },
 }
 
 impl Default for Request {
@@ -62,6 +58,8 @@ struct Coordinator {
     last_status_at: Timestamp,
     /// The staging ids of the hashed versions in the last status to this incarnation.
     reported_stagings: BTreeSet<u64>,
+    /// The version whose receipts the next status repeats.
+    requested_receipts: Option<StateVersion>,
 }
 
 impl Coordinator {
@@ -83,21 +81,21 @@ impl Coordinator {
             .map(|entry| entry.header)
             .collect();
         status.committed_root = chain.headers().get_last_committed().subtree_root;
-        let are_requested = matches!(
-            self.request,
-            Request::Lead {
-                are_receipts_requested: true,
-                ..
-            }
-        );
+        let is_leader = matches!(self.request, Request::Lead { .. });
+        let (requested, mut receipt_bytes) = (self.requested_receipts.take(), 0);
         let previous_stagings = std::mem::take(&mut self.reported_stagings);
-        for (_, staged) in chain.iter_staged() {
+        for (version, staged) in chain.iter_staged() {
             let mut report = staged.create_report();
             if report.outcome.is_some() {
                 self.reported_stagings.insert(staged.staging_id());
                 let is_first = !previous_stagings.contains(&staged.staging_id());
-                report.receipts =
-                    (is_first || are_requested).then(|| staged.output().receipts().clone());
+                let is_required = requested == Some(version) || (is_first && is_leader);
+                let is_optional =
+                    is_first || requested.is_some_and(|it| version.height > it.height);
+                if is_required || (is_optional && receipt_bytes < MAX_OPTIONAL_RECEIPT_BYTES) {
+                    let receipts = report.receipts.insert(staged.output().receipts().clone());
+                    receipt_bytes += receipts.len();
+                }
             }
             status.versions.push(report);
         }
@@ -121,6 +119,10 @@ impl Coordinators {
         ids.truncate(MAX_TRACKED_INCARNATIONS);
         coordinator.is_status_due |=
             !matches!(&heartbeat.phase, Phase::Lead(leadership) if !leadership.is_status_requested);
+        if let Phase::Lead(leadership) = &heartbeat.phase {
+            coordinator.requested_receipts =
+                (leadership.requested_receipts).or(coordinator.requested_receipts);
+        }
         coordinator.request = match &heartbeat.phase {
             &Phase::Probe { committed_height } => Request::Probe { committed_height },
             &Phase::Elect { epoch } => Request::Elect { epoch },
@@ -129,7 +131,6 @@ impl Coordinators {
                     .headers
                     .last()
                     .map_or(0, |header| header.version.height),
-                are_receipts_requested: leadership.are_receipts_requested,
             },
         };
         true

@@ -31,7 +31,9 @@ impl Coordinator {
         let id = self.heartbeats.issue_id(self.now);
         self.election
             .prepare_demands(self.now, &self.replicas, id.sequence);
-        let are_receipts_requested = is_round && self.commits.take_receipt_request();
+        let requested_receipts = is_round
+            .then(|| self.commits.take_receipt_request(self.now))
+            .flatten();
         let height = self.get_committed_height();
         let latency = self.report_latency();
         let live_attempts =
@@ -64,7 +66,7 @@ impl Coordinator {
                         .election
                         .list_adopted_builds(&self.replicas, replica.node()),
                     is_status_requested: is_round,
-                    are_receipts_requested,
+                    requested_receipts,
                     is_lease_withheld: self.election.is_lease_withheld(),
                     live_attempts: live_attempts
                         .clone()

@@ -180,7 +180,7 @@ impl Coordinator {
                     .to_vec(),
                 admitted_incarnation: Some(incarnation),
                 is_status_requested: false,
-                are_receipts_requested: false,
+                requested_receipts: None,
                 is_lease_withheld: false,
                 adopted_builds: Vec::new(),
                 token_holders: Vec::new(),

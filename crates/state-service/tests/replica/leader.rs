@@ -234,7 +234,7 @@ impl Cluster {
             headers,
             admitted_incarnation: leader.is_admitting.then_some(self.nodes[index].incarnation),
             is_status_requested: false,
-            are_receipts_requested: false,
+            requested_receipts: None,
             is_lease_withheld: false,
             are_holders_pending: leader.are_holders_pending,
             adopted_builds: leader.adopted_builds.clone(),

@@ -19,7 +19,7 @@ fn receipts_are_sent_once_and_then_on_request() {
     for are_receipts_requested in [false, true, false] {
         let mut leadership = cluster.create_leadership(0);
         leadership.is_status_requested = true;
-        leadership.are_receipts_requested = are_receipts_requested;
+        leadership.requested_receipts = are_receipts_requested.then_some(attempt.version);
         cluster.send_phase(cluster.leader.get_node(), 0, Phase::Lead(leadership));
         let report = cluster.take_statuses(0).pop().unwrap().versions.remove(0);
         assert_eq!(
@@ -27,6 +27,22 @@ fn receipts_are_sent_once_and_then_on_request() {
             are_receipts_requested.then(|| receipts.clone())
         );
     }
+}
+
+#[test]
+fn receipt_request_is_answered_once_and_from_its_version_on() {
+    let mut cluster = Cluster::create_voting(1);
+    let mut versions = vec![cluster.leader.get_committed()];
+    for index in 0..3 {
+        versions.push(cluster.execute_block(versions[index], 0, true).version);
+    }
+    cluster.take_statuses(0);
+    let mut leadership = cluster.create_leadership(0);
+    leadership.is_status_requested = true;
+    leadership.requested_receipts = Some(versions[2]);
+    cluster.send_phase(cluster.leader.get_node(), 0, Phase::Lead(leadership));
+    let reports = cluster.take_statuses(0).pop().unwrap().versions;
+    assert!((reports.iter().map(|it| it.receipts.is_some())).eq([false, true, true]));
 }
 
 #[test]
