@@ -13,7 +13,7 @@ sweep, on 32 cores that also ran builds and tests. Only complete ranges of 10,00
 | commit | seeds | count | safety | progress | cadence |
 |---|---|---|---|---|---|
 | `f441bb9` | 3000000..3120000 | 120,000 | 0 | 3028271, 3034947 | 6070827 | An earlier host of a slice did not get its missing run. | Fixed before `2de75b0`. |
-| 7009298 | A submission still waited after an earlier one of its stream got `ConflictingBlock`. The client later sent the same block on another stream and another parent, and its commit also answered the old submission with a result. Roots were right. | **Open.** A stream's refusal should end its later waiters. |
+| 7009298 | A submission still waited after an earlier one of its stream got `ConflictingBlock`. The client later sent the same block on another stream and another parent, and its commit also answered the old submission with a result. Roots were right. | Fixed by [ending the epoch](f12-commit-after-refusal.md) that replaces a manifest. |
 | 7050639 | A replica that had voted became unverified without a restart, after it copied a snapshot. The leader and two of five replicas failed at that time, so no quorum could admit it. | **Open.** |
 | 3040768 |
 | `cd634d5` | 4000000..4020000 | 20,000 | 0 | 0 | 0 |
