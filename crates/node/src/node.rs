@@ -379,9 +379,7 @@ fn check_moved_state(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
             .get_credential_record(&node.to_string())
             .min_generation
             > 0
-        && !["manifest", "bootstrap"]
-            .iter()
-            .any(|name| directory.join(name).exists());
+        && !kiroa_storage::has_state_source(&directory);
     match is_missing {
         true => Err(NodeError::MissingState(directory)),
         false => Ok(()),

@@ -220,10 +220,11 @@ impl Link {
             let due_at = (frame.may_delay_acknowledgement)
                 .then(|| now + context.options.acknowledgement_delay);
             self.acknowledgements.record_frame(route, sequence, due_at);
+            self.reassembly.discard_before_restart(now, sequence);
         }
         (self.sender).handle_acknowledgements(now, &frame.acknowledgements, context);
         frame.message.or_else(|| {
-            let message = self.reassembly.insert_fragment(frame.fragment?);
+            let message = self.reassembly.insert_fragment(now, frame.fragment?);
             self.fragment_received_at = message.is_none().then_some(now);
             message
         })
@@ -237,12 +238,14 @@ impl Link {
         let deadlines = [
             self.sender.poll_timeout(),
             self.acknowledgements.poll_timeout(),
+            self.reassembly.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, context: &mut LinkContext) {
         self.acknowledgements.handle_timeout(now);
+        self.reassembly.handle_timeout(now);
         self.sender.handle_timeout(now, context);
         if self.sender.is_abandoned(now) {
             self.reassembly.discard_incomplete();

@@ -38,7 +38,7 @@ pub use snapshot::{
     Selection, Snapshot, SnapshotError, TailBlock, select_header, write_base_snapshot,
 };
 pub use startup::{
-    Opened, has_bootstrap_marker, is_genesis_needed, open, open_without_base,
+    Opened, has_bootstrap_marker, has_state_source, is_genesis_needed, open, open_without_base,
     quarantine_damaged_files, write_bootstrap_marker,
 };
 pub use storage::{ScrubCursor, Storage};

@@ -123,6 +123,13 @@ pub fn is_genesis_needed(path: &Path) -> bool {
     has_file(MARKER_NAME) && !has_file(Manifest::NAME) && !has_file(BASE_SNAPSHOT_NAME)
 }
 
+/// Returns whether the directory `path` has a manifest, or may load the base state.
+pub fn has_state_source(path: &Path) -> bool {
+    [Manifest::NAME, MARKER_NAME]
+        .iter()
+        .any(|name| path.join(name).exists())
+}
+
 /// Opens a replica's directory after any crash. `genesis` supplies the records of
 /// `identity.base`, and is used only if the directory has a bootstrap marker and no
 /// [`BASE_SNAPSHOT_NAME`] file.

@@ -1,6 +1,9 @@
 //! Joins the fragments from one peer into messages.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -8,18 +11,29 @@ use super::{
     channel::WINDOW_BYTES,
     queue::{FRAGMENT_BYTES, MAX_MESSAGE_BYTES},
 };
-use crate::{Fragment, Message};
+use crate::{Fragment, Message, Timestamp};
 
 /// Bound on the incomplete messages, and on the remembered complete ones. A sender's window holds
 /// fragments of fewer messages.
 const MAX_MESSAGE_COUNT: usize = 4 * WINDOW_BYTES / FRAGMENT_BYTES;
 /// Bound on the total length of the incomplete messages.
 const MAX_INCOMPLETE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// An incomplete message is dropped after this long without a fragment. Its sender has dropped the
+/// rest, or sent the first part to an earlier process of this node.
+const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same while frames arrive from another process of the sender. It is not zero, because such a
+/// frame may be a late one of the earlier process.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
+/// A process counts its sequences and message identifiers from one random 56-bit number, and they
+/// never differ by this much.
+const MAX_SEQUENCE_DISTANCE: u64 = 1 << 44;
 
 #[derive(Debug)]
 struct Incomplete {
     message_id: u64,
     message_bytes: usize,
+    /// When its last fragment arrived.
+    received_at: Timestamp,
     /// The encoding up to the first missing fragment.
     prefix: Vec<u8>,
     /// The later fragments, by offset.
@@ -42,12 +56,17 @@ fn is_valid(fragment: &Fragment) -> bool {
 
 impl Reassembly {
     /// Returns the message that `fragment` completes. Invalid and repeated fragments are ignored.
-    pub(super) fn insert_fragment(&mut self, fragment: Fragment) -> Option<Message> {
+    pub(super) fn insert_fragment(
+        &mut self,
+        now: Timestamp,
+        fragment: Fragment,
+    ) -> Option<Message> {
         if !is_valid(&fragment) || self.complete_ids.contains(&fragment.message_id) {
             return None;
         }
         let index = self.find_or_insert_message(&fragment);
         let message = &mut self.incomplete[index];
+        message.received_at = now;
         if fragment.offset >= message.prefix.len() {
             (message.early_fragments).insert(fragment.offset, fragment.bytes);
         }
@@ -83,11 +102,32 @@ impl Reassembly {
         self.incomplete.push_back(Incomplete {
             message_id,
             message_bytes,
+            received_at: Timestamp::ZERO,
             // A longer message gets further memory only as its fragments arrive.
             prefix: Vec::with_capacity(message_bytes.min(WINDOW_BYTES)),
             early_fragments: BTreeMap::new(),
         });
         self.incomplete.len() - 1
+    }
+
+    /// Releases the idle messages of other processes than the one that sent the frame `sequence`.
+    pub(super) fn discard_before_restart(&mut self, now: Timestamp, sequence: u64) {
+        self.incomplete.retain(|it| {
+            it.message_id.abs_diff(sequence) < MAX_SEQUENCE_DISTANCE
+                || now < it.received_at + RESTART_TIMEOUT
+        });
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        (self
+            .incomplete
+            .iter()
+            .map(|it| it.received_at + FRAGMENT_TIMEOUT))
+        .min()
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
+        (self.incomplete).retain(|it| now < it.received_at + FRAGMENT_TIMEOUT);
     }
 
     /// Releases the incomplete messages, whose sender has stopped or has dropped the rest.

@@ -169,3 +169,45 @@ fn silent_peer_of_a_busy_link_is_reported() {
         [(_, false)]
     ));
 }
+
+/// Delivers all but the last fragment of a message, then after `delay` a probe whose sequence is
+/// `sequence_offset` away, and then that fragment. Returns whether the receiver had kept the others.
+fn is_incomplete_message_kept(delay: Duration, sequence_offset: u64) -> bool {
+    let mut network = Network::new(2);
+    network.send_message(vec![0; 1 << 20].into());
+    let frames = std::iter::from_fn(|| match network.endpoints[0].poll_effect()? {
+        kiroa_protocol::Effect::Transmit { frame, .. } => Some(frame),
+        _ => None,
+    });
+    let mut frames = Vec::from_iter(frames.filter(|frame| frame.fragment.is_some()));
+    let (last, receiver) = (frames.pop().unwrap(), &mut network.endpoints[1]);
+    for frame in frames {
+        receiver.handle_frame(Duration::ZERO, NODES[0], frame);
+    }
+    receiver.handle_timeout(delay);
+    let probe = kiroa_protocol::Frame {
+        sequence: last.sequence.map(|sequence| sequence + sequence_offset),
+        ..Default::default()
+    };
+    for frame in [probe, last] {
+        receiver.handle_frame(delay, NODES[0], frame);
+    }
+    !receiver.machine().messages.is_empty()
+}
+
+#[test]
+fn incomplete_message_is_released_after_a_restart_of_its_sender_or_a_long_silence() {
+    for (seconds, sequence_offset, expected) in [
+        (59, 1, true),
+        (60, 1, false),
+        (0, 1 << 50, true),
+        (1, 1 << 50, false),
+    ] {
+        let delay = Duration::from_secs(seconds);
+        assert_eq!(
+            is_incomplete_message_kept(delay, sequence_offset),
+            expected,
+            "{delay:?}"
+        );
+    }
+}
