@@ -38,13 +38,19 @@ impl Cluster {
             || addresses.any(|address| address.get_loopback_ip().is_none())
     }
 
+    /// Lists the hosts that have a bundle in this directory, including those without a node.
+    pub fn list_bundle_hosts(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.get_host_bundles_directory());
+        (entries.into_iter().flatten().flatten())
+            .filter(|entry| entry.path().is_dir())
+            .filter_map(|entry| entry.file_name().into_string().ok())
+            .collect()
+    }
+
     /// Writes the bundles of the hosts and of the clients `admin` and `query`, without data. A host
     /// that no longer has a node keeps its bundle, from which its nodes learn that they must stop.
     pub(crate) fn update_initial_bundles(&self) -> Result<(), ConfigError> {
-        let existing = fs::read_dir(self.get_host_bundles_directory());
-        let existing = (existing.into_iter().flatten().flatten())
-            .filter(|entry| entry.path().is_dir())
-            .filter_map(|entry| entry.file_name().into_string().ok());
+        let existing = self.list_bundle_hosts();
         let current = self.config.list_hosts().into_iter().map(str::to_owned);
         for host in current.chain(existing).collect::<BTreeSet<_>>() {
             self.update_host_bundle(&host)?;

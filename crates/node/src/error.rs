@@ -73,7 +73,7 @@ impl NodeError {
         let Self::Stopped(cause) = self else {
             return STARTUP_EXIT_CODE;
         };
-        if let Some(Departure::Removed) = cause.downcast_ref() {
+        if let Some(Departure::Removed | Departure::MovedToOtherHost(_)) = cause.downcast_ref() {
             return STARTUP_EXIT_CODE;
         }
         match cause.downcast_ref() {

@@ -23,6 +23,9 @@ pub(crate) enum Departure {
     Removed,
     #[error("the node's address changed to {0}")]
     Moved(NodeAddress),
+    /// A restart from a directory that has the new key would give the node a second process.
+    #[error("the node was moved to {0}; start it only on that host")]
+    MovedToOtherHost(NodeAddress),
 }
 
 pub(crate) struct Reloader<M: Machine> {
@@ -114,7 +117,15 @@ impl<M: Machine> Reloader<M> {
         let config = &cluster.config;
         let address = config.nodes.get(&self.node);
         if let Some(address) = address.filter(|&it| Some(it) != self.config.nodes.get(&self.node)) {
-            return Err(Departure::Moved(address.clone()));
+            let is_revoked = (transport.get_credentials().holder().generation)
+                < config
+                    .get_credential_record(&self.node.to_string())
+                    .min_generation;
+            let previous_host = self.config.nodes.get(&self.node).map(|it| &it.host);
+            return Err(match is_revoked && previous_host != Some(&address.host) {
+                true => Departure::MovedToOtherHost(address.clone()),
+                false => Departure::Moved(address.clone()),
+            });
         }
         let (credentials, result) = match change.credentials {
             Ok(credentials) => (credentials.clone(), check_directory(&cluster, &credentials)),

@@ -118,12 +118,25 @@ async fn supervise_nodes(
             _ = child_exit.recv() => {}
             () = sleep_until(next_poll) => {}
         }
-        let exits: BTreeMap<_, _> = supervisor.collect_exits()?.into_iter().collect();
-        // A node that was removed or moved away exits by itself. The directory is read after the
-        // exits, so such an exit is never taken for a failed start.
+        let mut exits: BTreeMap<_, _> = supervisor.collect_exits()?.into_iter().collect();
+        // A node that was removed or moved exits by itself. The directory is read after the exits,
+        // so such a node is neither restarted on its old host nor taken for a failed start.
+        let previous_addresses = BTreeMap::from_iter(
+            (restarts.keys()).map(|&node| (node, local_nodes.get_address(node).cloned())),
+        );
         local_nodes.reload_directory();
         let nodes = local_nodes.list_nodes();
-        restarts.retain(|node, _| nodes.contains(node));
+        for (node, previous) in previous_addresses {
+            let address = local_nodes.get_address(node);
+            // A process that started during a move may have loaded the new key.
+            if address.is_some() && address != previous.as_ref() {
+                supervisor.kill_node(node)?;
+            }
+            if address != previous.as_ref() || !nodes.contains(&node) {
+                restarts.remove(&node);
+                exits.remove(&node);
+            }
+        }
         for node in nodes {
             (restarts.entry(node)).or_insert_with(|| Restart::new(Some(RELOAD_INTERVAL)));
         }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kiroa_config::{Cluster, Identity};
+use kiroa_config::{Cluster, Identity, NodeAddress};
 use kiroa_types::NodeId;
 
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -74,12 +74,15 @@ impl LocalNodes {
         &self.keyed_hosts
     }
 
-    /// Selects the host of a bundle. Returns the hosts that only a lookup can decide.
+    /// Selects the host of a bundle, or of a cluster that never had another. Returns the hosts that
+    /// only a lookup can decide.
     fn select_sole_host(&mut self) -> Vec<String> {
         if self.is_fixed {
             return Vec::new();
         }
-        if let [host] = &self.keyed_hosts[..] {
+        if let [host] = &self.keyed_hosts[..]
+            && self.cluster.list_bundle_hosts().iter().all(|it| it == host)
+        {
             self.local_hosts.insert(host.clone());
         }
         let hosts = self.keyed_hosts.iter();
@@ -118,6 +121,11 @@ impl LocalNodes {
                 self.start_lookup(host);
             }
         }
+    }
+
+    /// Returns the address of `node`, unless it was removed.
+    pub(super) fn get_address(&self, node: NodeId) -> Option<&NodeAddress> {
+        self.cluster.config.nodes.get(&node)
     }
 
     pub(super) fn list_nodes(&self) -> BTreeSet<NodeId> {
@@ -186,6 +194,21 @@ mod tests {
             thread::sleep(Duration::from_millis(10));
             nodes.reload_directory();
         }
+    }
+
+    #[test]
+    fn host_whose_last_node_moved_away_selects_no_node_of_the_remaining_host() {
+        let (directory, cluster) = create_cluster();
+        let check_host: HostCheck = |host| Ok(host == "a.example");
+        let mut nodes = LocalNodes::with_host_check(cluster, None, check_host);
+        let mut editor = ClusterEditor::open(directory.path()).unwrap();
+        for node in nodes.list_nodes() {
+            editor.move_node(node, Some("b.example"), None).unwrap();
+        }
+        let cluster = editor.commit_changes().unwrap();
+        nodes.reload_directory();
+        let restarted = LocalNodes::with_host_check(cluster, None, check_host);
+        assert!(nodes.list_nodes().is_empty() && restarted.list_nodes().is_empty());
     }
 
     #[test]

@@ -175,3 +175,36 @@ fn node_that_lost_the_parent_death_signal_ends_with_its_supervisor() {
     drop(supervisor);
     wait_until("the node ends", || TcpStream::connect(&address).is_err());
 }
+
+#[test]
+fn node_that_moves_to_another_host_asks_for_no_restart() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    fixture.run_change("cluster move shard-0 --host 127.0.0.2");
+    let mut exits = Vec::new();
+    wait_until("the shard exits", || {
+        exits = fixture.supervisor.collect_exits().unwrap();
+        !exits.is_empty()
+    });
+    assert_eq!(exits[0].1.code(), Some(STARTUP_EXIT_CODE.into()));
+}
+
+#[test]
+fn up_restarts_a_moved_node_only_if_it_is_still_local() {
+    let mut fixture = Fixture::create(
+        "tiny",
+        "--coordinators 1 --shards 2 --partitions 1 --replicas 1",
+    );
+    let mut command = fixture.create_command("up --host 127.0.0.1 --log-dir");
+    command.arg(fixture.directory.path().join("logs"));
+    let _up = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    fixture.wait_until_healthy();
+    let port = (fixture.cluster.config.nodes[&COORDINATOR].port + 20).to_string();
+    fixture.run_change("cluster move shard-0 --host 127.0.0.2");
+    fixture.run_change(&format!("cluster move shard-1 --port {port}"));
+    wait_until("the local shard has restarted", || {
+        fixture.read_metric(NodeId::Shard(1), "config_revision") == Some(2)
+    });
+    fixture.submit_prefix(1);
+    let log = fs::read_to_string(fixture.supervisor.get_log_path(NodeId::Shard(0)).unwrap());
+    assert_eq!(log.unwrap().matches("listening").count(), 1);
+}
