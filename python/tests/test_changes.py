@@ -82,6 +82,33 @@ def test_client_refuses_revoked_nodes_on_open_and_new_connections(start_cluster,
         CoordinatorStub(channel).GetStatus(GetStatusRequest())
 
 
+def test_client_refuses_a_revoked_authority_that_its_file_still_has(start_cluster, tmp_path):
+    cluster = start_cluster()
+    directory = copy_client_directory(cluster, tmp_path / "client")
+    run_command("credentials", "--dir", directory, "rotate", "ca")
+    edited = shutil.copytree(directory, tmp_path / "edited")
+    for step in ("rotate --all", "revoke --previous ca"):
+        run_command("credentials", "--dir", edited, *step.split())
+    with kiroa.Client(directory, timeout=3) as client:
+        results = client.stream_results(0)
+        next(results)
+        shutil.copy(edited / "cluster.toml", directory)
+        for call in (partial(next, results), client.get_config):
+            with pytest.raises(kiroa.ClusterTimeoutError):
+                call()
+
+
+def test_client_reads_its_rotated_key_when_a_node_refuses_the_old_one(start_cluster, monkeypatch):
+    cluster = start_cluster()
+    client = cluster.open_client()
+    client.get_config()
+    # The nodes then always load the change before the client does.
+    monkeypatch.setattr("kiroa._cluster._RELOAD_INTERVAL_SECONDS", 3600)
+    for step in ("rotate", "revoke --previous"):
+        apply_change(cluster, "credentials", *step.split(), "admin")
+    client.get_config()
+
+
 def test_client_accepts_every_generation_that_is_not_revoked(start_cluster, dense, tmp_path):
     cluster = start_cluster()
     for step in ("rotate", "revoke --previous"):

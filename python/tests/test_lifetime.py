@@ -1,5 +1,6 @@
 """Closing a client or a generator, and forking beside a client."""
 
+import os
 import queue
 import subprocess
 import sys
@@ -10,7 +11,7 @@ import pytest
 from support import TIMEOUT_SECONDS
 
 FORK_PROGRAM = """
-import multiprocessing, sys
+import multiprocessing, sys, time
 import kiroa
 
 def query_status(_):
@@ -28,6 +29,12 @@ with kiroa.Client(sys.argv[1]) as client:
     run_workers()
     client.prepare_uploads()
     run_workers()
+    for _ in range(200):
+        worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[0.01])
+        worker.start()
+        client.get_config()
+        worker.join()
+        assert worker.exitcode == 0, worker.exitcode
 run_workers()
 """
 
@@ -77,5 +84,6 @@ def test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one(sta
 
 def test_forked_worker_gets_an_error_only_beside_a_connected_client(start_cluster):
     command = [sys.executable, "-c", FORK_PROGRAM, start_cluster().directory]
-    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+    environment = {name: value for name, value in os.environ.items() if "GRPC" not in name}
+    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS, env=environment)
     assert output.split() == ["coordinator-0", "refused", "coordinator-0"]

@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::{
     process::{Child, Command},
-    sync::Mutex,
+    sync::{Mutex, watch},
     time::{sleep, timeout},
 };
 
@@ -60,6 +60,8 @@ pub(crate) enum Fault {
     Kill(String, Disk),
     /// Like `Kill` with SIGTERM, so a copy of the disk can have shutdown tokens.
     Stop(String, Disk),
+    /// Kills `kiroa submit`, and repeats it at the end of the fault.
+    KillSubmitter,
 }
 
 /// The data directory with which a killed node restarts.
@@ -103,6 +105,8 @@ fn send_signal(process: &Child, signal: Signal) -> Result<()> {
 }
 
 pub(crate) struct Cluster {
+    /// Set during a [`Fault::KillSubmitter`].
+    pub(crate) is_submitter_down: watch::Sender<bool>,
     program: PathBuf,
     directory: PathBuf,
     proxy: Proxy,
@@ -148,6 +152,7 @@ impl Cluster {
         // Process ids are below 2^22.
         let host = Ipv4Addr::from_bits(0x7f40_0000 | std::process::id());
         let mut cluster = Self {
+            is_submitter_down: watch::Sender::default(),
             program: program.into(),
             directory: directory.into(),
             proxy: Proxy::default(),
@@ -200,6 +205,11 @@ impl Cluster {
                 self.proxy
                     .apply_effect(directions.clone(), *effect, duration)
                     .await
+            }
+            Fault::KillSubmitter => {
+                self.is_submitter_down.send_replace(true);
+                sleep(duration).await;
+                self.is_submitter_down.send_replace(false);
             }
             Fault::Pause(name) => self.pause_node(name, duration).await?,
             Fault::Throttle(name) => {

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryFutureExt, channel::mpsc as stream_channel};
 use kiroa_api::proto;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::{sleep, sleep_until},
 };
 
@@ -47,6 +47,8 @@ pub(crate) struct Load<'a> {
     copy: File,
     log_path: PathBuf,
     max_pending_count: u64,
+    /// While it is set, no `kiroa submit` runs.
+    pub(crate) is_submitter_down: watch::Sender<bool>,
 }
 
 impl<'a> Load<'a> {
@@ -64,6 +66,7 @@ impl<'a> Load<'a> {
             copy,
             log_path: output_directory.join("submit.log"),
             max_pending_count,
+            is_submitter_down: watch::Sender::default(),
         })
     }
 
@@ -77,12 +80,15 @@ impl<'a> Load<'a> {
     ) -> Result<()> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (observer, log) = (self.observer, open_log(&self.log_path)?);
+        let is_down = self.is_submitter_down.subscribe();
         let submit = async {
             match client {
                 Client::Grpc => stream_blocks(observer, receiver).await,
-                Client::Command => run_submit_command(observer, &[], log, receiver).await,
+                Client::Command => {
+                    repeat_submit_command(observer, &[], log, receiver, is_down).await
+                }
                 Client::Preload => {
-                    run_submit_command(observer, &["--preload"], log, receiver).await
+                    repeat_submit_command(observer, &["--preload"], log, receiver, is_down).await
                 }
                 Client::Speculation => speculate_blocks(observer, receiver).await,
             }
@@ -151,11 +157,34 @@ impl<'a> Load<'a> {
     }
 }
 
-async fn run_submit_command(
+/// Kills `kiroa submit` when `is_down` is set, and then repeats it from the first block without a
+/// result.
+async fn repeat_submit_command(
     observer: &Observer,
     flags: &[&str],
     log: File,
     mut blocks: mpsc::UnboundedReceiver<Bytes>,
+    mut is_down: watch::Receiver<bool>,
+) -> Result<()> {
+    let mut pending = VecDeque::new();
+    loop {
+        is_down.wait_for(|is_down| !is_down).await?;
+        tokio::select! {
+            result = run_submit_command(observer, flags, log.try_clone()?, &mut pending, &mut blocks) => {
+                return result;
+            }
+            result = is_down.wait_for(|is_down| *is_down) => drop(result?),
+        }
+    }
+}
+
+/// Dropping the future kills the process.
+async fn run_submit_command(
+    observer: &Observer,
+    flags: &[&str],
+    log: File,
+    pending: &mut VecDeque<Bytes>,
+    blocks: &mut mpsc::UnboundedReceiver<Bytes>,
 ) -> Result<()> {
     let (start, mut command) = (Instant::now(), observer.create_command("submit"));
     command.args([
@@ -169,6 +198,7 @@ async fn run_submit_command(
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(log)
+        .kill_on_drop(true)
         .spawn()?;
     let (mut input, output) = process
         .stdin
@@ -176,19 +206,34 @@ async fn run_submit_command(
         .zip(process.stdout.take())
         .context("`kiroa submit` has no pipes")?;
     // A failed write means that the process has ended, which its exit status reports.
+    let (sender, mut unwritten) = mpsc::unbounded_channel::<Bytes>();
     let writer = tokio::spawn(async move {
         input.write_all(FILE_MAGIC).await?;
-        while let Some(block) = blocks.recv().await {
+        while let Some(block) = unwritten.recv().await {
             input.write_all(&block).await?;
         }
         std::io::Result::Ok(())
     });
-    let mut lines = BufReader::new(output).lines();
-    while let Some(line) = lines.next_line().await? {
-        observer.record_commit(
-            serde_json::from_str(&line)
-                .with_context(|| format!("`kiroa submit` printed {line:?}"))?,
-        )?;
+    pending
+        .iter()
+        .for_each(|block| drop(sender.send(block.clone())));
+    let (mut sender, mut lines) = (Some(sender), BufReader::new(output).lines());
+    loop {
+        tokio::select! {
+            block = blocks.recv(), if sender.is_some() => match block.zip(sender.as_ref()) {
+                Some((block, sender)) => {
+                    pending.push_back(block.clone());
+                    let _ = sender.send(block);
+                }
+                None => sender = None,
+            },
+            line = lines.next_line() => {
+                let Some(line) = line? else { break };
+                let outcome = serde_json::from_str(&line);
+                pending.pop_front();
+                observer.record_commit(outcome.with_context(|| format!("`kiroa submit` printed {line:?}"))?)?;
+            }
+        }
     }
     writer.abort();
     let status = process.wait().await?;

@@ -37,7 +37,7 @@ pub(crate) struct RunArguments {
     /// The seed of the faults and the blocks
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The number of episodes [default: 5 for short, status and restarts, otherwise 20]
+    /// The number of episodes [default: 5 for short, status, restarts and interruptions, otherwise 20]
     #[arg(long)]
     episodes: Option<u64>,
     /// A workload of `kiroa generate`
@@ -214,7 +214,8 @@ impl RunArguments {
         )
         .await?;
         let observer = Observer::new(program, &directory.join(CLIENT), is_feed_enabled, recorder)?;
-        let load = Load::new(&observer, reader, directory, self.clients.max_pending)?;
+        let mut load = Load::new(&observer, reader, directory, self.clients.max_pending)?;
+        load.is_submitter_down = cluster.is_submitter_down.clone();
         let result = observe_script(&observer, self.run_episodes(&cluster, &observer, load)).await;
         cluster.stop_nodes().await?;
         result

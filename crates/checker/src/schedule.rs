@@ -43,6 +43,8 @@ pub(crate) enum Schedule {
     Status,
     /// A clean restart in degraded partitions, and later a restart with the copy from that stop
     Restarts,
+    /// `kiroa submit` is killed and repeated, while the shards lose its uploads
+    Interruptions,
 }
 
 /// A fault, its delay from the start of its episode, and its duration.
@@ -88,7 +90,7 @@ struct Generator {
 impl Schedule {
     pub(crate) fn get_default_episode_count(self) -> u64 {
         match self {
-            Self::Short | Self::Status | Self::Restarts => 5,
+            Self::Short | Self::Status | Self::Restarts | Self::Interruptions => 5,
             Self::Random | Self::Single | Self::Progress => 20,
         }
     }
@@ -105,7 +107,7 @@ impl Schedule {
         let faults = self.draw_timed_faults(&mut generator, index);
         let is_lasting = matches!(self, Self::Single | Self::Progress | Self::Status);
         // Only the product's client has a promised failover time.
-        let clients: &[_] = match is_lasting {
+        let clients: &[_] = match is_lasting || self == Self::Interruptions {
             true => &[Client::Command, Client::Preload],
             false => &[
                 Client::Grpc,
@@ -116,7 +118,7 @@ impl Schedule {
         };
         Episode {
             client: clients[index as usize % clients.len()],
-            is_paced: index % 3 != 1,
+            is_paced: index % 3 != 1 && self != Self::Interruptions,
             faults,
         }
     }
@@ -129,6 +131,7 @@ impl Schedule {
             Self::Progress => generator.draw_partial_faults(index),
             Self::Status => generator.list_stalling_faults(index),
             Self::Restarts => return generator.list_restart_faults(index),
+            Self::Interruptions => return generator.draw_interruption(index),
         };
         let mut draw_duration = |range| Duration::from_millis(generator.rng.random_range(range));
         let add_times = |fault| match self {
@@ -297,6 +300,23 @@ impl Generator {
         for name in &self.coordinators {
             add_fault(Fault::Kill(name.clone(), Disk::Current), 4000, 5500);
         }
+        faults
+    }
+
+    /// Kills the submitter for longer than a block needs to stall, with all, one or none of the
+    /// shards, which hold the only copies of its runs.
+    fn draw_interruption(&mut self, index: u64) -> Vec<TimedFault> {
+        let delay = Duration::from_millis(self.rng.random_range(200..700));
+        let shard_count = [self.shards.len(), 1, 0][index as usize % 3];
+        let kill_shard = |name: &String| {
+            (
+                Fault::Kill(name.clone(), Disk::Current),
+                delay,
+                Duration::ZERO,
+            )
+        };
+        let mut faults = vec![(Fault::KillSubmitter, delay, Duration::from_millis(2500))];
+        faults.extend(self.shards[..shard_count].iter().map(kill_shard));
         faults
     }
 

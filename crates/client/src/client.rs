@@ -48,6 +48,11 @@ pub struct ClientOptions {
     pub is_direct_upload_enabled: bool,
 }
 
+impl ClientOptions {
+    /// A longer [`Self::timeout`] is reduced to these 30 years, so that no deadline overflows.
+    pub const MAX_TIMEOUT: Duration = Duration::from_secs(30 * 365 * 86_400);
+}
+
 impl Default for ClientOptions {
     fn default() -> Self {
         Self {
@@ -114,7 +119,10 @@ impl Client {
         });
         let directory = Directory::load(cluster.clone(), Identity::Client(role))?;
         let shared = Shared {
-            options,
+            options: ClientOptions {
+                timeout: options.timeout.min(ClientOptions::MAX_TIMEOUT),
+                ..options
+            },
             leader: watch::Sender::default(),
             poll_locks: Default::default(),
             causes: Mutex::default(),

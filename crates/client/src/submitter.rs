@@ -7,7 +7,7 @@ use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_types::{NodeId, limits::MAX_LIVE_SESSIONS};
 use tokio::{
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     time::{Instant, sleep_until, timeout_at},
 };
 use tonic::Status;
@@ -114,7 +114,7 @@ impl Client {
         mpsc::Sender<Submission>,
         mpsc::Receiver<Result<Commit, ClientError>>,
     ) {
-        let max_pending_blocks = options.max_pending_blocks.max(1);
+        let max_pending_blocks = options.max_pending_blocks.clamp(1, Semaphore::MAX_PERMITS);
         self.start_sender();
         let (block_sender, input) = mpsc::channel(1);
         let (output, commit_receiver) = mpsc::channel(max_pending_blocks);

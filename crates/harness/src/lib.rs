@@ -44,7 +44,14 @@ pub use text::read_text;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use kiroa_client::ClientOptions;
 use kiroa_protocol::VotingStatus;
+
+/// Parses the value of a flag. One above [`ClientOptions::MAX_TIMEOUT`], which no process outlasts,
+/// becomes that bound, so that it can be added to a time.
+pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    Ok(humantime::parse_duration(text)?.min(ClientOptions::MAX_TIMEOUT))
+}
 
 /// Returns `duration` in milliseconds, to the microsecond.
 pub fn convert_to_ms(duration: Duration) -> f64 {

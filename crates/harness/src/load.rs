@@ -22,7 +22,7 @@ const TIMER_MARGIN: Duration = Duration::from_millis(3);
 pub struct LoadArguments {
     /// Time between the scheduled submissions of two blocks, such as 300ms. Latency counts from the
     /// scheduled time. Without it, blocks are sent as fast as the cluster accepts them.
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = crate::parse_duration)]
     pub interval: Option<Duration>,
     /// Upload each block to the shards ahead of its submission, by half the interval.
     #[arg(long)]
@@ -34,7 +34,7 @@ pub struct LoadArguments {
     #[arg(long, default_value_t = SubmitOptions::default().max_pending_blocks, value_name = "COUNT")]
     pub max_pending: usize,
     /// Fail if no block commits for this long.
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = crate::parse_duration)]
     pub timeout: Duration,
     /// The number of processes that submit the blocks in turn and share `max_pending`.
     #[arg(skip = 1u16)]

@@ -1,5 +1,11 @@
 """A client of the Kiroa block executor: it signs payments, submits blocks and verifies proofs."""
 
+import os
+
+# Without this variable, gRPC restarts its threads in every forked process, where they use the
+# parent's connections and can abort the process. Some versions read it when `grpc` is imported.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+
 from kiroa._block import Block, encode_batch, read_block_file, write_block_file
 from kiroa._client import Client
 from kiroa._encoding import parse_address

@@ -15,10 +15,16 @@ from kiroa._block import MAX_BLOCK_BYTES
 from kiroa._errors import CallError, ConfigurationError, KiroaError, convert_rpc_error
 from kiroa._keys import read_private_file
 from kiroa._lifetime import Lifetime
-from kiroa._revocation import PresentedGenerations, fetch_generation, format_server_name
+from kiroa._revocation import (
+    PresentedGenerations,
+    fetch_generation,
+    format_server_name,
+    select_authorities,
+)
 
 Role = Literal["admin", "query"]
 
+_AUTHORITY_NAME = "ca"
 _CONFIG_VERSIONS = (1, 2)
 _RELOAD_INTERVAL_SECONDS = 0.25
 _CHANNEL_OPTIONS = (
@@ -77,10 +83,6 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
         addresses = {name: (node["host"], node["port"]) for name, node in config["nodes"].items()}
         if not any(name.startswith("coordinator-") for name in addresses):
             raise ValueError("it has no coordinator")
-        authorities = (credentials / "ca.crt").read_bytes()
-        pem_files = (authorities, read_private_file(key), certificate.read_bytes())
-        if loaded and pem_files != loaded.pem_files:
-            _check_key_pair(certificate, key)
         replicas = [
             [f"state-{partition}-{replica}" for replica in range(config["replicas"])]
             for partition in range(config["partitions"])
@@ -90,6 +92,18 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
         for name, record in config.get("credentials", {}).items():
             generations[name] = int(record["generation"])
             min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
+        authorities, certificate_pem = (
+            (credentials / "ca.crt").read_bytes(),
+            certificate.read_bytes(),
+        )
+        if min_authority := min_generations.get(_AUTHORITY_NAME):
+            authorities = select_authorities(authorities, min_authority)
+            if not (authorities or loaded):
+                raise ValueError("it revokes every authority of credentials/ca.crt")
+        # Without a root, gRPC would trust the system's. The client's certificate verifies no node.
+        pem_files = (authorities or certificate_pem, read_private_file(key), certificate_pem)
+        if loaded and pem_files != loaded.pem_files:
+            _check_key_pair(certificate, key)
         return _Revision(
             config["cluster_id"],
             number,
@@ -99,6 +113,8 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             min_generations,
             pem_files,
         )
+    except ssl.SSLError as error:
+        raise ConfigurationError(f"cannot use {credentials / 'ca.crt'}: {error}") from error
     except OSError as error:
         raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from error
     except KeyError as error:
@@ -115,6 +131,7 @@ class Route:
     address: tuple[str, int]
     generation: int
     """The only generation of the node's certificate that is accepted; 0 accepts any."""
+    min_authority_generation: int
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
 
     def open_channel(self) -> grpc.Channel:
@@ -145,10 +162,10 @@ class ClusterDirectory:
         self._revision = revision
         self._read_at = time.monotonic()
 
-    def _get_revision(self) -> _Revision:
+    def _get_revision(self, is_forced: bool = False) -> _Revision:
         """Files that are invalid, older or from another cluster change nothing."""
         with self._lock, suppress(ConfigurationError):
-            if time.monotonic() - self._read_at >= _RELOAD_INTERVAL_SECONDS:
+            if is_forced or time.monotonic() - self._read_at >= _RELOAD_INTERVAL_SECONDS:
                 self._read_at, loaded = time.monotonic(), self._revision
                 read = _read_revision(self._directory, self._role, loaded)
                 if read.cluster_id == loaded.cluster_id and read.number >= loaded.number:
@@ -167,7 +184,8 @@ class ClusterDirectory:
             presented = self._presented.get_generation(node) or 0
             latest = max(revision.generations.get(node, 0), generation)
             generation = presented if presented >= generation else latest
-        return Route(node, revision.addresses[node], generation, revision.pem_files)
+        min_authority = revision.min_generations.get(_AUTHORITY_NAME, 0)
+        return Route(node, revision.addresses[node], generation, min_authority, revision.pem_files)
 
     def _fetch_generation(self, route: Route) -> int | None:
         key_pair = _get_key_pair(self._directory, self._role)
@@ -181,17 +199,27 @@ class ClusterDirectory:
 
     def is_revoked(self, route: Route) -> bool:
         """Returns whether a channel of `route` may have accepted a certificate that is revoked."""
-        return route.generation < self._get_revision().min_generations.get(route.node, 0)
+        min_generations = self._get_revision().min_generations
+        is_authority_revoked = route.min_authority_generation < min_generations.get(
+            _AUTHORITY_NAME, 0
+        )
+        return is_authority_revoked or route.generation < min_generations.get(route.node, 0)
 
-    def handle_failure(self, node: str, error: grpc.RpcError) -> KiroaError:
+    def handle_failure(self, route: Route, error: grpc.RpcError) -> KiroaError:
         """Converts `error`. If a certificate may be its cause, probes the node's generation."""
+        node = route.node
         cause = convert_rpc_error(node, error)
+        if isinstance(cause, CallError) and cause.code == grpc.StatusCode.UNAUTHENTICATED:
+            # The node may have loaded a rotation of this client's key first.
+            cause.is_retryable = (
+                self._get_revision(is_forced=True).pem_files[1:] != route.pem_files[1:]
+            )
         min_generation = self._get_revision().min_generations.get(node, 0)
         is_unavailable = isinstance(cause, CallError) and cause.code == grpc.StatusCode.UNAVAILABLE
         if min_generation and is_unavailable:
             with suppress(ConfigurationError):
-                route = self.find_route(node)
-                self._presented.start_probe(node, lambda: self._fetch_generation(route))
+                current = self.find_route(node)
+                self._presented.start_probe(node, lambda: self._fetch_generation(current))
             generation = self._presented.get_generation(node)
             if generation is not None and generation < min_generation:
                 detail = f"generation {generation} of the credentials of {node} is revoked"

@@ -65,16 +65,16 @@ class _PartitionFeed:
         while not self._blocks:
             node = self._nodes[0]
             call_timeout = min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
+            channel, route = self._channels[node].get_channel_with_route()
             try:
-                stub = StateStub(self._channels[node].get_channel())
-                self._blocks.extend(stub.GetChanges(request, call_timeout).blocks)
+                self._blocks.extend(StateStub(channel).GetChanges(request, call_timeout).blocks)
                 if self._blocks:
                     break
                 answered_at, failure_count, refusals = time.monotonic(), 0, {}
                 empty_count += 1
             except grpc.RpcError as error:
                 self._cluster.lifetime.check_open()
-                cause = self._cluster.handle_failure(node, error)
+                cause = self._cluster.handle_failure(route, error)
                 empty_count, failure_count = 0, failure_count + 1
                 if cause.is_retryable:
                     outage = cause

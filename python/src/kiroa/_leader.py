@@ -206,7 +206,7 @@ class LeaderTracker:
             status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
             cause: KiroaError = ApiError.from_message(status.problem)
         except grpc.RpcError as error:
-            cause = self._cluster.handle_failure(node, error)
+            cause = self._cluster.handle_failure(route, error)
         except ValueError:
             return None  # The channel is closed.
         if self._cluster.is_revoked(route):
@@ -292,7 +292,7 @@ class LeaderTracker:
         except grpc.FutureCancelledError:
             raise RetryableError from None
         except grpc.RpcError as error:
-            cause = self._cluster.handle_failure(leader.node, error)
+            cause = self._cluster.handle_failure(leader.route, error)
             raise self.handle_failure(leader, cause) from (cause if _is_busy(cause) else None)
         finally:
             with self._condition:

@@ -65,7 +65,7 @@ class Lifetime:
 
 _registry_lock = threading.RLock()
 _used_lifetimes: weakref.WeakSet[Lifetime] = weakref.WeakSet()
-# gRPC skips its fork handlers while a thread is inside a call, and then aborts the child.
+# Whether this process inherited gRPC's state without the threads that serve it.
 _is_forked = False
 
 

@@ -4,6 +4,7 @@ gRPC checks only a server name, and every certificate has the name `GENERATION.N
 A channel to a node with a revoked generation therefore asks for one valid generation by name.
 """
 
+import re
 import socket
 import ssl
 import threading
@@ -20,6 +21,20 @@ _PROBE_INTERVAL_SECONDS = 0.25
 def format_server_name(node: str, generation: int) -> str:
     """Generation 0 gives a name that every certificate of `node` has."""
     return f"{generation}.{node}{_HOLDER_SUFFIX}" if generation else f"{node}.node.kiroa"
+
+
+def select_authorities(authorities: bytes, min_generation: int) -> bytes:
+    """Returns the PEM certificates of `authorities` whose generation is not revoked."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(cadata=authorities.decode())
+    selected = ""
+    certificates: Any = context.get_ca_certs()
+    for fields, encoded in zip(certificates, context.get_ca_certs(binary_form=True), strict=True):
+        name = dict(entry for part in fields["subject"] for entry in part).get("commonName", "")
+        match = re.search(r" generation (\d+)$", name)
+        if (int(match[1]) if match else 0) >= min_generation:
+            selected += ssl.DER_cert_to_PEM_cert(encoded)
+    return selected.encode()
 
 
 def fetch_generation(

@@ -56,15 +56,14 @@ class ShardLinks:
 
         def finish_upload(call: "grpc.Future[proto.UploadRunResponse]") -> None:
             if not call.cancelled() and isinstance(error := call.exception(), grpc.RpcError):
-                self._cluster.handle_failure(f"shard-{shard}", error)
+                self._cluster.handle_failure(route, error)
             handle(None if call.cancelled() or call.exception() else call.result())
 
         try:
             upload: grpc.UnaryUnaryMultiCallable[bytes, proto.UploadRunResponse]
-            upload = (
-                self._get_link(shard)
-                .channel.get_channel()
-                .unary_unary("/kiroa.v1.Shard/UploadRun", None, proto.UploadRunResponse.FromString)
+            channel, route = self._get_link(shard).channel.get_channel_with_route()
+            upload = channel.unary_unary(
+                "/kiroa.v1.Shard/UploadRun", None, proto.UploadRunResponse.FromString
             )
             call = upload.future(request, timeout=UPLOAD_TIMEOUT_SECONDS)
         except (ConfigurationError, ValueError):

@@ -74,7 +74,7 @@ struct CompareArguments {
     #[arg(long, value_name = "FILE")]
     reference: Option<PathBuf>,
     /// A block that takes a quorum longer than this counts as late.
-    #[arg(long, default_value = "300ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "300ms", value_parser = kiroa_harness::parse_duration)]
     slot: Duration,
     /// Print one JSON object.
     #[arg(long)]

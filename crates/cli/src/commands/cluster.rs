@@ -66,7 +66,7 @@ enum Action {
     /// Wait until every node has loaded this directory's revision
     Wait {
         /// Fail after this long, and name the nodes that have not
-        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "30s", value_parser = kiroa_harness::parse_duration)]
         timeout: Duration,
     },
 }

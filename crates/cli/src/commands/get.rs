@@ -34,7 +34,7 @@ pub(crate) struct Arguments {
     #[arg(long, global = true)]
     json: bool,
     /// Fail if no coordinator answers for this long.
-    #[arg(long, global = true, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "10s", value_parser = kiroa_harness::parse_duration)]
     timeout: Duration,
     #[command(subcommand)]
     record: RecordName,

@@ -56,7 +56,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE")]
     fee_payer: Option<PathBuf>,
     /// Fail if no coordinator answers for this long.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = kiroa_harness::parse_duration)]
     timeout: Duration,
 }
 

@@ -20,7 +20,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     height: u64,
     /// Fail if no coordinator answers for this long.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = kiroa_harness::parse_duration)]
     timeout: Duration,
 }
 

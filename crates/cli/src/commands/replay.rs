@@ -37,7 +37,7 @@ pub(crate) struct Arguments {
     #[arg(long)]
     json: bool,
     /// Fail if no block commits for this long.
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_parser = kiroa_harness::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
     share: ShareArguments,

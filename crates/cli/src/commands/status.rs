@@ -33,7 +33,7 @@ pub(crate) struct Arguments {
     #[arg(long)]
     json: bool,
     /// First wait up to this long, such as 30s, until the cluster can take blocks.
-    #[arg(long, value_name = "TIMEOUT", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIMEOUT", value_parser = kiroa_harness::parse_duration)]
     wait: Option<Duration>,
 }
 

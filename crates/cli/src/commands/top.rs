@@ -27,7 +27,7 @@ pub(crate) struct Arguments {
     #[arg(long)]
     dir: PathBuf,
     /// Time between refreshes.
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = kiroa_harness::parse_duration)]
     refresh: Duration,
 }
 

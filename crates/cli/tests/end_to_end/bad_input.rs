@@ -9,7 +9,9 @@ use std::{
 
 use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockContext, NodeId, limits::MAX_BLOCK_BYTES};
 
-use crate::fixture::{Fixture, Vector, assert_refused, encode_block_file, parse_lines};
+use crate::fixture::{
+    Fixture, Vector, assert_refused, encode_block_file, parse_lines, run_successfully,
+};
 
 const SMALL_CLUSTER: &str = "--shards 2 --partitions 1";
 const STATE_NODE: NodeId = NodeId::State {
@@ -249,4 +251,23 @@ fn init_never_overwrites_a_cluster() {
         read_tree(&fixture.cluster.directory) == files,
         "the cluster directory changed"
     );
+}
+
+#[test]
+fn largest_flag_values_mean_no_limit() {
+    let fixture = Fixture::start("tiny", SMALL_CLUSTER);
+    let path = fixture.directory.path().join("block.bin");
+    fs::write(&path, encode_block_file(&fixture.vector.blocks[..1])).unwrap();
+    let (blocks, max) = (format!("--blocks {}", path.display()), u64::MAX);
+    for arguments in [
+        format!("replay {blocks} --timeout {max}s"),
+        format!("submit {blocks} --timeout {max}s"),
+        format!("submit {blocks} --max-pending {max}"),
+        format!("submit {blocks} --interval {max}s"),
+        format!("status --wait {max}s"),
+        format!("receipts --height 1 --timeout {max}s"),
+        format!("get config --timeout {max}s"),
+    ] {
+        run_successfully(&mut fixture.create_command(&arguments));
+    }
 }

@@ -37,10 +37,10 @@ pub struct ChaosArguments {
     pub(super) count: usize,
     /// Minimum time for which a node stays dead, paused or cut off. The fault then lasts until one
     /// more block has committed.
-    #[arg(long, default_value = "500ms", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "500ms", value_name = "DURATION", value_parser = crate::parse_duration)]
     pub(super) fault_duration: Duration,
     /// Minimum time between the starts of two faults. Each also waits for the recovery from the previous one.
-    #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = crate::parse_duration)]
     pub(super) fault_interval: Duration,
     /// Seed of the faults' order, targets and times within a block.
     #[arg(long, default_value_t = 1, value_name = "SEED")]

@@ -29,6 +29,10 @@ use super::{
 use crate::driver::Driver;
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
+/// Bounds on the cancelled calls that one read of a connection may find; more close it. A cancelled
+/// call frees its stream at the client, so a pause accumulates more than the limit on streams.
+const MAX_ADMIN_CANCELLED_CALLS: usize = 65_536;
+const MAX_QUERY_CANCELLED_CALLS: usize = 2_048;
 /// Bound on the connections that stay open only to tell clients that they are revoked.
 const MAX_REVOKED_CONNECTIONS: usize = 64;
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -86,13 +90,17 @@ impl<M: Role> RoleServer<M> {
             .or_insert_with(create_client)
             .clone();
         let (access, window_bytes) = (ConnectionAccess::new(client), self.window_bytes);
+        let max_cancelled_count = match self.role {
+            ClientRole::Admin => MAX_ADMIN_CANCELLED_CALLS,
+            ClientRole::Query => MAX_QUERY_CANCELLED_CALLS,
+        };
         self.runtime.spawn(async move {
             let eviction = access.eviction.clone();
             let router = router.layer(middleware::from_fn_with_state(access, access::guard_request));
             let serve = async {
                 connection.register_socket()?;
                 tokio::select! {
-                    result = serve_stream(connection.stream, router, window_bytes) => result,
+                    result = serve_stream(connection.stream, router, window_bytes, max_cancelled_count) => result,
                     () = eviction.notified() => Err(io::Error::other("too many connections")),
                     error = connection.certificate.wait_for_revocation() => Err(io::Error::other(error)),
                 }
@@ -164,7 +172,7 @@ impl<M: Role> ApiServer<M> {
         });
         tokio::spawn(async move {
             tokio::select! {
-                _ = serve_stream(connection.stream, router, MAX_SMALL_REQUEST_BYTES as u32) => {}
+                _ = serve_stream(connection.stream, router, MAX_SMALL_REQUEST_BYTES as u32, MAX_STREAMS_PER_CONNECTION as usize) => {}
                 () = eviction.notified() => {}
             }
             drop(admission);
@@ -215,7 +223,12 @@ impl<M: Role> Handler for ApiServer<M> {
     }
 }
 
-async fn serve_stream(stream: ServerStream, router: Router, window_bytes: u32) -> io::Result<()> {
+async fn serve_stream(
+    stream: ServerStream,
+    router: Router,
+    window_bytes: u32,
+    max_cancelled_count: usize,
+) -> io::Result<()> {
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder
         .http2()
@@ -224,7 +237,7 @@ async fn serve_stream(stream: ServerStream, router: Router, window_bytes: u32) -
         .max_frame_size(HTTP2_FRAME_BYTES)
         // After a pause the server finds every call that its client has cancelled meanwhile. At
         // the default of 20 it would close the connection, with the calls that are still open.
-        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+        .max_pending_accept_reset_streams(max_cancelled_count)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     builder
         .serve_connection(

@@ -178,7 +178,7 @@ async fn cancelled_calls_do_not_close_their_connection() {
         bytes.extend(stream_id.to_be_bytes().iter().chain(payload));
     };
     append_frame(SETTINGS, 0, 0, &[]);
-    for stream_id in (1..400).step_by(2) {
+    for stream_id in (1..10_000).step_by(2) {
         // `POST https /` with END_HEADERS, then CANCEL.
         append_frame(HEADERS, 4, stream_id, &[0x83, 0x87, 0x84]);
         append_frame(RST_STREAM, 0, stream_id, &[0, 0, 0, 8]);

@@ -50,7 +50,7 @@ pub(super) struct Arguments {
     #[arg(long, conflicts_with = "height")]
     accept_data_loss: bool,
     /// Fail once no replica of a partition has answered usefully for this long
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = kiroa_harness::parse_duration)]
     timeout: Duration,
 }
 

@@ -1,0 +1,17 @@
+# F71: Python's streams blocked other calls, and outlived `close`
+
+- **Found by** a model-run test of the clients.
+- **Symptom.** 256 result streams blocked every other call. With a timeout of 5 s, one paused replica ended
+  the feed. `close` did not end the feed. By reading: an idle `submit_blocks` did not end either, and after
+  its generator was closed, its thread took one more block and dropped it.
+- **Cause.** All calls shared one connection of 256 streams. One call could take the feed's whole timeout. The
+  feed and the submitter did not know of `close`.
+- **Fix.** Result streams have their own connections, 128 on each; Rust's waiting calls have one. Both feeds
+  ask every replica before they time out. `close` ends every channel and submitter. A thread inside the
+  caller's `next` cannot be interrupted, so its block is kept for that client's next `submit_blocks` on the
+  same iterator.
+- **Tests.** `test_open_result_streams_block_neither_other_calls_nor_each_other`,
+  `waiting_result_streams_block_no_other_call`, `test_close_ends_a_waiting_feed_and_an_idle_submitter`,
+  `test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one`, and those of F36.
+- **Cost.** One more connection. If all replicas are silent, a feed with a short timeout fails after one
+  timeout for each replica.
