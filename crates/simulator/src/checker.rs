@@ -74,8 +74,8 @@ pub(crate) struct Checker {
     commits: Vec<Commit>,
     /// Present if builds have different rules.
     confirmed_results: Option<ConfirmedResults>,
-    /// Whether a node has reported that such builds gave different results.
-    pub(crate) has_diverged: bool,
+    /// The build of the attempts at each epoch and height.
+    attempt_builds: BTreeMap<(u64, u64), kiroa_types::BuildId>,
     logs: LogHistory,
     /// The hashes of the blocks that the client has declared final.
     final_blocks: BTreeSet<Hash>,
@@ -137,7 +137,7 @@ impl Checker {
                 .collect(),
             confirmed_results: are_rules_mixed
                 .then(|| ConfirmedResults::new(oracle.base().version.height)),
-            has_diverged: false,
+            attempt_builds: BTreeMap::new(),
             logs: LogHistory::default(),
             oracle,
             final_blocks: BTreeSet::new(),

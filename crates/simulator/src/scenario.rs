@@ -47,8 +47,8 @@ pub struct Scenario {
     pub trust_probability: f64,
     /// Whether every start of a shard has another build.
     pub are_builds_mixed: bool,
-    /// Whether every second one of those builds changes the rules, but not the rules version. The
-    /// cluster may then stop with a divergence, but each commit must be the result of one build.
+    /// Whether every second one of those builds changes the rules, but not the rules version. Each
+    /// commit must then be the result of one build.
     pub are_rules_mixed: bool,
     /// Whether a partition may lose more disks than its replica count tolerates. Once it has, the
     /// cluster need not make progress, but must still give no wrong answer.

@@ -111,6 +111,11 @@ impl CatchUp {
         self.actions.drain(..)
     }
 
+    /// Returns whether a job may be changing the files of a transfer.
+    pub(crate) fn is_writing(&self) -> bool {
+        self.transfer.is_busy()
+    }
+
     pub(crate) fn is_peer(&self, node: NodeId) -> bool {
         self.peers.contains_node(node)
     }

@@ -447,6 +447,11 @@ impl Replica {
         self.restart
             .erase_tokens(deadlines, (!state.is_voting()).then_some(promise));
         self.perform_state_actions(deadlines.now(), outbox);
+        if !self.catch_up.is_writing()
+            && let Some(reload) = self.slot.poll_reload()
+        {
+            run_job(outbox, JobClass::Background, || Event::Loaded(reload()));
+        }
         let receiver = self.slot.get_loaded().and_then(|state| {
             let attempts = self.intake.attempts();
             self.catch_up

@@ -30,8 +30,10 @@ pub(crate) struct StateSlot {
     load_count: u64,
     /// The version of the replacement that a voter is installing.
     voting_replacement: Option<StateVersion>,
-    /// The height of the last replacement. No commit relies on a higher block of an earlier state.
+    /// The height at the last replacement or reload. No commit relies on a higher block of an earlier state.
     replaced_height: u64,
+    /// The last height of a replay that failed.
+    unreplayable_height: u64,
 }
 
 impl StateSlot {
@@ -43,6 +45,7 @@ impl StateSlot {
             load_count: 0,
             voting_replacement: None,
             replaced_height: 0,
+            unreplayable_height: 0,
         }
     }
 
@@ -99,9 +102,7 @@ impl StateSlot {
         &mut self,
         receiver: TransferReceiver,
     ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
-        let Content::Loaded(state) = std::mem::replace(&mut self.content, Content::Loading) else {
-            unreachable!("only a loaded state has a replacement");
-        };
+        let state = self.take_state();
         let version = receiver.get_final_version();
         self.voting_replacement = version.filter(|_| state.is_voting());
         self.replaced_height = (self.replaced_height).max(version.map_or(0, |it| it.height));
@@ -113,12 +114,41 @@ impl StateSlot {
         }
     }
 
+    /// Returns the job that frees the state and loads the disk again, if a replay has failed. The
+    /// replay has changed only the memory.
+    pub(crate) fn poll_reload(&mut self) -> Option<impl FnOnce() -> Result<Loaded> + Send + use<>> {
+        self.unreplayable_height = self.get_loaded()?.get_failed_replay_height()?;
+        let state = self.take_state();
+        self.replaced_height = (self.replaced_height).max(state.chain().durable_height());
+        let loader = self.loader.clone();
+        Some(move || {
+            state
+                .storage()
+                .close_handle("the state is being loaded again")?;
+            drop(state);
+            loader.load_directory(None)
+        })
+    }
+
+    fn take_state(&mut self) -> Box<LoadedState> {
+        match std::mem::replace(&mut self.content, Content::Loading) {
+            Content::Loaded(state) => state,
+            _ => unreachable!("only a loaded state is replaced"),
+        }
+    }
+
     /// `headers` are consecutive and end at the watermark of `recovered`.
     pub(crate) fn install_state(&mut self, recovered: Recovered, headers: Vec<CommittedHeader>) {
         let version = recovered.committed.header.version;
         tracing::info!(%version, uncommitted_count = recovered.uncommitted.len(), "loaded state");
         self.load_count += 1;
-        let mut state = LoadedState::new(recovered, headers, self.replaced_height, self.options);
+        let mut state = LoadedState::new(
+            recovered,
+            headers,
+            self.replaced_height,
+            self.unreplayable_height,
+            self.options,
+        );
         // A failed installation loads the old files, whose watermark is another version.
         if self.voting_replacement.take() == Some(version) {
             state.resume_voting();

@@ -14,7 +14,7 @@ use crate::{
     contributions::CompleteOutput,
     deadlines::Deadlines,
     epochs::Epochs,
-    error::Result,
+    error::{ReplicaError, Result},
     fetched::FetchedRecords,
     hashing::{Hashing, HashingResult},
     headers::Headers,
@@ -55,6 +55,12 @@ pub(crate) struct LoadedState {
     min_admission_height: u64,
     /// Whether a job is moving the store and the log past the chain's watermark.
     is_replaying: bool,
+    /// Whether a replay has left the store unusable. `is_replaying` then stays set.
+    has_replay_failed: bool,
+    /// The last height of the latest replay.
+    replay_height: u64,
+    /// The records up to this height are staged one by one, which verifies each.
+    unreplayable_height: u64,
     storage: Arc<Storage>,
     chain: Chain,
     collected: CollectedOutputs,
@@ -80,6 +86,7 @@ impl LoadedState {
         recovered: Recovered,
         headers: Vec<CommittedHeader>,
         min_admission_height: u64,
+        unreplayable_height: u64,
         options: ReplicaOptions,
     ) -> Self {
         let headers = Headers::new(headers, options.count_retained_headers());
@@ -89,6 +96,9 @@ impl LoadedState {
             is_voting: false,
             min_admission_height,
             is_replaying: false,
+            has_replay_failed: false,
+            replay_height: 0,
+            unreplayable_height,
             storage: recovered.storage,
             collected: CollectedOutputs::default(),
             fetched: FetchedRecords::default(),
@@ -127,6 +137,11 @@ impl LoadedState {
 
     pub(crate) fn is_replaying(&self) -> bool {
         self.is_replaying
+    }
+
+    /// Returns the last height of a replay that failed, after which the disk must be loaded again.
+    pub(crate) fn get_failed_replay_height(&self) -> Option<u64> {
+        self.has_replay_failed.then_some(self.replay_height)
     }
 
     pub(crate) fn drain_actions(&mut self) -> impl Iterator<Item = StateAction> {
@@ -238,6 +253,11 @@ impl LoadedState {
                     self.record_stage(version, Stage::Hashed);
                     self.report_progress(version, epochs, attempts);
                 }
+            }
+            StateEvent::Replayed(Err(ReplicaError::Store(error))) => {
+                tracing::warn!(%error, "a fetched record does not apply; loading the disk again");
+                self.has_replay_failed = true;
+                self.actions.push(StateAction::RejectPeer);
             }
             StateEvent::Replayed(blocks) => {
                 self.chain.commit_replayed(blocks?);
@@ -409,6 +429,7 @@ impl LoadedState {
         // Without a leader, no block may follow the answer to an election.
         let is_due = || {
             epochs.leader().is_some()
+                && self.chain.get_watermark().height >= self.unreplayable_height
                 && is_replay_due(&self.chain, &self.fetched, self.min_replay_block_count)
         };
         if self.is_replaying || !is_due() {
@@ -420,9 +441,10 @@ impl LoadedState {
             || self.maintenance.is_using_store();
         if self.chain.iter_staged().len() == 0 && !is_busy {
             let blocks = iter_replayable(&self.chain, &self.fetched);
-            let blocks = blocks
+            let blocks: ReplayedBlocks = blocks
                 .map(|(record, header)| (record.clone(), header))
                 .collect();
+            self.replay_height = self.chain.get_watermark().height + blocks.len() as u64;
             let headers = self.log.begin_external_append();
             self.is_replaying = true;
             self.run_job(JobClass::Background, |store, storage| {

@@ -449,7 +449,7 @@ impl Storage {
     }
 
     /// Waits for the writes in progress, refuses later ones, and returns the promised epoch.
-    pub(crate) fn close_handle(&self, cause: &str) -> Result<u64> {
+    pub fn close_handle(&self, cause: &str) -> Result<u64> {
         let _locks = (self.checkpoints.lock(), self.writer.lock());
         self.check_open()?;
         self.close_cause.get_or_init(|| cause.to_owned());

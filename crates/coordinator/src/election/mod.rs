@@ -91,6 +91,8 @@ pub(crate) struct Election {
     best_log_epochs: Vec<u64>,
     token_holders: TokenHolders,
     adoption_backoff: Backoff,
+    /// The committed height at the last adoption.
+    adoption_height: u64,
     election_count: u64,
 }
 
@@ -114,6 +116,7 @@ impl Election {
             best_log_epochs: Vec::new(),
             token_holders: TokenHolders::default(),
             adoption_backoff: Backoff::new(incarnation),
+            adoption_height: 0,
             election_count: 0,
         }
     }
@@ -432,6 +435,9 @@ impl Election {
             .filter_map(|replica| Some((replica.node(), identify_run(replica)?)))
             .collect();
         let committed = context.commits.history().committed().version;
+        if std::mem::replace(&mut self.adoption_height, committed.height) != committed.height {
+            self.adoption_backoff.reset();
+        }
         self.token_holders = TokenHolders::from_promises(context.replicas, self.epoch);
         let start = prefix
             .last()
@@ -475,9 +481,9 @@ impl Election {
         committed
     }
 
-    /// An adoption starts again at once if it has lost a replica that it needs. A slow one also does
+    /// An adoption starts again soon if it has lost a replica that it needs. A slow one also does
     /// if the set of available replicas has changed, or without the logs that its replicas cannot
-    /// fetch. Each new epoch cancels their fetches, so that delay doubles without a bound.
+    /// fetch. Each new epoch cancels their fetches, so both delays double until a block commits.
     ///
     /// A minority that alone holds the end of `start` may answer heartbeats and still not serve its
     /// peers. Those blocks cannot be committed, so the other replicas may elect without it: any
@@ -505,13 +511,16 @@ impl Election {
             replicas.has_majority(partition, is_remaining)
                 && (partition.iter()).any(|it| is_remaining(it) && holds_start(it))
         };
-        if age >= LEADER_LEASE && !replicas.iter_partitions().all(can_adopt) {
-            return true;
-        }
-        if age < (self.adoption_backoff).compute_delay(RESPONSE_WINDOW, Duration::MAX) {
+        let is_lost = !replicas.iter_partitions().all(can_adopt);
+        let min_age = if is_lost {
+            LEADER_LEASE
+        } else {
+            RESPONSE_WINDOW
+        };
+        if age < (self.adoption_backoff).compute_delay(min_age, Duration::MAX) {
             return false;
         }
-        if replicas.iter().any(has_changed) {
+        if is_lost || replicas.iter().any(has_changed) {
             self.adoption_backoff.advance();
             return true;
         }

@@ -128,6 +128,16 @@ impl Checker {
             live_attempts.attempts.len()
         );
         for live in &live_attempts.attempts {
+            let (epoch, height) = (live.attempt.epoch, live.session.height);
+            require!(
+                *self
+                    .attempt_builds
+                    .entry((epoch, height))
+                    .or_insert(live.build)
+                    == live.build,
+                "P1",
+                "epoch {epoch} executes height {height} with a second build"
+            );
             // A shard's heartbeat can omit an ancestor that the oracle has not seen yet. The
             // replicas' heartbeat lists both.
             let is_base_known = self.oracle.get_version(live.session.base_version).is_ok();

@@ -98,8 +98,6 @@ impl Checker {
                 self.check_records(header, keys, records)
             }
             (Request::GetStatus, Response::Status(status)) => {
-                self.has_diverged |= self.confirmed_results.is_some()
-                    && matches!(status.problem, Some(ApiError::Divergence { .. }));
                 self.record_commit(&status.committed, epoch)
             }
             (Request::Abandon { .. }, Response::Abandoned(_))
@@ -232,10 +230,6 @@ impl Checker {
             ),
             // No scenario sets a halt height.
             ApiError::Halted { .. } => ("error.halted", false),
-            ApiError::Divergence { .. } if self.confirmed_results.is_some() => {
-                self.has_diverged = true;
-                ("error.divergence", true)
-            }
             ApiError::Divergence { .. } => return Err(violation!("P4", "{error}")),
         };
         require!(

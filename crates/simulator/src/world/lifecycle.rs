@@ -334,7 +334,7 @@ impl World<'_> {
         self.checker.coverage.count_event(counter);
     }
 
-    /// P5: only an injected disk fault or mixed rules may stop a node. The operator empties a foreign disk and
+    /// P5: only an injected disk fault may stop a node. The operator empties a foreign disk and
     /// restarts the node.
     pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
         self.trace_node(index, format_args!("stops: {error}"));
@@ -351,9 +351,6 @@ impl World<'_> {
             "stop.foreign_disk"
         } else if self.nodes[index].disk_error.is_some() {
             "stop.disk_error"
-        } else if self.scenario.are_rules_mixed && error.contains("results disagree") {
-            self.checker.has_diverged = true;
-            "stop.divergence"
         } else {
             require!(
                 record.is_corrupt || is_beyond_tolerance,

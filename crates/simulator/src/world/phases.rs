@@ -20,8 +20,6 @@ const STATUS_INTERVAL: Duration = millis(40);
 const REFUSAL_PERIOD: Duration = Duration::from_secs(3);
 /// More events in one wait indicate a retry storm.
 const MAX_EVENTS_PER_NODE: u64 = 1_000_000;
-/// The rules that no longer apply once builds with different rules have stopped the cluster.
-const PROGRESS_RULES: [&str; 2] = ["progress", "cadence"];
 /// The gauges that are 0 on every node of an idle, healthy cluster.
 const IDLE_GAUGES: [&str; 5] = [
     "live_attempts",
@@ -33,8 +31,7 @@ const IDLE_GAUGES: [&str; 5] = [
 
 impl World<'_> {
     pub(crate) fn run_phases(mut self) -> Report {
-        let violation = (self.run_until_violation().err())
-            .filter(|it| !self.checker.has_diverged || !PROGRESS_RULES.contains(&it.rule));
+        let violation = self.run_until_violation().err();
         if let Some(violation) = &violation {
             self.trace_line(format_args!("VIOLATION {violation}"));
             self.trace_gauges();

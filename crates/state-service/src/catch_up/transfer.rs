@@ -104,6 +104,11 @@ impl Transfer {
         }
     }
 
+    /// Returns whether a job has the receiver.
+    pub(super) fn is_busy(&self) -> bool {
+        matches!(self.receiver, Receiver::Busy)
+    }
+
     pub(super) fn stored_version(&self) -> Option<StateVersion> {
         self.stored_version
     }

@@ -496,3 +496,28 @@ fn empty_one_of_two_replicas_copies_its_peer_without_a_leader() {
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
     assert_eq!(cluster.get_metric(0, "committed_height"), 5);
 }
+
+#[test]
+fn p5_record_that_does_not_apply_in_a_replay_is_fetched_from_another_peer() {
+    let mut cluster = create_replaying_cluster();
+    let outcome_digest = {
+        let mut copy = Cluster::create_voting(1);
+        copy.commit_blocks(19);
+        copy.execute_block(copy.leader.get_committed(), 0, true);
+        let report = copy.probe_status(0).versions.remove(0);
+        report.outcome.unwrap().write_set_digest
+    };
+    cluster.peer_filter = Box::new(move |sender, message| {
+        if let (1, Some(Message::CatchUp(bytes))) = (sender, message)
+            && let Some(offset) = bytes.windows(32).position(|it| it == outcome_digest.0)
+        {
+            // The write set precedes its digest, and now ends within a number.
+            let mut altered = bytes.to_vec();
+            altered[offset - 2..offset].fill(0xff);
+            *bytes = altered.into();
+        }
+    });
+    cluster.run_heartbeats(1000);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "loaded_states"), 2);
+}
