@@ -92,16 +92,14 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
         for name, record in config.get("credentials", {}).items():
             generations[name] = int(record["generation"])
             min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
-        authorities, certificate_pem = (
-            (credentials / "ca.crt").read_bytes(),
-            certificate.read_bytes(),
-        )
+        authorities = (credentials / "ca.crt").read_bytes()
+        key_pem, certificate_pem = read_private_file(key), certificate.read_bytes()
         if min_authority := min_generations.get(_AUTHORITY_NAME):
             authorities = select_authorities(authorities, min_authority)
             if not (authorities or loaded):
                 raise ValueError("it revokes every authority of credentials/ca.crt")
         # Without a root, gRPC would trust the system's. The client's certificate verifies no node.
-        pem_files = (authorities or certificate_pem, read_private_file(key), certificate_pem)
+        pem_files = (authorities or certificate_pem, key_pem, certificate_pem)
         if loaded and pem_files != loaded.pem_files:
             _check_key_pair(certificate, key)
         return _Revision(
