@@ -79,6 +79,8 @@ pub(crate) struct CatchUp {
     /// Moving average of the time by which late outputs followed their block's commit.
     lateness: Duration,
     serving_count: usize,
+    /// The sender, id and content of each request for a piece that a job is serving.
+    served_pieces: Vec<(NodeId, u64, TransferRequest)>,
     counters: Counters,
     actions: Vec<CatchUpAction>,
 }
@@ -102,6 +104,7 @@ impl CatchUp {
             transfer: Transfer::default(),
             lateness: Duration::ZERO,
             serving_count: 0,
+            served_pieces: Vec::new(),
             counters: Counters::default(),
             actions: Vec::new(),
         }
@@ -208,6 +211,15 @@ impl CatchUp {
                 create_reply(id, Err(Refusal::Unavailable)),
             ));
         };
+        if let Request::Piece(piece) = request {
+            // The peer repeats a slow request and accepts the late reply. A second export of a
+            // large segment would only delay the first, and the queries that share its threads.
+            let mut served = self.served_pieces.iter();
+            if served.any(|&(sender, _, other)| (sender, other) == (peer, piece)) {
+                return;
+            }
+            self.served_pieces.push((peer, id, piece));
+        }
         self.serving_count += 1;
         self.counters.served_count += 1;
         let (epoch, max_bytes) = (self.epoch, self.max_reply_bytes);
@@ -272,6 +284,7 @@ impl CatchUp {
                 mut message,
             } => {
                 self.serving_count -= 1;
+                (self.served_pieces).retain(|&(sender, other, _)| (sender, other) != (peer, id));
                 // A new epoch may have replaced the uncommitted records under the job.
                 if epoch != self.epoch {
                     message = create_reply(id, Err(Refusal::Unavailable));

@@ -214,3 +214,22 @@ fn piece_of_an_interrupted_transfer_is_freed() {
         assert_eq!(assembler.accept_piece(piece), expected);
     }
 }
+
+#[test]
+fn repeated_request_for_a_slow_piece_starts_no_second_job() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    for node in &mut cluster.nodes[..2] {
+        node.deferred_classes = vec![JobClass::Background];
+    }
+    cluster.nodes[2].disk.wipe_contents();
+    cluster.restart_node(2);
+    cluster.run_heartbeats(10_000);
+    assert!(cluster.get_metric(2, "catch_up_requests") > 4);
+    for index in 0..2 {
+        assert_eq!(cluster.get_metric(index, "catch_up_served_requests"), 1);
+    }
+    (0..2).for_each(|index| cluster.release_jobs(index));
+    cluster.run_heartbeats(1000);
+    cluster.assert_current(2);
+}
