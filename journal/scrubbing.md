@@ -17,7 +17,8 @@ is when the replica needs the file, and may be the restart of the whole cluster.
 | **rewrite from memory, and fetch only headers** | the state is in memory, so a checkpoint replaces both a checkpoint and the log before it; works without peers, and the replica keeps voting |
 
 The cost of the choice is that a damaged segment takes the older retained blocks of that replica with it.
-Feed clients and lagging peers then use another replica.
+Feed clients and lagging peers then use another replica. A [later change](k25-repair-drops-retained-blocks.md)
+keeps the intact ones.
 
 Independently of the scrubber, a read of headers now returns the intact prefix. That alone lets the third
 replica alternate between its two peers and finish.
@@ -43,4 +44,5 @@ Three more cases came from reading the code:
 
 A step reads 2 MiB every 400 ms in the background pool. That is 5% to 9% of the 60 to 110 MB/s that the test
 machines' disks write, and a pass over a partition of 2.5 GB with 1 GiB of log takes 12 minutes. These
-figures are computed, not measured. Spare segments and the previous checkpoint are not read.
+figures are computed, not measured. The previous checkpoint is not read. Spare segments are,
+[since damage in one stopped a start](f18-unchecked-spare-segment.md).
