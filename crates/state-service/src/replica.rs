@@ -483,6 +483,7 @@ impl Machine for Replica {
     }
 
     fn set_generations(&mut self, generations: &Generations) {
+        self.restart.set_generations(generations);
         self.generations =
             generations.select_partition(self.partition, self.topology.replica_count);
     }

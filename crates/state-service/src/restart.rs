@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, sync::Arc, time::Duration};
 
-use kiroa_protocol::{RequestId, ShutdownMessage, ShutdownStep, Timestamp};
+use kiroa_protocol::{Generations, RequestId, ShutdownMessage, ShutdownStep, Timestamp};
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
 use kiroa_types::{NodeId, Topology};
 
@@ -49,6 +49,9 @@ struct PendingStop {
 }
 
 pub(crate) struct Restart {
+    node: NodeId,
+    /// The lowest valid generation of this replica's credentials.
+    min_generation: u32,
     partition: u16,
     /// The indexes of the partition's other replicas.
     peers: Vec<u16>,
@@ -75,6 +78,8 @@ impl Restart {
         is_trusted: bool,
     ) -> Self {
         Self {
+            node: identity.get_node(),
+            min_generation: 0,
             partition: identity.partition,
             peers: Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica)),
             incarnation,
@@ -113,12 +118,26 @@ impl Restart {
         self.held.list_peers()
     }
 
+    pub(crate) fn set_generations(&mut self, generations: &Generations) {
+        self.min_generation = generations.get_minimum(self.node);
+    }
+
+    /// Converts `tokens` to or from their stored form, which is valid only until the next move. A
+    /// moved replica must be admitted, even if it has a copy of the old process's disk (P3).
+    fn mask_tokens(&self, tokens: &[ShutdownToken]) -> Vec<ShutdownToken> {
+        let mask = u128::from(self.min_generation);
+        Vec::from_iter(tokens.iter().map(|&(holder, token)| (holder, token ^ mask)))
+    }
+
     /// Records the result of a load: its promise, and the tokens of a state or `None` without one.
     pub(crate) fn record_load(&mut self, epoch: u64, tokens: Option<&[ShutdownToken]>) {
         match (self.origin, tokens) {
             (Origin::NotLoaded, Some(tokens)) => {
                 self.loaded_epoch = epoch;
-                (self.origin, self.redemption) = (Origin::InitialDisk, Redemption::new(tokens))
+                (self.origin, self.redemption) = (
+                    Origin::InitialDisk,
+                    Redemption::new(&self.mask_tokens(tokens)),
+                )
             }
             _ => self.origin = Origin::Peer,
         }
@@ -283,6 +302,7 @@ impl Restart {
         self.is_stopping = true;
         let holders = Vec::from_iter(tokens.iter().map(|(holder, _)| holder));
         tracing::info!(token_holders = ?holders, "stopping");
+        let tokens = self.mask_tokens(&tokens);
         let storage = storage.filter(|_| !tokens.is_empty()).cloned();
         let write_tokens =
             move || storage.map_or(Ok(()), |storage| storage.write_shutdown_tokens(tokens));

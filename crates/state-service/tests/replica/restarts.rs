@@ -236,3 +236,23 @@ fn log_write_that_does_not_finish_is_reported() {
     cluster.release_jobs(0);
     assert!(!cluster.probe_status(0).is_log_stalled);
 }
+
+#[test]
+fn p3_token_is_void_after_a_move() {
+    for (next_generation, expected) in [(1, VotingStatus::Voting), (2, VotingStatus::Unverified)] {
+        let mut cluster = Cluster::create_voting(3);
+        let restart_with_generation = |cluster: &mut Cluster, generation| {
+            let minimums = &mut cluster.nodes[0].generations.minimums;
+            minimums.insert(crate::cluster::get_node_id(0), generation);
+            cluster.restart_node(0);
+        };
+        restart_with_generation(&mut cluster, 1);
+        cluster.run_heartbeats(2000);
+        cluster.leader.token_holders = vec![0, 1];
+        cluster.commit_blocks(3);
+        cluster.send_request(0, ReplicaRequest::Stop).unwrap();
+        restart_with_generation(&mut cluster, next_generation);
+        cluster.advance_time(1000);
+        assert_eq!(cluster.get_voting_status(0), expected);
+    }
+}
