@@ -9,44 +9,27 @@ use crate::support::{
 
 const CRASH: FaultKind = FaultKind::Crash(DiskOutcome::Intact);
 
-fn delay_links(filter: FrameFilter, milliseconds: u64) -> FaultKind {
+fn delay_links(milliseconds: u64) -> FaultKind {
     FaultKind::affect_links(
         NodeSet::All,
-        filter,
+        FrameFilter::All,
         FrameAction::Delay(millis(milliseconds)),
     )
 }
 
-/// The first partition needs a replica whose fetch takes over a second. A replica of the second
+/// The first partition needs a replica whose round trip outlasts a lease. A replica of the second
 /// partition promises every epoch after its adoption has begun.
 #[test]
 fn slow_adoption_ends_although_a_replica_always_promises_late() {
-    let (lagging, start, lasting) = (name_replica(0, 0), millis(1500), Fault::WHOLE_PHASE);
+    let (distant, start, lasting) = (name_replica(0, 0), millis(1500), Fault::WHOLE_PHASE);
     let faults = vec![
-        Fault::new(
-            millis(1300),
-            millis(200),
-            lagging,
-            FaultKind::isolate_nodes(),
-        ),
-        Fault::new(
-            millis(0),
-            lasting,
-            lagging,
-            delay_links(FrameFilter::CatchUp, 700),
-        ),
-        Fault::new(
-            millis(0),
-            lasting,
-            name_replica(1, 0),
-            delay_links(FrameFilter::All, 60),
-        ),
+        Fault::new(millis(0), lasting, distant, delay_links(170)),
+        Fault::new(millis(0), lasting, name_replica(1, 0), delay_links(400)),
         Fault::new(start, lasting, name_replica(0, 1), CRASH),
         Fault::new(start, lasting, NodeSet::ActiveCoordinator, CRASH),
     ];
     let mut scenario = build_scenario(build_topology(2, 2, 2, 3), millis(1600), faults);
     scenario.phases[1].required_block_count = 4;
-    // One reply has all missing records.
     scenario.options.replica.storage.min_checkpoint_log_bytes = u64::MAX / 2;
     scenario.options.replica.catch_up_reply_bytes = 2 << 20;
     assert_scenario_passes(scenario, &["check.progress_under_faults"]);
@@ -71,7 +54,7 @@ fn election_leaves_out_the_only_holder_of_the_prefix_if_its_disk_hangs() {
                 millis(200),
                 millis(1300),
                 NodeSet::Coordinators,
-                delay_links(FrameFilter::All, 20),
+                delay_links(20),
             ),
             Fault::new(
                 millis(200),
