@@ -1,0 +1,13 @@
+# F7: a chain read the changes of an attempt that never committed
+
+**Found by** a model-run test of safety.
+
+**How it showed.** A new build retried two blocks in one chain, while the first committed from the old build's output. The second was acknowledged with a root that neither build gives.
+
+**Cause.** Any attempt's output could commit a version, and descendants assumed that all attempts of it are equal.
+
+**Fix.** They are equal now: an epoch executes each height with one build. See [F6](f06-output-of-another-build.md). A retry prefers the height's build while a healthy shard has it. The coordinator keeps its evidence about shards over an election that it chose, or it would select the failed shard again.
+
+**Test.** `block_is_not_executed_on_the_changes_of_an_attempt_that_did_not_commit_p1` fails without the rule.
+
+**Cost.** As for F6.
