@@ -58,6 +58,8 @@ pub struct DiskEvidence {
     pub committed_height: u64,
     /// The highest height that is synced to the log.
     pub durable_height: u64,
+    /// Whether a log write has been running for over a second.
+    pub is_log_stalled: bool,
 }
 
 /// The successful answer to a [`ReplicaRequest`].

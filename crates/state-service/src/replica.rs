@@ -176,9 +176,10 @@ impl Replica {
                 }
                 self.request_pass();
             }
-            ReplicaRequest::GetEvidence => {
-                outbox.send_response(id, Ok(ReplicaResponse::Evidence(self.collect_evidence())))
-            }
+            ReplicaRequest::GetEvidence => outbox.send_response(
+                id,
+                Ok(ReplicaResponse::Evidence(self.collect_evidence(now))),
+            ),
             ReplicaRequest::TrustDisk { incarnation } => {
                 let response = self
                     .restart
@@ -201,7 +202,7 @@ impl Replica {
         }
     }
 
-    fn collect_evidence(&self) -> DiskEvidence {
+    fn collect_evidence(&self, now: Timestamp) -> DiskEvidence {
         let state = self.slot.get_loaded();
         DiskEvidence {
             incarnation: self.incarnation,
@@ -211,6 +212,7 @@ impl Replica {
             log_epoch: state.map_or(0, |state| state.log().durable_epoch()),
             committed_height: state.map_or(0, |state| state.chain().get_watermark().height),
             durable_height: state.map_or(0, |state| state.chain().durable_height()),
+            is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
         }
     }
 

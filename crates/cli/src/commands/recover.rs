@@ -31,10 +31,14 @@ pub(crate) struct Arguments {
 /// A replica that does not answer has the default evidence.
 type Replica = (NodeId, DiskEvidence);
 
+/// A replica whose log write hangs can promise no epoch, so it counts as unreachable.
 fn count_replicas(partition: &[Replica], standings: &[Standing]) -> usize {
     partition
         .iter()
-        .filter(|(_, evidence)| standings.contains(&evidence.standing()))
+        .filter(|(_, evidence)| match evidence.is_log_stalled {
+            true => standings.contains(&Standing::Unreachable),
+            false => standings.contains(&evidence.standing()),
+        })
         .count()
 }
 
@@ -62,7 +66,9 @@ fn write_evidence(output: &mut impl Write, replicas: &[Replica]) -> io::Result<(
         } = evidence;
         match evidence.standing() {
             Standing::Unverified | Standing::Voting => {
-                let origin = if evidence.has_initial_disk {
+                let origin = if evidence.is_log_stalled {
+                    "  a log write does not finish"
+                } else if evidence.has_initial_disk {
                     ""
                 } else {
                     "  copied from a peer"
@@ -225,4 +231,25 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         )?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voter_whose_log_write_hangs_is_no_part_of_a_quorum() {
+        for is_log_stalled in [false, true] {
+            let standings = [Standing::Voting, Standing::Voting, Standing::Unverified];
+            let mut partition = standings.map(|standing| {
+                let evidence = DiskEvidence {
+                    standing: standing.into(),
+                    ..DiskEvidence::default()
+                };
+                (NodeId::Shard(0), evidence)
+            });
+            partition[0].1.is_log_stalled = is_log_stalled;
+            assert_eq!(has_quorum(&partition, 2), !is_log_stalled);
+        }
+    }
 }

@@ -137,6 +137,7 @@ impl State for Service<Replica> {
             log_epoch: evidence.log_epoch,
             committed_height: evidence.committed_height,
             durable_height: evidence.durable_height,
+            is_log_stalled: evidence.is_log_stalled,
         }))
     }
 

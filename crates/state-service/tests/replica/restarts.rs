@@ -233,6 +233,8 @@ fn log_write_that_does_not_finish_is_reported() {
     assert!(!cluster.probe_status(0).is_log_stalled);
     cluster.advance_time(1000);
     assert!(cluster.probe_status(0).is_log_stalled);
+    let response = cluster.send_request(0, ReplicaRequest::GetEvidence);
+    assert!(matches!(response, Ok(ReplicaResponse::Evidence(it)) if it.is_log_stalled));
     cluster.release_jobs(0);
     assert!(!cluster.probe_status(0).is_log_stalled);
 }
