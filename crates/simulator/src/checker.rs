@@ -1,6 +1,7 @@
 //! The checks of the promises. They use only frames, responses, stages and disk contents.
 
 mod messages;
+mod moves;
 mod quorums;
 mod responses;
 mod results;
@@ -84,9 +85,12 @@ pub(crate) struct Checker {
     /// The keys of every read request, by shard and replica.
     read_keys: HashMap<ReadIdentity, Vec<KeyList>>,
     pub(crate) replicas: BTreeMap<NodeId, ReplicaRecord>,
-    /// For each coordinator, the epoch that its running process last led; 0 if none.
+    /// For each coordinator, the epoch that its running process last led; 0 if none. The old
+    /// process of a moved one has the index of its slot.
     pub(crate) led_epochs: Vec<u64>,
     highest_led_epoch: u64,
+    /// The coordinator incarnation that led each epoch.
+    epoch_leaders: HashMap<u64, u64>,
     /// The highest committed height in any response, and the highest epoch that gave one.
     acknowledged: (u64, u64),
     /// Whether a partition has lost more disks than its replica count tolerates.
@@ -149,6 +153,7 @@ impl Checker {
                 .collect(),
             led_epochs: vec![0; topology.coordinator_count.into()],
             highest_led_epoch: 0,
+            epoch_leaders: HashMap::default(),
             acknowledged: (0, 0),
             is_beyond_tolerance: false,
             may_fail_slices: false,

@@ -33,6 +33,15 @@ impl From<NodeId> for NodeSet {
 }
 
 impl NodeSet {
+    /// The old process of a moved node has no name: only `All` and complements select it.
+    pub(crate) fn contains_former_processes(&self) -> bool {
+        match self {
+            Self::All => true,
+            Self::Complement(set) => !set.contains_former_processes(),
+            _ => false,
+        }
+    }
+
     pub(crate) fn contains_node(
         &self,
         node: NodeId,
@@ -194,6 +203,13 @@ pub enum FaultKind {
     /// The shards or coordinators are removed, except for the last of a role. The change spreads as
     /// for [`Self::Join`].
     Leave,
+    /// The nodes get a new address, new credentials and an empty disk, if a replica may lose its disk.
+    /// Their old processes keep running. Until the fault ends, neither those nor `stale_nodes` get
+    /// the change.
+    Move {
+        /// The nodes that keep the previous `cluster.toml`.
+        stale_nodes: NodeSet,
+    },
 }
 
 impl FaultKind {

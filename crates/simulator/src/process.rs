@@ -3,7 +3,7 @@
 use std::any::Any;
 
 use kiroa_protocol::{
-    Effect, Endpoint, Frame, JobClass, Machine, Metrics, RequestId, Stage, Timestamp,
+    Effect, Endpoint, Frame, Generations, JobClass, Machine, Metrics, RequestId, Stage, Timestamp,
 };
 use kiroa_types::{NodeId, SessionId};
 
@@ -28,6 +28,7 @@ pub(crate) enum ErasedEffect {
 /// The methods of [`Endpoint`].
 pub(crate) trait Process: Send {
     fn set_peers(&mut self, peers: &[NodeId]);
+    fn set_generations(&mut self, generations: Generations);
     fn handle_membership(&mut self, now: Timestamp, shards: Vec<u16>, coordinators: Vec<u16>);
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId);
     fn handle_frame(&mut self, now: Timestamp, peer: NodeId, frame: Frame);
@@ -48,6 +49,10 @@ pub(crate) fn unwrap_payload<T: 'static>(payload: Payload) -> T {
 impl<M: Machine> Process for Endpoint<M> {
     fn set_peers(&mut self, peers: &[NodeId]) {
         Endpoint::set_peers(self, peers);
+    }
+
+    fn set_generations(&mut self, generations: Generations) {
+        Endpoint::set_generations(self, generations);
     }
 
     fn handle_membership(&mut self, now: Timestamp, shards: Vec<u16>, coordinators: Vec<u16>) {

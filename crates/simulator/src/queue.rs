@@ -46,6 +46,10 @@ impl<E> EventQueue<E> {
         ))
     }
 
+    pub(crate) fn iter_events_mut(&mut self) -> impl Iterator<Item = &mut E> {
+        self.slots.iter_mut().flatten()
+    }
+
     /// Moves the events that `is_selected` accepts to `now`, keeping their order.
     pub(crate) fn expedite_events(&mut self, now: Timestamp, is_selected: impl Fn(&E) -> bool) {
         let mut entries = std::mem::take(&mut self.heap).into_vec();

@@ -4,6 +4,7 @@ mod draw;
 mod draw_elections;
 mod draw_faults;
 mod draw_lasting;
+mod draw_moves;
 mod options;
 
 use std::time::Duration;

@@ -4,6 +4,7 @@ mod effects;
 mod faults;
 mod lifecycle;
 mod membership;
+mod moves;
 mod phases;
 mod processors;
 mod trace;
@@ -128,8 +129,11 @@ pub(crate) struct World<'a> {
     now: Timestamp,
     random: Random,
     queue: EventQueue<Event>,
-    /// In the order of `Topology::list_nodes`.
+    /// In the order of `Topology::list_nodes`, and then a slot for the old process of each move.
     nodes: Vec<Node>,
+    /// The number of nodes before those slots.
+    name_count: usize,
+    move_count: usize,
     revisions: Vec<Revision>,
     network: Network,
     checker: Checker,
@@ -179,7 +183,9 @@ impl<'a> World<'a> {
             scenario.topology.partitioning,
         );
         advance_to_snapshot(&mut oracle, scenario).expect("the reference executes the workload");
-        let nodes: Vec<_> = scenario.topology.list_nodes().map(Node::new).collect();
+        let mut nodes: Vec<_> = scenario.topology.list_nodes().map(Node::new).collect();
+        let name_count = nodes.len();
+        nodes.extend(moves::create_slots(scenario));
         Self {
             scenario,
             genesis,
@@ -194,6 +200,8 @@ impl<'a> World<'a> {
                 scenario.hardware.bits_per_second,
             ),
             nodes,
+            name_count,
+            move_count: 0,
             revisions: vec![Revision::create_initial(scenario)],
             client: Client::new(scenario, &oracle.list_base_history()),
             checker: Checker::new(scenario.topology, oracle, scenario.are_rules_mixed),
@@ -209,7 +217,7 @@ impl<'a> World<'a> {
     }
 
     fn find_node(&self, id: NodeId) -> CheckResult<usize> {
-        let index = self.nodes.binary_search_by_key(&id, |node| node.id);
+        let index = self.nodes[..self.name_count].binary_search_by_key(&id, |node| node.id);
         index.map_err(|_| violation!("P5", "a frame is addressed to {id}, which does not exist"))
     }
 

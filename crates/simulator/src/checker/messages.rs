@@ -1,8 +1,8 @@
 //! Checks of the messages between nodes.
 
 use kiroa_protocol::{
-    Body, Envelope, Leadership, LiveAttempt, LiveAttempts, Message, Phase, RECEIPT_PARTITION,
-    ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
+    Body, Envelope, HeartbeatId, Leadership, LiveAttempt, LiveAttempts, Message, Phase,
+    RECEIPT_PARTITION, ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
 };
 use kiroa_types::{Hash, KeyList, NodeId, ValueList, limits::MAX_LIVE_SESSIONS};
 
@@ -29,7 +29,9 @@ impl Checker {
             }
             (NodeId::Coordinator(index), Message::ReplicaHeartbeat(heartbeat)) => {
                 match &heartbeat.phase {
-                    Phase::Lead(leadership) => self.check_leadership(index, leadership),
+                    Phase::Lead(leadership) => {
+                        self.check_leadership(index.into(), heartbeat.id, leadership)
+                    }
                     Phase::Probe { .. } | Phase::Elect { .. } => Ok(()),
                 }
             }
@@ -201,8 +203,13 @@ impl Checker {
         Ok(())
     }
 
-    /// P3: a new epoch adopts every block that an earlier one committed.
-    fn check_leadership(&mut self, coordinator: u16, leadership: &Leadership) -> CheckResult {
+    /// P3: one process leads an epoch, and adopts every block that an earlier one committed.
+    pub(super) fn check_leadership(
+        &mut self,
+        coordinator: usize,
+        id: HeartbeatId,
+        leadership: &Leadership,
+    ) -> CheckResult {
         let Leadership {
             start,
             headers,
@@ -211,10 +218,19 @@ impl Checker {
         } = leadership;
         self.check_live_attempts(live_attempts)?;
         self.highest_led_epoch = self.highest_led_epoch.max(live_attempts.epoch);
-        let led_epoch = &mut self.led_epochs[usize::from(coordinator)];
+        let led_epoch = &mut self.led_epochs[coordinator];
         let is_new_epoch = live_attempts.epoch > *led_epoch;
         *led_epoch = live_attempts.epoch.max(*led_epoch);
         if is_new_epoch && !self.is_beyond_tolerance {
+            let previous = self
+                .epoch_leaders
+                .insert(live_attempts.epoch, id.incarnation);
+            require!(
+                previous.is_none_or(|incarnation| incarnation == id.incarnation),
+                "P3",
+                "two processes lead epoch {}",
+                live_attempts.epoch
+            );
             if let Some(commit) = self
                 .commits
                 .iter()
@@ -372,6 +388,10 @@ impl Checker {
         // node's disk. With `is_foreign` still set, `handle_stop` would wipe it at the next stop.
         record.is_foreign = false;
         if std::mem::take(&mut record.is_recovering) {
+            // What a moved replica's old process writes from now on counts in no majority.
+            for disk in &mut record.lost_disks {
+                *disk = disk.copy_synced_contents();
+            }
             self.coverage.count_event("check.lost_disk_recovered");
         }
         Ok(())

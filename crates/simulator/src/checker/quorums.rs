@@ -67,7 +67,11 @@ impl Checker {
     }
 
     /// Elections rank logs by epoch and height, so an epoch may log only one version at a height.
-    fn record_logged_versions(&mut self, node: NodeId, status: &ReplicaStatus) -> CheckResult {
+    pub(super) fn record_logged_versions(
+        &mut self,
+        node: NodeId,
+        status: &ReplicaStatus,
+    ) -> CheckResult {
         for report in status.versions.iter().filter(|report| report.is_durable) {
             let version = report.session.derive_version();
             for &build in &report.builds {

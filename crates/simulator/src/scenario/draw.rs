@@ -8,6 +8,7 @@ use super::{
     draw_elections::draw_election_phase,
     draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
     draw_lasting::draw_lasting_phase,
+    draw_moves::draw_moves,
 };
 use crate::{
     Fault, FaultKind, NodeSet,
@@ -32,6 +33,7 @@ impl Scenario {
             scenario.are_builds_mixed && Random::new(seed, 85).draw_bool(0.4);
         scenario.draw_overlap(&mut Random::new(seed, 61));
         scenario.draw_client_crashes(&mut Random::new(seed, 84));
+        draw_moves(&mut scenario, &mut Random::new(seed, 87));
         scenario
     }
 

@@ -32,6 +32,11 @@ impl World<'_> {
             match effect {
                 ErasedEffect::Transmit(peer, frame) => self.transmit_frame(index, peer, &frame)?,
                 ErasedEffect::Run(class, job) => self.schedule_job(index, class, job)?,
+                ErasedEffect::Respond(..) if self.is_former(index) => {}
+                ErasedEffect::Stop(error) if self.is_former(index) => {
+                    self.trace_node(index, format_args!("stops: {error}"));
+                    self.end_former_process(index)
+                }
                 // A replica gets no other request.
                 ErasedEffect::Respond(..) if self.get_disk(index).is_some() => {
                     self.finish_stop(index)
@@ -82,7 +87,7 @@ impl World<'_> {
     }
 
     fn transmit_frame(&mut self, sender: usize, peer: NodeId, frame: &Frame) -> CheckResult {
-        let (from, receiver) = (self.nodes[sender].id, self.find_node(peer)?);
+        let (from, receiver) = (self.nodes[sender].id, self.find_receiver(sender, peer)?);
         let bytes = frame.encode(Vec::new());
         let stamp = [
             self.now.as_micros() as u64,
@@ -103,7 +108,11 @@ impl World<'_> {
         };
         if let Some(message) = &frame.message {
             if let Some(destination) = destination {
-                (self.checker).check_message(from, self.nodes[destination].id, message)?;
+                let to = self.nodes[destination].id;
+                match self.is_former(sender) {
+                    true => (self.checker).check_former_message(sender, (from, to), message)?,
+                    false => self.checker.check_message(from, to, message)?,
+                }
             }
             self.network
                 .archive_frame((sender, receiver), &bytes, &mut self.random);
@@ -259,11 +268,7 @@ impl World<'_> {
     /// Runs `job` at once. Its completion arrives later, unless a crash interrupts the job.
     pub(super) fn run_job(&mut self, index: usize, class: JobClass, job: ErasedJob) -> CheckResult {
         let id = self.nodes[index].id;
-        let disk = self
-            .checker
-            .replicas
-            .get(&id)
-            .map(|record| record.disk.clone());
+        let disk = self.get_disk(index);
         let interruption = self
             .armed_faults
             .iter()

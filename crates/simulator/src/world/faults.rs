@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiroa_protocol::{Frame, Hop, Message};
 use kiroa_types::NodeId;
 
-use super::{Event, NodeInput, World};
+use super::{Event, Node, NodeInput, World};
 use crate::{
     DiskError, DiskOutcome, Fault, FaultKind, NodeSet, Trigger,
     network::LinkRule,
@@ -26,12 +26,13 @@ impl World<'_> {
         Ok(())
     }
 
-    fn select_nodes(&self, set: &NodeSet, triggering: Option<NodeId>) -> Vec<bool> {
+    pub(super) fn select_nodes(&self, set: &NodeSet, triggering: Option<NodeId>) -> Vec<bool> {
         let active = self.checker.get_active_coordinator();
-        self.nodes
-            .iter()
-            .map(|node| set.contains_node(node.id, active, triggering))
-            .collect()
+        let is_selected = |(index, node): (usize, &Node)| match self.is_former(index) {
+            true => set.contains_former_processes(),
+            false => set.contains_node(node.id, active, triggering),
+        };
+        self.nodes.iter().enumerate().map(is_selected).collect()
     }
 
     pub(super) fn start_fault(&mut self, fault: &Fault, triggering: Option<NodeId>) -> CheckResult {
@@ -98,6 +99,8 @@ impl World<'_> {
                 self.pause_node(index, end);
                 "fault.pause"
             }
+            // The old process of a moved node suffers only pauses and link faults.
+            _ if self.is_former(index) => return Ok(()),
             FaultKind::Stop => {
                 if self.get_disk(index).is_some() && self.nodes[index].process.is_some() {
                     self.nodes[index].stopped_until = end;
@@ -141,6 +144,10 @@ impl World<'_> {
             FaultKind::UnexpectedMessages => {
                 return (0..UNEXPECTED_MESSAGE_COUNT)
                     .try_for_each(|_| self.send_unexpected_message(index, fault.duration));
+            }
+            FaultKind::Move { ref stale_nodes } => {
+                self.move_node(index, stale_nodes, end);
+                return Ok(());
             }
             FaultKind::Join | FaultKind::Leave => {
                 self.change_membership(index, fault);
@@ -264,6 +271,7 @@ impl World<'_> {
         self.trace_line(format_args!("all faults end"));
         self.armed_faults.clear();
         self.network.heal_faults();
+        self.publish_moves();
         if let Some(time) = &mut self.client_restart_at {
             *time = self.now;
             self.queue.push_event(self.now, Event::ClientRestart);

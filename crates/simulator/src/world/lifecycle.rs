@@ -49,6 +49,7 @@ impl World<'_> {
         self.checker
             .replicas
             .get(&self.nodes[index].id)
+            .filter(|_| !self.is_former(index))
             .map(|record| record.disk.clone())
     }
 
@@ -261,7 +262,7 @@ impl World<'_> {
     }
 
     /// Returns whether the node may lose its disk, and records a loss beyond the tolerance.
-    fn admit_disk_loss(&mut self, id: NodeId, partition: u16) -> bool {
+    pub(super) fn admit_disk_loss(&mut self, id: NodeId, partition: u16) -> bool {
         let others = self
             .checker
             .iter_partition(partition)

@@ -1,8 +1,11 @@
 //! Shards and coordinators that join and leave. Each node loads a change at its own time.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use kiroa_protocol::{DRAIN_TIME, are_peers};
+use kiroa_protocol::{DRAIN_TIME, Generations, are_peers};
 use kiroa_types::{NodeId, Topology};
 
 use super::{Event, NodeInput, World};
@@ -12,7 +15,9 @@ use crate::{DiskOutcome, Fault, FaultKind, NodeSet, Scenario, report::CheckResul
 #[derive(Clone)]
 pub(super) struct Revision {
     pub(super) topology: Topology,
-    members: BTreeSet<NodeId>,
+    pub(super) members: BTreeSet<NodeId>,
+    /// The number of moves of each node, which identifies its address and its only valid key.
+    pub(super) generations: BTreeMap<NodeId, u32>,
 }
 
 impl Revision {
@@ -35,6 +40,7 @@ impl Revision {
         Self {
             topology,
             members: topology.list_nodes().collect(),
+            generations: BTreeMap::new(),
         }
     }
 
@@ -68,7 +74,13 @@ impl World<'_> {
     /// Returns whether the node's own `cluster.toml` names it.
     pub(super) fn can_start(&self, index: usize) -> bool {
         let node = &self.nodes[index];
-        (self.revisions[node.revision.stored].members).contains(&node.id)
+        !self.is_former(index) && (self.revisions[node.revision.stored].members).contains(&node.id)
+    }
+
+    /// Returns the generation of `peer` in the revision that the node has loaded.
+    pub(super) fn get_generation(&self, index: usize, peer: NodeId) -> u32 {
+        let generations = &self.revisions[self.nodes[index].revision.loaded].generations;
+        generations.get(&peer).copied().unwrap_or(0)
     }
 
     fn is_known(&self, index: usize, peer: NodeId) -> bool {
@@ -78,7 +90,9 @@ impl World<'_> {
     }
 
     pub(super) fn are_connected(&self, first: usize, second: usize) -> bool {
-        self.is_known(first, self.nodes[second].id) && self.is_known(second, self.nodes[first].id)
+        self.is_known(first, self.nodes[second].id)
+            && self.is_known(second, self.nodes[first].id)
+            && self.are_generations_accepted(first, second)
     }
 
     /// Applies a [`FaultKind::Join`] or [`FaultKind::Leave`] to the node, unless `kiroa cluster`
@@ -107,7 +121,7 @@ impl World<'_> {
         };
         self.checker.coverage.count_event(counter);
         self.revisions.push(next);
-        for node in 0..self.nodes.len() {
+        for node in 0..self.name_count {
             let time = self.now + self.random.draw_delay(fault.duration);
             let revision = self.revisions.len() - 1;
             self.queue
@@ -116,6 +130,10 @@ impl World<'_> {
     }
 
     pub(super) fn store_revision(&mut self, index: usize, revision: usize) -> CheckResult {
+        if self.is_former(index) {
+            self.end_former_process(index);
+            return Ok(());
+        }
         let state = &mut self.nodes[index].revision;
         state.stored = state.stored.max(revision);
         match self.nodes[index].process {
@@ -144,18 +162,25 @@ impl World<'_> {
         state.oldest_connected = state.oldest_connected.max(revision);
         match self.is_known(index, self.nodes[index].id) {
             true => self.update_peers(index),
+            false if self.is_former(index) => self.end_former_process(index),
             false => self.crash_node(index, DiskOutcome::Intact, Duration::ZERO),
         }
     }
 
     fn update_peers(&mut self, index: usize) {
         let id = self.nodes[index].id;
-        let ids = self.nodes.iter().map(|node| node.id);
+        let own = self.get_generation(index, id);
+        let ids = self.nodes[..self.name_count].iter().map(|node| node.id);
         let peers = Vec::from_iter(ids.filter(|&it| are_peers(id, it) && self.is_known(index, it)));
         let node = &mut self.nodes[index];
         let (shards, coordinators) = self.revisions[node.revision.loaded].list_ids();
         if let Some(process) = &mut node.process {
             process.set_peers(&peers);
+            process.set_generations(Generations {
+                own,
+                authority_minimum: 0,
+                minimums: self.revisions[node.revision.loaded].generations.clone(),
+            });
             if node.revision.loaded > 0 {
                 process.handle_membership(self.now + node.clock_offset, shards, coordinators);
             }

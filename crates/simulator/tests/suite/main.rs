@@ -8,6 +8,7 @@ mod elections;
 mod eviction;
 mod membership;
 mod mixed_rules;
+mod moves;
 mod partial_failures;
 mod production_cases;
 mod replication;

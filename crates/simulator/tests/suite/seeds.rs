@@ -38,6 +38,7 @@ const REQUIRED_COUNTERS: &str = "
     unexpected.other_base_version unexpected.other_block unexpected.other_plan
     unexpected.other_shard unexpected.receiver_role unexpected.relabelled_attempt
     unexpected.sender_role unexpected.slice_out_of_range
+    move.coordinator move.replica move.shard move.status_of_old_process
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.

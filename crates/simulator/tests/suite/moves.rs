@@ -1,0 +1,76 @@
+//! Moved nodes whose old processes keep running beside nodes that lack the change.
+
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet};
+use kiroa_types::NodeId::{self, Coordinator, Shard};
+
+use crate::support::{
+    assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+};
+
+fn create_move(start: u64, node: NodeId, stale_nodes: NodeSet) -> Fault {
+    Fault::new(
+        millis(start),
+        Fault::WHOLE_PHASE,
+        node,
+        FaultKind::Move { stale_nodes },
+    )
+}
+
+/// The host of coordinator 0, shard 0 and replica 0 is paused while that replica moves. It returns
+/// without the change, and then the network leaves it alone with replica 1.
+fn check_returning_host(other_stale_nodes: &[NodeId]) {
+    let moved = name_replica(0, 0);
+    let old_host = [Coordinator(0), Shard(0), moved];
+    let stale_nodes = NodeSet::List([&old_host, other_stale_nodes].concat());
+    let side = NodeSet::List(vec![Coordinator(1), Shard(1), moved, name_replica(0, 2)]);
+    let others = NodeSet::Complement(side.clone().into());
+    let division = FaultKind::affect_links(others, FrameFilter::All, FrameAction::Drop);
+    let faults = vec![
+        Fault::new(
+            millis(0),
+            millis(3000),
+            NodeSet::List(old_host.into()),
+            FaultKind::Pause,
+        ),
+        create_move(100, moved, stale_nodes),
+        Fault::new(millis(2900), Fault::WHOLE_PHASE, side, division),
+    ];
+    let scenario = build_scenario(build_topology(2, 2, 1, 3), millis(6000), faults);
+    assert_scenario_passes(scenario, &["move.replica", "move.status_of_old_process"]);
+}
+
+#[test]
+fn p3_old_process_of_a_moved_replica_forms_no_majority_with_a_peer_that_has_the_change() {
+    check_returning_host(&[]);
+}
+
+#[test]
+fn p3_moved_replica_does_not_vote_while_a_peer_lacks_the_change() {
+    check_returning_host(&[name_replica(0, 1)]);
+}
+
+/// The old process chooses an epoch of which no replica hears. Its successor leads that epoch and
+/// crashes, and the old process resumes.
+#[test]
+fn p3_old_and_new_process_of_a_moved_coordinator_never_lead_the_same_epoch() {
+    let node = Coordinator(0);
+    let drop_outbound = FaultKind::Link {
+        peers: NodeSet::All,
+        is_inbound: false,
+        is_outbound: true,
+        filter: FrameFilter::All,
+        action: FrameAction::Drop,
+    };
+    let crash = FaultKind::Crash(DiskOutcome::PowerLoss);
+    // The replicas answer the restarted process's probes once its frames are lost.
+    let faults = vec![
+        Fault::new(millis(0), millis(10), node, crash.clone()),
+        Fault::new(millis(0), millis(30), NodeSet::Replicas, FaultKind::Pause),
+        Fault::new(millis(25), millis(16), node, drop_outbound),
+        Fault::new(millis(40), millis(2000), node, FaultKind::Pause),
+        create_move(41, node, NodeSet::All),
+        Fault::new(millis(1500), millis(2500), node, crash),
+    ];
+    let scenario = build_scenario(build_topology(1, 2, 1, 3), millis(5000), faults);
+    assert_scenario_passes(scenario, &["move.coordinator"]);
+}
