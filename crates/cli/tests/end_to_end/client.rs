@@ -1,8 +1,8 @@
 //! The client library against a running cluster.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, process::Command, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, poll};
+use futures::{StreamExt, TryStreamExt, future::select_all, poll};
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{
     ApiError, Client, ClientError, ClientOptions, Commit, Submission, SubmitOptions,
@@ -13,7 +13,10 @@ use kiroa_types::{Block, BlockContext, Hash, NodeId};
 use serde_json::json;
 use tokio::{net::TcpListener, time::timeout};
 
-use crate::fixture::{Fixture, TIMEOUT, run_successfully, wait_until};
+use crate::{
+    fixture::{Fixture, TIMEOUT, create_command, run_successfully, wait_until},
+    uploads::{create_listener, open_cut_off_client},
+};
 
 const CLUSTER: &str = "--shards 2 --partitions 2";
 
@@ -165,9 +168,7 @@ async fn waiting_result_streams_block_no_other_call() {
     let fixture = Fixture::start("tiny", NO_REQUEST_TIMEOUT);
     let client = fixture.open_client();
     client.wait_until_ready().await.unwrap();
-    let mut calls = pin!(futures::future::join_all(
-        (0..300).map(|_| client.wait_for_result(1))
-    ));
+    let calls = select_all((0..300).map(|_| Box::pin(client.wait_for_result(1))));
     let speculate = async {
         // Each call lets the waiting ones open more streams.
         for _ in 0..20 {
@@ -179,15 +180,9 @@ async fn waiting_result_streams_block_no_other_call() {
     };
     tokio::select! {
         biased;
-        _ = &mut calls => panic!("no block has committed"),
+        (result, ..) = calls => panic!("a waiting call ended first: {result:?}"),
         result = speculate => drop(result.unwrap()),
     }
-}
-
-/// Listens at the address of coordinator 1, which must not be running.
-async fn bind_standby_address(client: &Client) -> TcpListener {
-    let address = client.get_config().nodes[&NodeId::Coordinator(1)].to_string();
-    TcpListener::bind(address).await.unwrap()
 }
 
 /// Waits for more failed polls than can be left over from an earlier call.
@@ -211,34 +206,57 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
     let nodes = fixture.list_nodes().into_iter();
     let nodes = nodes.filter(|&node| node != NodeId::Coordinator(1));
     fixture.supervisor.start_nodes(nodes).unwrap();
-    let client = fixture.open_client();
+    // Only the client has this address, so no node connects to it.
+    let listeners = [create_listener(NodeId::Coordinator(1))];
+    let client = open_cut_off_client(&fixture, &listeners);
     client.wait_until_ready().await.unwrap();
-    let standby = bind_standby_address(&client).await;
-    // The block stays pending until the submitter polls for a successor.
-    let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
-    let replica = NodeId::State {
-        partition: 0,
-        replica: 0,
-    };
-    fixture.supervisor.pause_node(replica).unwrap();
+    let [(_, standby)] = listeners;
+    standby.set_nonblocking(true).unwrap();
+    let standby = TcpListener::from_std(standby).unwrap();
+    // The block waits for its predecessor, so the submitter polls for a successor.
+    let (blocks, mut commits) = client.start_submitter(SubmitOptions {
+        is_interleaved: true,
+        ..SubmitOptions::default()
+    });
     blocks
-        .send(fixture.vector.blocks[0].clone().into())
+        .send(fixture.vector.blocks[1].clone().into())
         .await
         .unwrap();
-    wait_for_polls(&standby).await;
-    fixture.supervisor.resume_node(replica).unwrap();
+    tokio::select! {
+        result = commits.recv() => panic!("no poll before {result:?}"),
+        () = wait_for_polls(&standby) => {}
+    }
+    commit_block(
+        &fixture.open_client(),
+        fixture.vector.blocks[0].clone().into(),
+    )
+    .await;
     commits.recv().await.unwrap().unwrap();
-    assert_standby_is_polled(&client, &standby, 2).await;
+    assert_standby_is_polled(&client, &standby, 3).await;
 }
 
 #[tokio::test]
 async fn client_polls_a_standby_that_was_added_after_its_start() {
-    let fixture = Fixture::start("tiny", NO_REQUEST_TIMEOUT);
-    let client = fixture.open_client();
+    let mut fixture = Fixture::create("tiny", NO_REQUEST_TIMEOUT);
+    // Only the client reads this copy, so no node connects to the added address.
+    let directory = fixture.directory.path().join("copy");
+    run_successfully(
+        Command::new("cp")
+            .arg("-a")
+            .args([&fixture.cluster.directory, &directory]),
+    );
+    fixture.start_all_nodes();
+    let client = Client::open(&directory, ClientOptions::default()).unwrap();
     client.wait_until_ready().await.unwrap();
-    run_successfully(&mut fixture.create_command("cluster add coordinator --host 127.0.0.1"));
+    let arguments = ["add", "coordinator", "--host", "127.0.0.1"];
+    run_successfully(
+        create_command("cluster --dir")
+            .arg(&directory)
+            .args(arguments),
+    );
     while client.get_config().list_coordinators().len() == 1 {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    assert_standby_is_polled(&client, &bind_standby_address(&client).await, 1).await;
+    let address = client.get_config().nodes[&NodeId::Coordinator(1)].to_string();
+    assert_standby_is_polled(&client, &TcpListener::bind(address).await.unwrap(), 1).await;
 }

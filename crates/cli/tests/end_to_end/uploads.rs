@@ -53,12 +53,15 @@ fn start_cluster_with_blocks(
     fixture
 }
 
-fn create_listener(node: NodeId) -> (NodeId, TcpListener) {
+pub(crate) fn create_listener(node: NodeId) -> (NodeId, TcpListener) {
     (node, TcpListener::bind("127.0.0.1:0").unwrap())
 }
 
 /// Opens a client whose connections to some nodes reach `listeners`, which never answer.
-fn open_cut_off_client(fixture: &Fixture, listeners: &[(NodeId, TcpListener)]) -> Client {
+pub(crate) fn open_cut_off_client(
+    fixture: &Fixture,
+    listeners: &[(NodeId, TcpListener)],
+) -> Client {
     let bundle = TempDir::new_in(&fixture.directory).unwrap().keep();
     let credentials = fixture.cluster.get_credentials_directory();
     std::os::unix::fs::symlink(credentials, bundle.join("credentials")).unwrap();
