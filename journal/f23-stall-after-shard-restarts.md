@@ -7,6 +7,9 @@
   only an executed block resets.
 - **Fix.** A backup is free if the stragglers' hosts report that they lack the assignment, since it repeats no
   work.
-- **Tests.** `backups_for_lost_assignments_need_no_credit`.
-- **Cost.** None. The blocks of a chain are still repaired one poll at a time, which took up to 10 s in the
-  script.
+  If the plan waits for a later block with such a host, the chain is retried: repairing one block for each poll
+  still took up to 30 s.
+- **Tests.** `backups_for_lost_assignments_need_no_credit`,
+  `chain_is_retried_once_a_later_block_has_lost_its_assignment`.
+- **Cost.** The chain's unexecuted blocks are repeated. After many restarts the retry still waits for its backoff
+  of up to 8 s.

@@ -407,6 +407,11 @@ impl Recovery {
             is_overloaded: context.is_overloaded(),
             transfer_age: measure_transfers(attempt, revision, context),
         };
+        // A shard that restarted has lost its slices of the whole chain, and each poll would repair
+        // only one of the blocks that the plan of `watched` waits for.
+        let is_chain_lost = watched.id() != session.id()
+            && situation.transfer_age.is_none()
+            && stragglers.values().any(|it| it.newest.lacks_assignment());
         let (now, is_first_try) = (context.now, self.monitor.is_first_try());
         let (action, is_advancing) =
             (self.monitor).choose_action(now, watch, stragglers, situation);
@@ -447,7 +452,7 @@ impl Recovery {
             }
             Action::Retry { .. } | Action::Wait => false,
         };
-        if !can_advance {
+        if !can_advance || is_chain_lost {
             let height = session.id().height;
             tracing::warn!(height, ?shards, "an attempt makes no progress");
             self.failures.insert(session.id(), (attempt_id, now));

@@ -34,9 +34,13 @@ impl HostEvidence {
         self.progress == Some(SliceProgress::AwaitingRun)
     }
 
+    pub(super) fn lacks_assignment(&self) -> bool {
+        self.progress == Some(SliceProgress::Unknown)
+    }
+
     /// Returns whether the host lacks its assignment or its run, so that a backup repeats no work.
     pub(super) fn is_unstarted(&self) -> bool {
-        self.awaits_run() || self.progress == Some(SliceProgress::Unknown)
+        self.awaits_run() || self.lacks_assignment()
     }
 
     pub(super) fn is_finished(&self) -> bool {

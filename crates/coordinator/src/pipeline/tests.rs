@@ -1,4 +1,4 @@
-use kiroa_protocol::{Build, ShardStatus, api::RunPlacement};
+use kiroa_protocol::{Body, Build, ShardStatus, api::RunPlacement};
 use kiroa_types::{BlockContext, Hash};
 
 use super::*;
@@ -125,4 +125,31 @@ fn retried_block_does_not_wait_for_later_manifests_without_runs() {
         assert_eq!(readers.count(), expected_count);
         attempts.retire_attempt(&lowest, sessions);
     }
+}
+
+#[test]
+fn chain_is_retried_once_a_later_block_has_lost_its_assignment() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let mut tip = create_genesis().version;
+    for name in 0..20 {
+        tip = fixture.insert_manifest(tip, name, 2);
+        (fixture.pipeline.finalize_version(Timestamp::ZERO, tip)).unwrap();
+    }
+    fixture.advance_pipeline(Timestamp::ZERO);
+    let attempts = &mut fixture.pipeline.attempts;
+    let tag = attempts.iter().next().unwrap().get_tag();
+    for slice in 0..2 {
+        let body = Body::Summary {
+            slice,
+            summary: Default::default(),
+            run_bytes: 1,
+        };
+        let message = (NodeId::Shard(0), Envelope::new(tag, body));
+        attempts.handle_envelope(Timestamp::ZERO, message, 1, &mut Outbox::default());
+    }
+    for step in 0..25 {
+        fixture.advance_pipeline(Duration::from_millis(10) * step);
+    }
+    let attempt = fixture.pipeline.attempts.get(&tag.session).unwrap();
+    assert_ne!(attempt.get_tag(), tag);
 }
