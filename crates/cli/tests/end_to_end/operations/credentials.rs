@@ -107,3 +107,23 @@ fn all_credentials_and_the_authority_are_replaced_without_a_restart() {
     assert_eq!(deployment.list_incarnations(), incarnations);
     deployment.verify_results();
 }
+
+#[test]
+fn blocks_commit_while_a_revocation_of_all_previous_keys_reaches_one_host_at_a_time() {
+    let mut deployment = Deployment::start();
+    deployment.run_command("credentials rotate --all");
+    deployment.publish_revision();
+    deployment.run_command("credentials revoke --previous --all");
+    for index in [3, 2, 1] {
+        let host = deployment.format_host(index);
+        deployment.distribute_bundles(|bundle| bundle.ends_with(&host));
+        for node in deployment.fixture.cluster.config.list_host_nodes(&host) {
+            wait_until("the node has the revocation", || {
+                deployment.fixture.read_metric(node, "config_revision") == Some(2)
+            });
+        }
+        deployment.wait_for_commits();
+    }
+    deployment.publish_revision();
+    deployment.verify_results();
+}
