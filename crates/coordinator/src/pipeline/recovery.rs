@@ -125,10 +125,12 @@ impl Recovery {
             let delaying = (attempts.get(&id))
                 .map(|attempt| attempts.find_planning_dependency(attempt).live().session)
                 .and_then(|delaying| sessions.iter().find(|it| it.id() == delaying));
+            // A retry would select these shards, so no others count as spare.
+            let build = attempts.get_build(id.height);
             let repair = &mut Repair {
                 attempts,
                 placer,
-                selection: context.health.select_shards(id.height),
+                selection: context.health.select_shards_for_build(id.height, build),
             };
             let attempt = delaying.and_then(|it| repair.attempts.get(&it.id()));
             if let Some(poll) = self.advance_poll((&id, attempt), revision, context)

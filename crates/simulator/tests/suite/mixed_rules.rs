@@ -1,7 +1,7 @@
 //! Shard upgrades to a build that changes the rules but not the rules version. Every committed
 //! root must follow from the one before it under one build.
 
-use kiroa_protocol::Stage;
+use kiroa_protocol::{JobClass, Stage};
 use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger};
 use kiroa_types::NodeId;
 
@@ -130,4 +130,25 @@ fn election_keeps_the_output_that_committed_p3() {
     let mut scenario = build_scenario(build_topology(1, 1, 1, 3), millis(2500), faults);
     (scenario.are_builds_mixed, scenario.are_rules_mixed) = (true, true);
     assert_scenario_passes(scenario, &["check.result_of_changed_rules", "disk.old"]);
+}
+
+/// Blocks start on the only shard, whose jobs then stall. The other returns with another build.
+#[test]
+fn block_moves_to_another_build_if_the_shard_of_its_own_stalls() {
+    for stall_time in (300..500).step_by(20).map(millis) {
+        let stall = FaultKind::StallJobs(Some(JobClass::Critical));
+        let crash = FaultKind::Crash(DiskOutcome::Intact);
+        let faults = vec![
+            // The build of the shard that has restarted more often is preferred.
+            Fault::new(millis(0), millis(10), NodeId::Shard(1), crash.clone()),
+            Fault::new(millis(0), millis(10), NodeId::Shard(0), crash.clone()),
+            Fault::new(millis(50), millis(350), NodeId::Shard(0), crash),
+            Fault::new(stall_time, Fault::WHOLE_PHASE, NodeId::Shard(1), stall),
+        ];
+        let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(600), faults);
+        (scenario.are_builds_mixed, scenario.are_rules_mixed) = (true, true);
+        scenario.has_compact_form = false;
+        scenario.phases[1].required_block_count = 10;
+        assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+    }
 }
