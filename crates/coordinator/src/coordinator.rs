@@ -311,7 +311,7 @@ impl Coordinator {
                 "ending the epoch in order to drop a final block or to change its build"
             );
             self.is_evidence_kept = true;
-            self.election.step_down(self.get_committed_height());
+            self.election.repeat_election(self.get_committed_height());
             return self.advance_state(Change::Other, outbox);
         }
         self.send_heartbeats(outbox);

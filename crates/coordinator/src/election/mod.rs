@@ -280,8 +280,17 @@ impl Election {
         (replica.get_recent_status(now)).filter(|it| it.heartbeat.sequence >= self.epoch_sequence)
     }
 
+    /// Ends the epoch in order to lead the next. That is no failed handover: its backoff would keep
+    /// a leader whose own faults end its epochs from ever giving up its lease.
+    pub(crate) fn repeat_election(&mut self, committed_height: u64) {
+        match self.lease.is_withheld() {
+            true => self.step_down(committed_height),
+            false => self.role = Role::Standby,
+        }
+    }
+
     /// Becomes a standby. The owner of the highest epoch then starts the next election at once.
-    pub(crate) fn step_down(&mut self, committed_height: u64) {
+    fn step_down(&mut self, committed_height: u64) {
         // A candidate that lost a tie has not failed to lead, so it must not wait as long next time.
         if self.is_leading() {
             self.lease.release(committed_height);
