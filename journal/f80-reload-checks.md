@@ -8,7 +8,7 @@ failed after `revoke admin`. `up` started a removed node from an older file.
 **Cause.** The reload and the editor did not parse the tuning. The client chose its role by a file's existence. `up`
 lacked the nodes' check for a successor.
 
-**Fix.** Both check the tuning. `wait` and `status` use the query key if the admin's is unusable. `up` uses
+**Fix.** Both check the tuning. `wait` and `status` use the query key if the admin's is revoked. `up` uses
 `Cluster::open_successor`.
 
 **Tests.** `unknown_tuning_fails_the_reload_and_every_change`,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use kiroa_client::{Client, ClientError, ClientOptions};
-use kiroa_config::ClientRole;
+use kiroa_config::{ClientRole, Cluster, Identity};
 use kiroa_types::NodeId;
 
 /// A node that is down must not delay `kiroa status` for long.
@@ -19,15 +19,20 @@ pub(crate) struct NodeReport {
     pub(crate) has_reload_failure: bool,
 }
 
-/// Opens a client that only queries. If the admin's credentials are unusable, as after their
-/// revocation, it has the query credentials of `directory`.
+/// Opens a client that only queries. If `admin` is revoked, it has the query credentials of
+/// `directory`.
 pub(crate) fn open_query_client(
     directory: &Path,
-    options: ClientOptions,
+    mut options: ClientOptions,
 ) -> Result<Client, ClientError> {
-    let role = Some(ClientRole::Query);
+    let cluster = Cluster::open(directory)?;
+    let admin = Identity::Client(ClientRole::Admin).to_string();
+    if cluster.config.get_credential_record(&admin).is_revoked()
+        && cluster.has_credentials(Identity::Client(ClientRole::Query))
+    {
+        options.role = Some(ClientRole::Query);
+    }
     Client::open(directory, options)
-        .or_else(|error| Client::open(directory, ClientOptions { role, ..options }).or(Err(error)))
 }
 
 async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
