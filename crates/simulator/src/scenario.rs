@@ -176,6 +176,10 @@ pub struct ClientProfile {
     pub leader_poll_interval: Option<Duration>,
     /// The probability that an action proposes, finalizes or abandons.
     pub speculation_probability: f64,
+    /// The probability that an action on a proposal abandons it instead of finalizing it.
+    pub abandonment_probability: f64,
+    /// The probability that an abandoned block is proposed again.
+    pub reproposal_probability: f64,
     /// The probability that a block's batches go to shards ahead of the block.
     pub preload_probability: f64,
     /// Probability that the runs of a whole block are forwarded ahead of its request.
@@ -211,6 +215,8 @@ impl Scenario {
                 timeout: millis(1000),
                 leader_poll_interval: None,
                 speculation_probability: 0.0,
+                abandonment_probability: 0.2,
+                reproposal_probability: 0.3,
                 preload_probability: 0.0,
                 forwarding_probability: 0.0,
                 upload_probability: 0.0,

@@ -18,8 +18,9 @@ impl Client<'_> {
                 .choose_item(&[1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 12]);
             return (0..count).try_for_each(|_| self.propose_block(checker));
         }
+        let profile = self.scenario.client;
         let version = self.random.choose_item(&self.proposals);
-        if self.random.draw_bool(0.8) {
+        if self.random.draw_bool(1.0 - profile.abandonment_probability) {
             return self.finalize_proposal(now, version, checker);
         }
         checker.coverage.count_event("client.abandonment");
@@ -29,7 +30,7 @@ impl Client<'_> {
                 height: version.height,
             },
         );
-        if self.random.draw_bool(0.3) {
+        if self.random.draw_bool(profile.reproposal_probability) {
             // Aborting retires an attempt, never a session.
             self.proposals
                 .retain(|other| other.height < version.height || *other == version);

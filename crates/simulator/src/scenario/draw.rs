@@ -197,6 +197,8 @@ fn draw_client(seed: u64, random: &mut Random, interval: std::time::Duration) ->
         timeout: random.draw_log_uniform(millis(200), millis(3000)),
         leader_poll_interval: None,
         speculation_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.8]),
+        abandonment_probability: 0.2,
+        reproposal_probability: 0.3,
         preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
         forwarding_probability: Random::new(seed, 4).choose_item(&[0.0, 0.0, 0.5, 1.0]),
         upload_probability: Random::new(seed, 40).choose_item(&[0.0, 0.5, 1.0, 1.0]),

@@ -11,6 +11,7 @@ mod mixed_rules;
 mod moves;
 mod partial_failures;
 mod production_cases;
+mod quorums;
 mod replication;
 mod restarts;
 mod seeds;
