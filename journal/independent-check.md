@@ -105,7 +105,7 @@ at `46f5a30`. No run used separate machines or a real power loss.
 
 Another model that had written none of the code repeated the check on `f441bb9`, and after one fix on `756bec4`.
 No run had a wrong root, receipt, proof or feed, or lost an acknowledged block. It read the checker, the tests,
-and the product code behind each finding. The headline figures and the libraries' documentation were not part of this round.
+and the product code behind each finding. The headline figures and the libraries' documentation were not part of this check.
 
 ### Commits stopped after every shard restarted
 

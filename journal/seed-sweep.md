@@ -12,10 +12,7 @@ sweep, on 32 cores that also ran builds and tests. Only complete ranges of 10,00
 
 | commit | seeds | count | safety | progress | cadence |
 |---|---|---|---|---|---|
-| `f441bb9` | 3000000..3120000 | 120,000 | 0 | 3028271, 3034947 | 6070827 | An earlier host of a slice did not get its missing run. | Fixed before `2de75b0`. |
-| 7009298 | A submission still waited after an earlier one of its stream got `ConflictingBlock`. The client later sent the same block on another stream and another parent, and its commit also answered the old submission with a result. Roots were right. | Fixed by [ending the epoch](f12-commit-after-refusal.md) that replaces a manifest. |
-| 7050639 | A replica that had voted became unverified without a restart, after it copied a snapshot. The leader and two of five replicas failed at that time, so no quorum could admit it. | **Open.** |
-| 3040768 |
+| `f441bb9` | 3000000..3120000 | 120,000 | 0 | 3028271, 3034947 | 3040768 |
 | `cd634d5` | 4000000..4020000 | 20,000 | 0 | 0 | 0 |
 | `ce5f1bb` | 4000000..4160000 | 160,000 | 0 | 0 | 4029384, 4110043 |
 | `756bec4` | 6000000..6080000 | 80,000 | 0 | 6070827 | 6055887 |
@@ -30,6 +27,9 @@ Columns with failures list the seeds. Seeds 5201536 and 7073680 also missed the 
 |---|---|---|
 | 3028271 | Each end of a link returned to the direct route and then adopted the other's relay, forever. | Fixed, with a test and a mutation. |
 | 3034947 | The only replica with the adopted block lost its disk, which counted as no change of the quorum. | Fixed, with a test and a mutation. |
+| 6070827 | An earlier host of a slice did not get its missing run. | Fixed before `2de75b0`. |
+| 7009298 | A submission still waited after an earlier one of its stream got `ConflictingBlock`. The client later sent the same block on another stream and another parent, and its commit also answered the old submission with a result. Roots were right. | Fixed by [ending the epoch](f12-commit-after-refusal.md) that replaces a manifest. |
+| 7050639 | A replica that had voted became unverified without a restart, after it copied a snapshot. The leader and two of five replicas failed at that time, so no quorum could admit it. | Fixed: it [keeps its vote](f51-vote-lost-after-snapshot.md). |
 | 3040768 | The client could not reach the host of a run. The backup needed two polls and went to a capped shard. | Open. |
 | 4029384 | A control channel stayed on a link at 100 kbit/s, while path probes passed on the relayed bulk channel. | Open. |
 | 4110043, 5056174 | A leader with slow links or a low rate was not slow enough to be replaced, and shards had faults too. | Open; classified from the faults and the coordinator's log. |

@@ -33,7 +33,7 @@ Each has a named regression test. After the last fix, `kiroa simulate --seeds 0.
 
 - The lineage search first reported 14 of 1,000 seeds as unsynced. The log puts a tag and checksum in each sector, which can split the 32 bytes. It now searches for either half.
 - The client ignored answers to requests from before its last failure. A `Busy` then hid a `BatchUnavailable` on every resubmission (seed 236 of that time).
-- The load stopped during recovery while the coordinator held final blocks that the client had replaced. One lacked a preloaded batch and was never resubmitted (7 seeds, such as 2242376). The client now continues up to the height that the status reports for a missing batch.
+- The load stopped during recovery while the coordinator held final blocks that the client had replaced. One lacked a preloaded batch and was never resubmitted (7 seeds, such as 2242376). The client now completes every height that it has submitted. An earlier rule read the status instead, which no shipped client does.
 - The client submitted preloaded blocks without batches, which the coordinator refuses by design.
 - A commit was checked against the epoch that first announced it. A coordinator can commit and step down in one step (seed 103006), so the check now also runs at the moment of the decision, with that epoch.
 
