@@ -3,12 +3,12 @@
 use kiroa_simulator::{Coverage, Fault, FaultKind, NodeSet, Phase, Scenario};
 use kiroa_types::{Hash, NodeId};
 
-use crate::support::{assert_counters_occur, assert_run_passes, millis};
+use crate::support::{assert_counters_occur, assert_run_passes, draw_base_scenario, millis};
 
 /// Adds two shards and a coordinator to the scenario of `seed`, and removes random ones, during its
 /// phase of arbitrary faults. Returns `None` if it has no such phase.
 fn add_changes(seed: u64) -> Option<Scenario> {
-    let mut scenario = Scenario::from_seed(seed);
+    let mut scenario = draw_base_scenario(seed);
     let is_arbitrary = |phase: &Phase| {
         !phase.faults.is_empty() && phase.required_block_count == 0 && phase.latency_limit.is_none()
     };

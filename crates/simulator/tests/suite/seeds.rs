@@ -2,7 +2,7 @@
 
 use kiroa_simulator::{Scenario, run_scenario, run_seeds, trace_scenario};
 
-use crate::support::assert_counters_occur;
+use crate::support::{assert_counters_occur, assert_run_passes, draw_base_scenario};
 
 const SEED_COUNT: u64 = 3750;
 
@@ -57,6 +57,26 @@ fn random_scenarios_keep_every_promise_and_exercise_every_fault() {
     );
 }
 
+/// P1 and P2: with mixed rules, the reference predicts no read, input or speculative result.
+#[test]
+fn seeds_with_mixed_rules_pass_every_check_with_equal_rules() {
+    let seeds = (0..SEED_COUNT).filter(|&seed| Scenario::from_seed(seed).are_rules_mixed);
+    let seeds = Vec::from_iter(seeds);
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    std::thread::scope(|scope| {
+        for (index, chunk) in seeds.chunks(seeds.len().div_ceil(thread_count)).enumerate() {
+            let run_chunk = move || {
+                for &seed in chunk {
+                    assert_run_passes(&draw_base_scenario(seed));
+                }
+            };
+            // A failure's trace is named after its thread.
+            let builder = std::thread::Builder::new().name(format!("equal_rules_{index}"));
+            builder.spawn_scoped(scope, run_chunk).unwrap();
+        }
+    });
+}
+
 #[test]
 fn seed_replays_exactly_with_and_without_a_trace() {
     let mut digests = std::collections::BTreeSet::new();
@@ -80,7 +100,7 @@ fn client_resubmits_a_replaced_block_that_lacks_a_batch_after_the_load_stops() {
         1050653, 1641047, 1971760, 2040527, 2242376, 2386046, 2570599,
     ];
     let failures: Vec<_> = (seeds.into_iter())
-        .filter_map(|seed| Some((seed, run_scenario(&Scenario::from_seed(seed)).violation?)))
+        .filter_map(|seed| Some((seed, run_scenario(&draw_base_scenario(seed)).violation?)))
         .collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
@@ -88,6 +108,6 @@ fn client_resubmits_a_replaced_block_that_lacks_a_batch_after_the_load_stops() {
 /// The backup's host completes other jobs while this slice's hang, so it seems to advance.
 #[test]
 fn first_host_gets_its_missing_run_if_the_backup_hangs() {
-    let violation = run_scenario(&Scenario::from_seed(6070827)).violation;
+    let violation = run_scenario(&draw_base_scenario(6070827)).violation;
     assert!(violation.is_none(), "{violation:?}");
 }

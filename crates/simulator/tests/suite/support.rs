@@ -3,7 +3,7 @@
 use std::{fs::File, io::BufWriter, path::PathBuf, time::Duration};
 
 use kiroa_ledger::Genesis;
-use kiroa_simulator::{Coverage, Fault, Phase, Scenario, run_scenario, trace_scenario};
+use kiroa_simulator::{Coverage, Fault, FaultKind, Phase, Scenario, run_scenario, trace_scenario};
 use kiroa_types::{Block, BlockReader, NodeId, Partitioning, Topology};
 
 /// The number of seeds with which each named scenario runs.
@@ -43,6 +43,17 @@ pub(crate) fn build_scenario(
         faults,
         ..Phase::default()
     });
+    scenario
+}
+
+/// Returns the scenario of `seed` without client crashes and mixed rules, which are drawn separately.
+/// A regression seed reaches its case only without them, and mixed rules exclude some checks of P2.
+pub(crate) fn draw_base_scenario(seed: u64) -> Scenario {
+    let mut scenario = Scenario::from_seed(seed);
+    scenario.are_rules_mixed = false;
+    for phase in &mut scenario.phases {
+        (phase.faults).retain(|fault| fault.kind != FaultKind::CrashClient);
+    }
     scenario
 }
 

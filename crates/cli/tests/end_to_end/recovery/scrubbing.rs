@@ -36,16 +36,33 @@ impl Fixture {
         fs::read(self.get_data_path(node, "headers")).unwrap()
     }
 
-    /// Waits until the header file of `node` has every block, and zeroes the header of `height`.
+    /// Commits [`BLOCK_COUNT`] blocks, and waits until the logs of `nodes` have released the first ones.
+    ///
+    /// A header reaches its file with a checkpoint. Of three consecutive checkpoints, the second
+    /// covers the first blocks, and has released their segments when the third files its header.
+    fn commit_and_release_blocks(&self, nodes: &[NodeId]) {
+        let mut first_height = 1;
+        for height in BLOCK_COUNT - 2..=BLOCK_COUNT {
+            self.submit_empty_blocks(first_height..=height);
+            first_height = height + 1;
+            for &node in nodes {
+                wait_until("the header is in its file", || {
+                    self.read_headers(node).len() > height as usize * SLOT_BYTES
+                });
+            }
+        }
+    }
+
+    /// Flips a bit of the header of `height` in the header file of `node`.
     fn corrupt_header(&self, node: NodeId, height: usize) {
-        wait_until("the headers are in their file", || {
-            self.read_headers(node).len() > BLOCK_COUNT as usize * SLOT_BYTES
-        });
-        let offset = height * SLOT_BYTES;
+        let offset = height * SLOT_BYTES + 5;
         let file = File::options()
             .write(true)
             .open(self.get_data_path(node, "headers"));
-        (file.unwrap().write_all_at(&[0; SLOT_BYTES], offset as u64)).unwrap();
+        (file
+            .unwrap()
+            .write_all_at(&[self.read_headers(node)[offset] ^ 1], offset as u64))
+        .unwrap();
     }
 }
 
@@ -53,7 +70,7 @@ impl Fixture {
 fn replicas_with_damaged_headers_fill_a_replaced_third_and_are_repaired_under_load() {
     let mut fixture = Fixture::start("dense", &format!("{REPLICATED} {FREQUENT_SCRUBBING}"));
     let nodes = [0, 1, 2].map(|replica| name_replica(0, replica));
-    fixture.submit_empty_blocks(1..=BLOCK_COUNT);
+    fixture.commit_and_release_blocks(&nodes[..2]);
     fixture.stop_and_replace_files(nodes[2], &Files::new());
     fixture.corrupt_header(nodes[0], 2);
     fixture.corrupt_header(nodes[1], 4);
@@ -78,11 +95,10 @@ fn replicas_with_damaged_headers_fill_a_replaced_third_and_are_repaired_under_lo
 fn status_names_a_damaged_header_that_no_peer_can_supply() {
     let layout = format!("--shards 1 --partitions 1 {FREQUENT_SCRUBBING}");
     let fixture = Fixture::start("dense", &layout);
-    fixture.submit_empty_blocks(1..=BLOCK_COUNT);
+    fixture.commit_and_release_blocks(&[name_replica(0, 0)]);
+    fixture.corrupt_header(name_replica(0, 0), 2);
     let expected = "headers is damaged: the header of height 2 is invalid";
     wait_until("the status names the damage", || {
-        // The replica repairs the header until a checkpoint has released its log segment.
-        fixture.corrupt_header(name_replica(0, 0), 2);
         let damage = &fixture.get_status()["replicas"][0]["damage"];
         damage
             .as_str()
