@@ -22,13 +22,18 @@ groups:
         annotations:
           summary: No coordinator can take blocks.
 
+      # The counter has no series while every coordinator is down.
       - alert: KiroaNoCommits
-        expr: sum by (cluster) (increase(kiroa_committed_blocks_total[1m])) == 0
+        expr: |
+          sum by (cluster) (increase(kiroa_committed_blocks_total[1m])) == 0
+            or count by (cluster) (up{job="kiroa"})
+              unless sum by (cluster) (increase(kiroa_committed_blocks_total[1m]))
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: No block was committed for two minutes.
 
+      # The threshold must be the bound of a bucket.
       - alert: KiroaSlowCommits
         expr: |
           histogram_quantile(0.99, sum by (cluster, le) (
@@ -113,7 +118,9 @@ groups:
           summary: "{{ $labels.node }} is at least {{ $value }} blocks behind."
 
       - alert: KiroaDamagedFiles
-        expr: kiroa_damaged_files > 0 or increase(kiroa_found_damage_total[1h]) > 0
+        expr: |
+          kiroa_damaged_files > 0 or kiroa_quarantined_files > 0
+            or increase(kiroa_found_damage_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has or had a damaged file."

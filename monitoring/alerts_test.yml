@@ -323,3 +323,63 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cluster: a, node: shard-0, peer: shard-1}
             exp_annotations: {summary: "shard-0 reaches shard-1 only through a relay."}
+
+  # Every coordinator of cluster a is down from 1m.
+  - interval: 15s
+    input_series:
+      - series: up{job="kiroa", cluster="a"}
+        values: 1x4 0x20
+      - series: kiroa_committed_blocks_total{cluster="a"}
+        values: 0+50x4 stale
+      - series: up{job="kiroa", cluster="b"}
+        values: 1x24
+      - series: kiroa_committed_blocks_total{cluster="b"}
+        values: 0+50x24
+    alert_rule_test:
+      - {alertname: KiroaNoCommits, eval_time: 2m, exp_alerts: []}
+      - alertname: KiroaNoCommits
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: "No block was committed for two minutes."}
+
+  # In cluster a, 2% of the commits take over 300 ms. In cluster b, all take 256 to 300 ms.
+  - interval: 15s
+    input_series:
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="0.256"}
+        values: 0+0x24
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="0.3"}
+        values: 0+49x24
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="0.512"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="a", role="coordinator", stage="committed", le="+Inf"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="b", role="coordinator", stage="committed", le="0.256"}
+        values: 0+0x24
+      - series: kiroa_stage_seconds_bucket{cluster="b", role="coordinator", stage="committed", le="0.3"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="b", role="coordinator", stage="committed", le="0.512"}
+        values: 0+50x24
+      - series: kiroa_stage_seconds_bucket{cluster="b", role="coordinator", stage="committed", le="+Inf"}
+        values: 0+50x24
+    alert_rule_test:
+      - alertname: KiroaSlowCommits
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: "The p99 commit time is above 300 ms."}
+
+  # Damage at a start precedes the first scrape, so the counter shows no increase.
+  - interval: 15s
+    input_series:
+      - series: kiroa_found_damage_total{node="state-0-0"}
+        values: 1x12
+      - series: kiroa_quarantined_files{node="state-0-0"}
+        values: 5x6 0x6
+    alert_rule_test:
+      - alertname: KiroaDamagedFiles
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: state-0-0}
+            exp_annotations: {summary: "state-0-0 has or had a damaged file."}
+      - {alertname: KiroaDamagedFiles, eval_time: 3m, exp_alerts: []}

@@ -17,6 +17,8 @@ pub(crate) struct NodeReport {
     pub(crate) versions: BTreeMap<String, String>,
     pub(crate) revision: u64,
     pub(crate) has_reload_failure: bool,
+    /// The label of `kiroa_tuning_info`; `None` for a build without it.
+    pub(crate) tuning: Option<String>,
 }
 
 /// Opens a client that only queries. If `admin` is revoked, it has the query credentials of
@@ -46,6 +48,9 @@ async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
         versions: labels.collect(),
         revision: diagnostics.sum_values("config_revision"),
         has_reload_failure: diagnostics.sum_values("config_reload_failure") > 0,
+        tuning: (diagnostics.samples.iter())
+            .find(|sample| sample.name == "tuning_info")
+            .and_then(|sample| sample.labels.get("settings").cloned()),
     })
 }
 

@@ -41,6 +41,17 @@ impl Tuning {
         })
     }
 
+    /// Returns the settings as sorted assignments of the form `section.name=value`, with spaces
+    /// only between them.
+    pub fn format_assignments(&self) -> String {
+        let format_setting = |(name, value): (String, String)| {
+            format!("{name}={}", String::from_iter(value.split_whitespace()))
+        };
+        let mut assignments = Vec::from_iter(self.iter_settings().map(format_setting));
+        assignments.sort();
+        assignments.join(" ")
+    }
+
     /// Returns whether there is no setting.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

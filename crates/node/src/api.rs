@@ -6,6 +6,7 @@ mod body_limits;
 mod commit_watch;
 mod coordinator;
 mod diagnostics;
+mod message_budget;
 mod request_body;
 mod sequencer;
 mod server;
@@ -22,7 +23,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tonic::{Status, service::Routes};
 use tonic_health::server::HealthReporter;
 
-use self::{admission::QueryLimits, commit_watch::CommitWatch};
+use self::{admission::QueryLimits, commit_watch::CommitWatch, message_budget::MessageBudget};
 use crate::driver::Driver;
 
 /// Bound on the blocks and batches that a machine has not answered; further ones wait.
@@ -46,6 +47,7 @@ pub(crate) struct Service<M: Machine> {
     limits: QueryLimits,
     commits: Arc<CommitWatch>,
     byte_permits: Arc<Semaphore>,
+    block_buffers: MessageBudget,
 }
 
 impl<M: Machine> Clone for Service<M> {
@@ -55,6 +57,7 @@ impl<M: Machine> Clone for Service<M> {
             limits: self.limits.clone(),
             commits: self.commits.clone(),
             byte_permits: self.byte_permits.clone(),
+            block_buffers: self.block_buffers.clone(),
         }
     }
 }
@@ -66,6 +69,7 @@ impl<M: Machine> Service<M> {
             limits: QueryLimits::new(query_timeout),
             commits: Arc::default(),
             byte_permits: Semaphore::new(MAX_PENDING_BYTES).into(),
+            block_buffers: MessageBudget::default(),
         }
     }
 

@@ -10,6 +10,8 @@ use crate::reload::Departure;
 
 /// The exit status of a node whose error a restart cannot fix (`EX_CONFIG`).
 pub const STARTUP_EXIT_CODE: u8 = 78;
+/// The exit status of a node that lacks its port or another resource for now (`EX_TEMPFAIL`).
+pub const UNAVAILABLE_EXIT_CODE: u8 = 75;
 
 /// The reason that a node does not start, or stops.
 #[derive(Debug, thiserror::Error)]
@@ -68,10 +70,16 @@ pub enum NodeError {
 }
 
 impl NodeError {
-    /// Returns [`STARTUP_EXIT_CODE`] if an operator must act before a restart can succeed, else 1.
+    /// Returns [`STARTUP_EXIT_CODE`] if an operator must act before a restart can succeed,
+    /// [`UNAVAILABLE_EXIT_CODE`] if the start may succeed later, else 1.
     pub fn get_exit_code(&self) -> u8 {
-        let Self::Stopped(cause) = self else {
-            return STARTUP_EXIT_CODE;
+        let cause = match self {
+            Self::Stopped(cause) => cause,
+            Self::Listen { cause, .. } if cause.kind() != io::ErrorKind::PermissionDenied => {
+                return UNAVAILABLE_EXIT_CODE;
+            }
+            Self::Resource(_) => return UNAVAILABLE_EXIT_CODE,
+            _ => return STARTUP_EXIT_CODE,
         };
         if let Some(Departure::Removed | Departure::MovedToOtherHost(_)) = cause.downcast_ref() {
             return STARTUP_EXIT_CODE;

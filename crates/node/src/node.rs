@@ -227,6 +227,7 @@ impl Node {
                 cluster.get_data_directory(node),
                 versions,
                 config.revision,
+                config.tuning.format_assignments(),
             ),
             io_runtime: io_handle.clone(),
             upload_runtime: upload_runtime

@@ -13,6 +13,8 @@ pub(crate) struct ProcessMetrics {
     data_directory: PathBuf,
     versions: Vec<(&'static str, String)>,
     revision: AtomicU64,
+    /// The settings that the node started with.
+    tuning: String,
     has_reload_failure: AtomicBool,
 }
 
@@ -21,11 +23,13 @@ impl ProcessMetrics {
         data_directory: PathBuf,
         versions: Vec<(&'static str, String)>,
         revision: u64,
+        tuning: String,
     ) -> Self {
         Self {
             data_directory,
             versions,
             revision: revision.into(),
+            tuning,
             has_reload_failure: false.into(),
         }
     }
@@ -53,6 +57,13 @@ impl ProcessMetrics {
             "config_reload_failure",
             "1 while the node cannot load the current files of its cluster directory.",
             self.has_reload_failure.load(Ordering::Relaxed).into(),
+        );
+        let help = "1, with the tuning that the node started with as a label.";
+        (metrics.add_gauge("tuning_info", help, 1)).add_label("settings", &self.tuning);
+        metrics.add_gauge(
+            "quarantined_files",
+            "Files in the data directory that were renamed to damaged.* at a start.",
+            kiroa_storage::count_quarantined_files(&self.data_directory),
         );
         metrics.add_counter(
             "dropped_log_lines",

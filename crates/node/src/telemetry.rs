@@ -25,6 +25,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 const MAX_TRACE_EVENTS: usize = 1 << 16;
 const MAX_TIMED_SESSIONS: usize = 2 * MAX_LIVE_SESSIONS;
+/// The threshold of the alert `KiroaSlowCommits`. A quantile is interpolated within a bucket, so a
+/// comparison is exact only at a bucket's bound.
+const SLOW_COMMIT_SECONDS: f64 = 0.3;
 
 #[derive(Clone, Copy)]
 struct TraceEvent {
@@ -47,7 +50,12 @@ struct Traces {
 
 impl Traces {
     fn observe_stage(&mut self, stage: Stage, elapsed: Duration) {
-        let create_histogram = || Histogram::new(exponential_buckets(0.000_125, 2.0, 17));
+        let create_histogram = || {
+            let mut bounds = Vec::from_iter(exponential_buckets(0.000_125, 2.0, 17));
+            bounds.push(SLOW_COMMIT_SECONDS);
+            bounds.sort_by(f64::total_cmp);
+            Histogram::new(bounds)
+        };
         let histogram = self
             .histograms
             .entry(stage)
@@ -292,6 +300,18 @@ mod tests {
         ] {
             assert!(text.lines().any(|actual| actual == line), "{line}: {text}");
         }
+    }
+
+    #[test]
+    fn threshold_of_the_slow_commit_alert_is_a_bucket_bound() {
+        let telemetry = Telemetry::new(1);
+        for elapsed_ms in [277, 299, 301] {
+            let elapsed = Duration::from_millis(elapsed_ms);
+            (telemetry.traces.lock()).observe_stage(Stage::Committed, elapsed);
+        }
+        let text = telemetry.encode_metrics(Metrics::default());
+        let expected = r#"kiroa_stage_seconds_bucket{le="0.3",stage="committed"} 2"#;
+        assert!(text.lines().any(|line| line == expected), "{text}");
     }
 
     #[test]

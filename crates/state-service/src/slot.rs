@@ -175,5 +175,13 @@ impl StateSlot {
         let help = "States loaded from the disk or from a snapshot.";
         metrics.add_counter("loaded_states", help, self.load_count);
         (self.get_loaded()).inspect(|state| state.collect_metrics(metrics));
+        let help = "Times that a stored file was found damaged, at a load or since the last one.";
+        let found_count =
+            (self.get_loaded()).map_or(0, |state| state.storage().count_found_damage());
+        metrics.add_counter(
+            "found_damage",
+            help,
+            self.loader.count_quarantines() + found_count,
+        );
     }
 }

@@ -1,6 +1,9 @@
 //! Loading the disk.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use kiroa_protocol::RECENT_HEADER_COUNT;
 use kiroa_storage::{
@@ -56,6 +59,7 @@ pub(crate) struct Loader {
     identity: Identity,
     options: kiroa_storage::Options,
     has_peers: bool,
+    quarantine_count: Arc<AtomicU64>,
 }
 
 impl Loader {
@@ -69,7 +73,13 @@ impl Loader {
             identity: disk.identity,
             options,
             has_peers,
+            quarantine_count: Arc::default(),
         }
+    }
+
+    /// Returns how often this loader or a clone has moved damaged files aside.
+    pub(crate) fn count_quarantines(&self) -> u64 {
+        self.quarantine_count.load(Ordering::Relaxed)
     }
 
     fn open_directory(&self, genesis: Option<&dyn GenesisSource>) -> Result<Loaded, StorageError> {
@@ -86,6 +96,7 @@ impl Loader {
         let loaded = match self.open_directory(genesis) {
             Err(error) if error.is_unreadable() && self.has_peers => {
                 tracing::error!(%error, "moving the damaged files aside to copy a peer's state");
+                self.quarantine_count.fetch_add(1, Ordering::Relaxed);
                 kiroa_storage::quarantine_damaged_files(self.disk.clone())?;
                 self.open_directory(genesis)?
             }

@@ -38,8 +38,8 @@ pub use snapshot::{
     Selection, Snapshot, SnapshotError, TailBlock, select_header, write_base_snapshot,
 };
 pub use startup::{
-    Opened, has_bootstrap_marker, has_state_source, is_genesis_needed, open, open_without_base,
-    quarantine_damaged_files, write_bootstrap_marker,
+    Opened, count_quarantined_files, has_bootstrap_marker, has_state_source, is_genesis_needed,
+    open, open_without_base, quarantine_damaged_files, write_bootstrap_marker,
 };
 pub use storage::{ScrubCursor, Storage};
 pub use transfer::{

@@ -130,6 +130,14 @@ pub fn has_state_source(path: &Path) -> bool {
         .any(|name| path.join(name).exists())
 }
 
+/// Returns the number of files that [`quarantine_damaged_files`] has left in the directory `path`;
+/// 0 if the directory is not readable.
+pub fn count_quarantined_files(path: &Path) -> u64 {
+    (std::fs::read_dir(path).into_iter().flatten().flatten())
+        .filter(|entry| (entry.file_name().to_string_lossy()).starts_with(QUARANTINE_PREFIX))
+        .count() as u64
+}
+
 /// Opens a replica's directory after any crash. `genesis` supplies the records of
 /// `identity.base`, and is used only if the directory has a bootstrap marker and no
 /// [`BASE_SNAPSHOT_NAME`] file.

@@ -13,6 +13,7 @@ use tokio::{
 use crate::{
     ConnectionBudget, Handler, Transport,
     connect::{PEER_TIMEOUT, authenticate_client},
+    descriptors::{has_reserved_descriptor, scale_connection_limit},
 };
 
 const API_ALPNS: [&[u8]; 2] = [HTTP2_ALPN, b"http/1.1"];
@@ -31,14 +32,14 @@ fn identify_source(address: IpAddr) -> IpAddr {
 }
 
 impl Transport {
-    /// A new connection is always accepted: it evicts the oldest handshake of the source that has
-    /// the most, so connections without credentials keep out no peer and no client.
+    /// A new connection evicts the oldest handshake of the source that has the most, so
+    /// connections without credentials keep out no peer and no client.
     pub(crate) async fn accept_connections(
         self: Arc<Self>,
         listener: TcpListener,
         handler: Arc<dyn Handler>,
     ) {
-        let handshakes = ConnectionBudget::new(MAX_HANDSHAKES);
+        let handshakes = ConnectionBudget::new(scale_connection_limit(MAX_HANDSHAKES));
         loop {
             let (stream, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -48,6 +49,11 @@ impl Transport {
                     continue;
                 }
             };
+            if has_reserved_descriptor(&stream) {
+                self.counters.refused_connections.add(1);
+                tracing::debug!(%address, "connection refused near the limit on file descriptors");
+                continue;
+            }
             let eviction = Arc::<Notify>::default();
             let admission =
                 handshakes.admit_connection(identify_source(address.ip()), eviction.clone());

@@ -10,6 +10,7 @@ mod budget;
 mod connect;
 mod counters;
 mod delay;
+mod descriptors;
 mod dial;
 mod faults;
 mod listen;
@@ -23,6 +24,7 @@ mod transport;
 
 pub use budget::{Admission, ConnectionBudget, ConnectionUse};
 pub use connect::{ApiConnection, ServerStream};
+pub use descriptors::scale_connection_limit;
 pub use dial::Dialer;
 pub use faults::{Faults, Stall};
 pub use listen::create_listener;

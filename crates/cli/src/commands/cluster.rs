@@ -63,7 +63,9 @@ enum Action {
         #[command(flatten)]
         address: Address,
     },
-    /// Wait until every node has loaded this directory's revision
+    /// Write a new revision to the bundles, after an edit of the tuning in cluster.toml
+    Update,
+    /// Wait until every node has loaded this directory's revision and runs with its tuning
     Wait {
         /// Fail after this long, and name the nodes that have not
         #[arg(long, default_value = "30s", value_parser = kiroa_harness::parse_duration)]
@@ -96,13 +98,23 @@ pub(super) fn commit_changes(editor: ClusterEditor) -> Result<()> {
 async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
     let client = open_query_client(directory, ClientOptions::default())?;
     let (revision, start) = (client.cluster().config.revision, Instant::now());
-    let describe_problem = |(node, report): (NodeId, Result<NodeReport>)| match report {
+    let expected_tuning = client.cluster().config.tuning.format_assignments();
+    let describe_problem = |(node, report): (NodeId, Result<NodeReport>)| {
+        match report {
         Ok(report) if report.has_reload_failure => Some(format!(
             "{node} cannot reload its directory; its log has the cause"
         )),
-        Ok(report) if report.revision >= revision => None,
-        Ok(report) => Some(format!("{node} has revision {}", report.revision)),
+        Ok(report) if report.revision < revision => {
+            Some(format!("{node} has revision {}", report.revision))
+        }
+        Ok(report) => (report.tuning.filter(|tuning| *tuning != expected_tuning)).map(|tuning| {
+            format!(
+                "{node} runs with the tuning [{tuning}], but this directory has [{expected_tuning}]; \
+                 correct the directory or restart the node (see \"Change tuning\" in docs/operations.md)"
+            )
+        }),
         Err(error) => Some(error.to_string()),
+    }
     };
     loop {
         let reports = collect_reports(&client).await.into_iter();
@@ -145,6 +157,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             editor.move_node(name, address.host.as_deref(), address.port)?;
             commit_changes(editor)
         }
+        Action::Update => commit_changes(open_editor()?),
         Action::Wait { timeout } => wait_for_revision(&arguments.directory, timeout),
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::ensure;
 use kiroa_config::{Cluster, RELOAD_INTERVAL};
 use kiroa_harness::FaultArguments;
-use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions};
+use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions, UNAVAILABLE_EXIT_CODE};
 use kiroa_types::NodeId;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -68,8 +68,10 @@ impl Restart {
     }
 
     fn handle_exit(&mut self, node: NodeId, status: ExitStatus) -> anyhow::Result<()> {
+        let start_failures =
+            [STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE].map(|code| Some(code.into()));
         ensure!(
-            self.delay.is_some() || status.code() != Some(STARTUP_EXIT_CODE.into()),
+            self.delay.is_some() || !start_failures.contains(&status.code()),
             "{node} cannot start; its log has the cause"
         );
         self.schedule_restart(node, status);

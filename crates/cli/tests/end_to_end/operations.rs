@@ -5,6 +5,8 @@ mod deployment;
 mod errors;
 mod logging;
 mod membership;
+mod procedures;
 mod reloading;
+mod resources;
 mod trusted_root;
 mod versions;

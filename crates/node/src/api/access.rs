@@ -9,9 +9,10 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use kiroa_config::ClientRole;
-use kiroa_transport::{Admission, ConnectionBudget, ConnectionUse};
+use kiroa_transport::{Admission, ConnectionBudget, ConnectionUse, scale_connection_limit};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
@@ -19,6 +20,7 @@ use tonic::Status;
 use super::{
     admission::{ResponsePermit, report_busy, take_permits},
     body_limits::limit_body,
+    message_budget::MessageBudget,
 };
 
 pub(super) const METRICS_PATH: &str = "/metrics";
@@ -37,24 +39,28 @@ const QUERY_PATHS: &[&str] = &[
 ];
 /// Bound on the open calls of one query client, each of which buffers a request or a response.
 const MAX_QUERY_CALLS: usize = 2048;
+/// Bound on the open calls of one admin client. Its waiting queries take at most half of them.
+const MAX_ADMIN_CALLS: usize = 8192;
 /// Bound on a role's connections with gRPC calls, and separately on those without a request.
 const MAX_CONNECTIONS: usize = 512;
 /// Bound on a role's connections to `/metrics`, and on one client's open requests for it.
 const MAX_SCRAPES: usize = 64;
 
-/// The connections of one role, grouped by client name.
+/// The connections of one role, grouped by client name, and its arriving runs.
 pub(super) struct RoleBudgets {
     unused: Arc<ConnectionBudget<String>>,
     calls: Arc<ConnectionBudget<String>>,
     scrapes: Arc<ConnectionBudget<String>>,
+    runs: MessageBudget,
 }
 
 impl Default for RoleBudgets {
     fn default() -> Self {
         Self {
-            unused: ConnectionBudget::new(MAX_CONNECTIONS),
-            calls: ConnectionBudget::new(MAX_CONNECTIONS),
-            scrapes: ConnectionBudget::new(MAX_SCRAPES),
+            unused: ConnectionBudget::new(scale_connection_limit(MAX_CONNECTIONS)),
+            calls: ConnectionBudget::new(scale_connection_limit(MAX_CONNECTIONS)),
+            scrapes: ConnectionBudget::new(scale_connection_limit(MAX_SCRAPES)),
+            runs: MessageBudget::default(),
         }
     }
 }
@@ -71,6 +77,7 @@ pub(super) struct ClientAccess {
     name: String,
     role: ClientRole,
     unused: Arc<ConnectionBudget<String>>,
+    runs: MessageBudget,
     /// For gRPC calls, then for `/metrics`.
     limits: [RequestLimits; 2],
 }
@@ -78,7 +85,7 @@ pub(super) struct ClientAccess {
 impl ClientAccess {
     pub(super) fn new(name: String, role: ClientRole, budgets: &RoleBudgets) -> Arc<Self> {
         let max_call_count = match role {
-            ClientRole::Admin => Semaphore::MAX_PERMITS,
+            ClientRole::Admin => MAX_ADMIN_CALLS,
             ClientRole::Query => MAX_QUERY_CALLS,
         };
         let limits = [
@@ -89,6 +96,7 @@ impl ClientAccess {
             name,
             role,
             unused: budgets.unused.clone(),
+            runs: budgets.runs.clone(),
             limits: limits.map(|(connections, max_request_count)| RequestLimits {
                 connections: connections.clone(),
                 request_permits: Semaphore::new(max_request_count).into(),
@@ -152,7 +160,7 @@ impl ConnectionAccess {
         Ok(admissions.used[index].insert(admission.into()).begin_use())
     }
 
-    fn admit_request(&self, path: &str) -> Result<impl Send + use<>, Status> {
+    fn admit_request(&self, path: &str) -> Result<impl Send + Sync + use<>, Status> {
         self.client.authorize_path(path)?;
         let index = usize::from(path == METRICS_PATH);
         let limits = &self.client.limits[index];
@@ -177,6 +185,18 @@ pub(super) fn refuse_request(path: &str, status: Status) -> Response {
     }
 }
 
+/// Holds permits while `data` is in the HTTP/2 send buffer, which outlives the response's body.
+struct ResponseData<P> {
+    data: Bytes,
+    _permits: Arc<P>,
+}
+
+impl<P> AsRef<[u8]> for ResponseData<P> {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
 /// Refuses a request before its body is read, or holds its permits until its response is sent.
 pub(super) async fn guard_request(
     State(access): State<Arc<ConnectionAccess>>,
@@ -188,14 +208,15 @@ pub(super) async fn guard_request(
         Ok(permits) => permits,
         Err(status) => return refuse_request(path, status),
     };
-    let mut response = next.run(limit_body(request)).await;
-    let permits = (
+    let (request, _reservation) = access.client.runs.limit_run(limit_body(request));
+    let mut response = next.run(request).await;
+    let permits = Arc::new((
         permits,
         response.extensions_mut().remove::<ResponsePermit>(),
-    );
-    let hold_permits = move |frame| {
-        let _permits = &permits;
-        frame
+    ));
+    let attach_permits = move |data| {
+        let _permits = permits.clone();
+        Bytes::from_owner(ResponseData { data, _permits })
     };
-    response.map(|body| Body::new(body.map_frame(hold_permits)))
+    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&attach_permits))))
 }

@@ -24,6 +24,12 @@ const STREAM_PATH: &str = "/kiroa.v1.Coordinator/SubmitBlocks";
 /// The other calls that carry transactions. Their services limit their size.
 const LARGE_REQUEST_PATHS: [&str; 4] = [
     "/kiroa.v1.Coordinator/Speculate",
+    RUN_PATHS[0],
+    RUN_PATHS[1],
+    RUN_PATHS[2],
+];
+/// The calls that carry a run or a batch.
+pub(super) const RUN_PATHS: [&str; 3] = [
     "/kiroa.v1.Coordinator/ForwardRun",
     "/kiroa.v1.Shard/PreloadBatch",
     "/kiroa.v1.Shard/UploadRun",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kiroa_api::proto::{self, admin_server::Admin, diagnostics_server::Diagnostics};
 use kiroa_protocol::Machine;
 use kiroa_transport::Transport;
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, limits::MAX_QUERY_KEYS};
 use tonic::{Request, Response, Status};
 
 use super::Service;
@@ -16,16 +16,16 @@ impl<M: Machine> Diagnostics for Service<M> {
         &self,
         request: Request<proto::GetDiagnosticsRequest>,
     ) -> Result<Response<proto::NodeDiagnostics>, Status> {
-        let (metrics, trace_index) = (
-            self.collect_metrics().await?,
-            request.into_inner().trace_index,
-        );
-        Ok(self
-            .driver
-            .resources
-            .telemetry
-            .build_diagnostics(metrics, trace_index)
-            .into())
+        let trace_index = request.into_inner().trace_index;
+        // The trace events can take megabytes, so such a call counts as the largest query.
+        let permit = (trace_index.map(|_| self.limits.admit_query(MAX_QUERY_KEYS))).transpose()?;
+        let metrics = self.collect_metrics().await?;
+        let telemetry = &self.driver.resources.telemetry;
+        let mut response = Response::new(telemetry.build_diagnostics(metrics, trace_index));
+        if let Some(permit) = permit {
+            response.extensions_mut().insert(permit);
+        }
+        Ok(response)
     }
 }
 

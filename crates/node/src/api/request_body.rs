@@ -3,16 +3,20 @@
 //! tonic yields a message only when it is complete. For the calls that carry a block, a middleware
 //! takes the body away from tonic, so that the service can work on a prefix of the block.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use axum::{body::Body, extract::Request};
 use bytes::{Buf, Bytes, BytesMut};
 use kiroa_api::encode_status;
 use kiroa_protocol::api::ApiError;
 use parking_lot::Mutex;
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 use tonic::Status;
 
-use super::body_limits::{limit_idle_time, read_chunk};
+use super::{
+    body_limits::{limit_idle_time, read_chunk},
+    message_budget::MessageBudget,
+};
 
 /// The calls whose request has a `Block` as field 1.
 const BLOCK_PATHS: [&str; 2] = [
@@ -20,7 +24,9 @@ const BLOCK_PATHS: [&str; 2] = [
     "/kiroa.v1.Coordinator/Speculate",
 ];
 /// A compression flag and a length.
-const HEADER_BYTES: usize = 5;
+pub(super) const HEADER_BYTES: usize = 5;
+/// A stream frees its buffer after this long without a message.
+const BUFFER_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The key of a length-delimited field with number 1: the request's `block` and `Block.encoded`.
 const FIRST_FIELD_KEY: usize = 0x0a;
 const WIRE_TYPE_MASK: usize = 7;
@@ -51,6 +57,8 @@ pub(super) struct MessageReader {
     /// The received part of the current message. Once the previous message is dropped, its memory
     /// is reused, which saves a page fault for each 4 KiB.
     buffer: BytesMut,
+    /// The share of the budget for the memory of `buffer` and of the last message.
+    reservation: Option<OwnedSemaphorePermit>,
     max_message_bytes: usize,
 }
 
@@ -60,6 +68,7 @@ impl MessageReader {
             chunks: body.into_data_stream(),
             chunk: Bytes::new(),
             buffer: BytesMut::new(),
+            reservation: None,
             max_message_bytes,
         }
     }
@@ -100,7 +109,14 @@ impl MessageReader {
 
     /// Returns the size of the next message, or `None` at the end of the body.
     pub(super) async fn read_header(&mut self) -> Result<Option<usize>, Status> {
-        if !self.fill_chunk().await? {
+        let has_message = match timeout(BUFFER_IDLE_TIMEOUT, self.fill_chunk()).await {
+            Ok(result) => result?,
+            Err(_) => {
+                self.release_buffer();
+                self.fill_chunk().await?
+            }
+        };
+        if !has_message {
             return Ok(None);
         }
         while self.extend_message(HEADER_BYTES).await?.len() < HEADER_BYTES {}
@@ -111,14 +127,28 @@ impl MessageReader {
             (_, byte_count) if byte_count > limit => Err(encode_status(ApiError::InvalidRequest(
                 format!("the message is too large: {byte_count} bytes, above the limit of {limit}"),
             ))),
-            (_, byte_count) => {
-                // The margin lets the next header and a slightly larger message use this memory.
-                if !self.buffer.try_reclaim(byte_count) {
-                    self.buffer = BytesMut::with_capacity(byte_count + byte_count / 8);
-                }
-                Ok(Some(byte_count))
-            }
+            (_, byte_count) => Ok(Some(byte_count)),
         }
+    }
+
+    /// Makes room for a message of `byte_count` bytes, or fails with `Busy` if `budget` has none.
+    pub(super) fn reserve_buffer(
+        &mut self,
+        byte_count: usize,
+        budget: &MessageBudget,
+    ) -> Result<(), Status> {
+        if !self.buffer.try_reclaim(byte_count) {
+            self.release_buffer();
+            // The margin lets the next header and a slightly larger message use this memory.
+            let capacity = byte_count + byte_count / 8;
+            self.reservation = Some(budget.reserve_bytes(capacity)?);
+            self.buffer = BytesMut::with_capacity(capacity);
+        }
+        Ok(())
+    }
+
+    fn release_buffer(&mut self) {
+        (self.buffer, self.reservation) = (BytesMut::new(), None);
     }
 }
 
@@ -199,6 +229,23 @@ mod tests {
             .await
             .unwrap_err();
         assert_eq!(status.code(), tonic::Code::DeadlineExceeded);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p5_idle_stream_returns_its_buffer_to_the_budget() {
+        use futures::{StreamExt, stream};
+
+        let header = stream::iter([Ok::<_, Status>(Bytes::from_static(&[0, 0, 0, 0, 99]))]);
+        let message = stream::iter([Ok(Bytes::from_static(&[7; 99]))]);
+        let body = Body::from_stream(header.chain(message).chain(stream::pending()));
+        let (mut reader, budget) = (MessageReader::new(body, 100), MessageBudget::default());
+        assert_eq!(reader.read_header().await.unwrap(), Some(99));
+        reader.reserve_buffer(99, &budget).unwrap();
+        reader.extend_message(99).await.unwrap();
+        reader.take_message(99).unwrap();
+        assert!(budget.reserve_bytes(1 << 30).is_err());
+        (timeout(2 * BUFFER_IDLE_TIMEOUT, reader.read_header()).await).unwrap_err();
+        assert!(budget.reserve_bytes(1 << 30).is_ok());
     }
 
     #[tokio::test]

@@ -14,7 +14,9 @@ use kiroa_api::{
 };
 use kiroa_config::{CertificateError, ClientRole, Identity};
 use kiroa_protocol::Frame;
-use kiroa_transport::{ApiConnection, ConnectionBudget, Handler, ServerStream};
+use kiroa_transport::{
+    ApiConnection, ConnectionBudget, Handler, ServerStream, scale_connection_limit,
+};
 use kiroa_types::NodeId;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify};
@@ -156,7 +158,9 @@ impl<M: Role> ApiServer<M> {
                 MAX_SMALL_REQUEST_BYTES,
                 MAX_SMALL_REQUEST_BYTES as u32,
             ),
-            revoked_connections: ConnectionBudget::new(MAX_REVOKED_CONNECTIONS),
+            revoked_connections: ConnectionBudget::new(scale_connection_limit(
+                MAX_REVOKED_CONNECTIONS,
+            )),
         }
     }
 

@@ -164,6 +164,7 @@ impl Service<Coordinator> {
         let Some(byte_count) = reader.read_header().await? else {
             return Ok(None);
         };
+        reader.reserve_buffer(byte_count, &self.block_buffers)?;
         let (mut upload, mut is_located) = (None, false);
         let bytes = loop {
             if let Some(bytes) = reader.take_message(byte_count) {

@@ -5,6 +5,7 @@ mod cluster;
 mod forwarding;
 mod isolation;
 mod limits;
+mod memory;
 mod retry;
 
 use std::sync::Arc;

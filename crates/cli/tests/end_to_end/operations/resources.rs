@@ -1,0 +1,59 @@
+//! Nodes that lack file descriptors or their port.
+
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    process::{Command, Stdio},
+};
+
+use kiroa_node::UNAVAILABLE_EXIT_CODE;
+use kiroa_types::NodeId;
+
+use crate::fixture::{Fixture, PROGRAM, Process, assert_refused, wait_until};
+
+const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
+
+#[test]
+fn idle_connections_leave_descriptors_for_files_and_peers() {
+    const DESCRIPTOR_LIMIT: usize = 256;
+    let mut fixture = Fixture::create(
+        "tiny",
+        &format!("{LAYOUT} --set replica.scrub_pass_interval=1s"),
+    );
+    let node: NodeId = "state-0-0".parse().unwrap();
+    let script =
+        format!(r#"ulimit -n {DESCRIPTOR_LIMIT} && exec "$0" node --dir "$1" --name {node}"#);
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", &script, PROGRAM])
+        .arg(&fixture.cluster.directory);
+    let mut process = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    let peers = [NodeId::Coordinator(0), NodeId::Shard(0)];
+    fixture.supervisor.start_nodes(peers).unwrap();
+    fixture.wait_until_healthy();
+    let address = fixture.cluster.config.nodes[&node].to_string();
+    let connect = |_| TcpStream::connect(&address).unwrap();
+    let first_pass_count = fixture.read_metric(node, "scrub_passes").unwrap_or(0);
+    wait_until("the replica has opened its files again", || {
+        let _sockets = Vec::from_iter((0..DESCRIPTOR_LIMIT).map(connect));
+        let pass_count = fixture.read_metric(node, "scrub_passes");
+        assert_eq!(process.0.try_wait().unwrap(), None);
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", process.0.id())).unwrap();
+        assert!(descriptors.count() < DESCRIPTOR_LIMIT - 8);
+        pass_count > Some(first_pass_count + 1)
+    });
+    fixture.submit_prefix(2);
+}
+
+/// A removed node keeps its port while it finishes its work, and its replacement may have that port.
+#[test]
+fn unit_restarts_a_node_whose_port_is_in_use() {
+    let fixture = Fixture::create("tiny", LAYOUT);
+    let address = fixture.cluster.config.nodes[&NodeId::Shard(0)].to_string();
+    let _listener = TcpListener::bind(address).unwrap();
+    let output = assert_refused(
+        &mut fixture.create_command("node --name shard-0"),
+        "cannot listen",
+    );
+    assert_eq!(output.status.code(), Some(UNAVAILABLE_EXIT_CODE.into()));
+}
