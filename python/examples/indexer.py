@@ -3,6 +3,7 @@
 The feed names a record by its key and a transaction by its position, so the addresses and ids come
 from the block file of consensus. One SQLite transaction holds all of a block, with its height, so
 the indexer resumes after a crash at exactly the next block. A balance appears at its first change.
+It refuses a block file or a cluster whose chain differs from the indexed one.
 """
 
 import argparse
@@ -10,10 +11,16 @@ import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, suppress
 
+from blake3 import blake3
+
 import kiroa
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, state_root BLOB NOT NULL);
+-- A height does not identify a chain: a restored cluster can commit other blocks at it.
+CREATE TABLE IF NOT EXISTS versions (
+    height INTEGER PRIMARY KEY, block_hash BLOB NOT NULL, lineage BLOB NOT NULL
+);
 -- An amount is text, because SQLite's integers end at 2^63 - 1.
 CREATE TABLE IF NOT EXISTS balances (
     address BLOB, asset INTEGER, amount TEXT NOT NULL, PRIMARY KEY (address, asset)
@@ -44,12 +51,49 @@ def list_addresses(transaction: kiroa.Transaction) -> list[bytes]:
     return addresses
 
 
+def create_chain_error(height: int) -> ValueError:
+    return ValueError(f"the database has another chain at height {height}; index into a new one")
+
+
+def store_version(database: sqlite3.Connection, header: kiroa.Header) -> None:
+    row = header.height, header.block_hash, header.lineage
+    database.execute("INSERT INTO versions VALUES (?, ?, ?)", row)
+
+
+def migrate_database(database: sqlite3.Connection, client: kiroa.Client) -> None:
+    """Adds the last block's version to a database that has only state roots."""
+    height, state_root = database.execute("SELECT max(height), state_root FROM blocks").fetchone()
+    if height and not database.execute("SELECT 1 FROM versions").fetchone():
+        with closing(client.stream_changes(height)) as feed:
+            header = next(feed).header
+        if header.state_root != state_root:
+            raise create_chain_error(height)
+        with database:
+            store_version(database, header)
+
+
+def check_indexed_block(database: sqlite3.Connection, block: kiroa.Block) -> None:
+    """Fails if another block was indexed at the height of `block`."""
+    query = "SELECT 1 FROM versions WHERE height = ? AND block_hash != ?"
+    if database.execute(query, (block.height, block.compute_hash())).fetchone():
+        raise create_chain_error(block.height)
+
+
+def check_parent(database: sqlite3.Connection, header: kiroa.Header) -> None:
+    """Fails unless `header` follows the indexed block below it, if there is one."""
+    query = "SELECT lineage FROM versions WHERE height = ?"
+    parent = database.execute(query, (header.height - 1,)).fetchone()
+    if parent and blake3(parent[0] + header.block_hash).digest() != header.lineage:
+        raise create_chain_error(header.height - 1)
+
+
 def index_block(
     database: sqlite3.Connection, block: kiroa.Block, changes: kiroa.BlockChanges
 ) -> None:
     """Stores all of `block`, or nothing."""
     if block.compute_hash() != changes.header.block_hash:
         raise ValueError(f"the block file lacks the committed block {changes.header.height}")
+    check_parent(database, changes.header)
     statuses, rows, accounts = changes.list_statuses(), [], set()
     for position, transaction in iter_decoded(block):
         rows.append((transaction.compute_id(), block.height, position, statuses[position].name))
@@ -65,6 +109,7 @@ def index_block(
         database.executemany("REPLACE INTO balances VALUES (?, ?, ?)", balances)
         state_root = changes.header.state_root
         database.execute("INSERT INTO blocks VALUES (?, ?)", (block.height, state_root))
+        store_version(database, changes.header)
 
 
 def main() -> None:
@@ -78,12 +123,15 @@ def main() -> None:
         kiroa.Client(arguments.dir, role="query") as client,
     ):
         database.executescript("PRAGMA journal_mode = WAL;" + SCHEMA)
+        migrate_database(database, client)
         (indexed_height,) = database.execute("SELECT max(height) FROM blocks").fetchone()
         feed = None
         for block in kiroa.read_block_file(arguments.blocks):
             if block.height > (indexed_height or 0):
                 feed = feed or client.stream_changes((indexed_height or block.height - 1) + 1)
                 index_block(database, block, next(feed))
+            else:
+                check_indexed_block(database, block)
 
 
 if __name__ == "__main__":

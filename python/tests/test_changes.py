@@ -15,7 +15,8 @@ import pytest
 from support import reserve_ports, run_command
 
 import kiroa
-from kiroa._cluster import _CHANNEL_OPTIONS
+from kiroa._cluster import _CHANNEL_OPTIONS, ClusterDirectory
+from kiroa._keys import read_private_file
 from kiroa.v1.kiroa_pb2 import GetStatusRequest
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
@@ -107,6 +108,57 @@ def test_client_reads_its_rotated_key_when_a_node_refuses_the_old_one(start_clus
     for step in ("rotate", "revoke --previous"):
         apply_change(cluster, "credentials", *step.split(), "admin")
     client.get_config()
+
+
+def test_client_never_adopts_a_key_with_another_certificate(dense, tmp_path, monkeypatch):
+    directory = tmp_path / "cluster"
+    run_command("init", "--dir", directory, "--genesis", dense.genesis_path)
+    key, certificate = (directory / "credentials" / f"admin.{it}" for it in ("key", "crt"))
+    cluster, old_pair = (
+        ClusterDirectory(directory, "admin"),
+        (key.read_bytes(), certificate.read_bytes()),
+    )
+
+    def read_before_rotation(path):
+        content = read_private_file(path)
+        run_command("credentials", "--dir", directory, "rotate", "admin")
+        return content
+
+    monkeypatch.setattr("kiroa._cluster._RELOAD_INTERVAL_SECONDS", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr("kiroa._cluster.read_private_file", read_before_rotation)
+        assert cluster.find_route("shard-0").pem_files[1:] == old_pair
+    new_pair = key.read_bytes(), certificate.read_bytes()
+    assert cluster.find_route("shard-0").pem_files[1:] == new_pair != old_pair
+    certificate.write_bytes(old_pair[1])
+    with pytest.raises(kiroa.ConfigurationError, match="is not the key of"):
+        kiroa.Client(directory)
+
+
+def test_final_error_of_an_earlier_poll_is_not_raised_after_the_repair(start_cluster, dense):
+    cluster = start_cluster("--coordinators 2")
+    cluster.open_client().submit_block(dense.blocks[0])
+    nodes = ["state-1-0", "coordinator-0", "coordinator-1"]
+    data, moved = cluster.directory / "data/state-1-0", cluster.directory / "moved"
+    for node in nodes:
+        cluster.kill_node(node)
+    data.rename(moved)
+    for node in nodes:
+        cluster.start_node(node)
+    clients = [cluster.open_client() for _ in range(8)]
+    # Each round can leave the answer of the second coordinator unread.
+    for client in clients * 3:
+        with pytest.raises(kiroa.ApiError) as failure:
+            client.get_config()
+        assert failure.value.kind == "stale_partition"
+    cluster.kill_node("state-1-0")
+    shutil.rmtree(data)
+    moved.rename(data)
+    for node in nodes:
+        cluster.kill_node(node)
+    cluster.start_all_nodes()
+    for client in clients:
+        client.get_config()
 
 
 def test_client_accepts_every_generation_that_is_not_revoked(start_cluster, dense, tmp_path):

@@ -1,14 +1,16 @@
 """The change feed, and the example indexer."""
 
+import dataclasses
 import shutil
 import sqlite3
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import islice
 
 import pytest
-from support import REPOSITORY, TIMEOUT_SECONDS, start_process, wait_until
+from support import REPOSITORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until
 
 import kiroa
 
@@ -141,3 +143,32 @@ def test_indexer_resumes_after_crashes_and_ends_at_the_proven_state(start_cluste
     }
     assert counter_keys - nonce_keys <= balances.keys()
     assert set(select_rows("SELECT * FROM transactions")) == expected_rows
+
+
+@pytest.mark.parametrize("has_versions", [True, False])
+def test_indexer_refuses_to_resume_on_another_chain(start_cluster, dense, tmp_path, has_versions):
+    cluster, database_path = start_cluster(FEED), tmp_path / "index.sqlite"
+    other = Cluster(tmp_path / "other", dense.genesis_path, f"--shards 1 {FEED}", cluster.resources)
+    other.start_all_nodes()
+    blocks = dense.blocks[:4]
+    rivals = [dataclasses.replace(blocks[0], batches=[]), *blocks[1:]]
+    list(cluster.open_client().submit_blocks(blocks))
+    list(other.open_client().submit_blocks(rivals))
+
+    def run_indexer(source, file_blocks):
+        path = tmp_path / "blocks.bin"
+        path.unlink(missing_ok=True)
+        kiroa.write_block_file(path, file_blocks)
+        command = [sys.executable, REPOSITORY / "python/examples/indexer.py", "--blocks", path]
+        command += ["--dir", source.directory, "--database", database_path]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    assert run_indexer(cluster, blocks[:2]).returncode == 0
+    if not has_versions:
+        with closing(sqlite3.connect(database_path)) as database:
+            database.execute("DROP TABLE IF EXISTS versions")
+    for file_blocks in (rivals[2:], rivals[:1]):
+        assert "has another chain" in run_indexer(other, file_blocks).stderr
+    assert run_indexer(cluster, blocks).returncode == 0
+    with closing(sqlite3.connect(database_path)) as database:
+        assert database.execute("SELECT count(*) FROM blocks").fetchone() == (len(blocks),)

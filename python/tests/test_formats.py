@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import os
 
 import pytest
 from support import Vector, derive_synthetic_key, run_command
@@ -139,3 +140,26 @@ def test_key_file_is_private_checked_and_never_replaced(tmp_path):
     path.chmod(0o640)
     with pytest.raises(kiroa.ConfigurationError, match="chmod 600"):
         kiroa.SigningKey.load(path)
+
+
+def test_block_is_independent_of_the_list_and_the_buffers_of_its_caller():
+    batches = [bytearray(kiroa.encode_batch([b"first"]))]
+    block = kiroa.Block(1, RECIPIENT, batches)
+    expected = block.encode()
+    batches[0][-1] = 0
+    batches.append(kiroa.encode_batch([b"other"]))
+    assert block.encode() == expected
+
+
+def test_statuses_of_a_custom_runtime_are_listed():
+    header = kiroa.Header(1, *[bytes(32)] * 4)
+    statuses = kiroa.BlockResult(header, bytes([0, 12, 255])).list_statuses()
+    assert statuses == [0, 12, 255]
+    assert [status.name for status in statuses] == ["SUCCESS", "CUSTOM_12", "CUSTOM_255"]
+
+
+def test_saving_a_key_syncs_the_file_and_then_its_directory(tmp_path, monkeypatch):
+    inodes = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: inodes.append(os.fstat(descriptor).st_ino))
+    KEY.save(tmp_path / "key.json")
+    assert inodes == [(tmp_path / "key.json").stat().st_ino, tmp_path.stat().st_ino]

@@ -1,5 +1,6 @@
 """Closing a client or a generator, and forking beside a client."""
 
+import itertools
 import os
 import queue
 import subprocess
@@ -8,7 +9,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import TIMEOUT_SECONDS
+from support import TIMEOUT_SECONDS, wait_until
+
+import kiroa
 
 FORK_PROGRAM = """
 import multiprocessing, sys, time
@@ -79,6 +82,26 @@ def test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one(sta
     results.close()
     for block in [*dense.blocks[1:4], None]:
         blocks.put(block)
+    dense.assert_results(list(client.submit_blocks(source)), range(2, 5))
+
+
+def test_block_that_a_failed_submitter_takes_from_a_queue_fills_the_gap(start_cluster, dense):
+    cluster, blocks, is_waiting = start_cluster(), queue.Queue(), threading.Event()
+    client = cluster.open_client(timeout=10)
+    results = client.submit_blocks(iter_queue(blocks, is_waiting))
+    blocks.put(dense.blocks[0])
+    next(results)
+    cluster.kill_node("coordinator-0")
+    blocks.put(dense.blocks[1])
+    with pytest.raises(kiroa.ClusterTimeoutError):
+        next(results)
+    blocks.put(dense.blocks[2])
+    wait_until("the reader of the failed call takes the block", blocks.empty)
+    for block in (dense.blocks[3], None):
+        blocks.put(block)
+    cluster.start_node("coordinator-0")
+    cluster.open_client().wait_until_ready()
+    source = itertools.chain([dense.blocks[1]], iter_queue(blocks, is_waiting))
     dense.assert_results(list(client.submit_blocks(source)), range(2, 5))
 
 

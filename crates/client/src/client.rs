@@ -218,7 +218,7 @@ impl Client {
         {
             return Ok(cached.channel.clone());
         }
-        let channel = create_channel(node, connection, self.shared.directory.clone());
+        let channel = create_channel(node, connection, &self.shared);
         let cached = CachedChannel {
             channel: channel.clone(),
             address: address.clone(),
@@ -230,12 +230,21 @@ impl Client {
 }
 
 /// Each connection of the channel uses the address and the credentials of that moment.
-fn create_channel(node: NodeId, connection: Connection, directory: Arc<Directory>) -> Channel {
+fn create_channel(node: NodeId, connection: Connection, shared: &Shared) -> Channel {
+    let (directory, is_warm) = (
+        shared.directory.clone(),
+        matches!(connection, Connection::Bulk(_)),
+    );
+    // A ping queues behind the blocks of its connection, so its delay does not indicate a failure
+    // until the operation has timed out. TCP's acknowledgements show the progress meanwhile.
+    let ping_timeout = match is_warm {
+        true => shared.options.timeout.max(PING_TIMEOUT),
+        false => PING_TIMEOUT,
+    };
     let connect = move |_| {
-        let stream = NodeStream::connect(node, directory.clone());
+        let stream = NodeStream::connect(node, directory.clone(), is_warm);
         async move { stream.await.map(TokioIo::new) }
     };
-    let is_warm = matches!(connection, Connection::Bulk(_));
     // The connector chooses the address and performs TLS, so the URI only fills the headers.
     Endpoint::from_static("http://node.kiroa")
         .initial_stream_window_size(HTTP2_WINDOW_BYTES)
@@ -247,6 +256,6 @@ fn create_channel(node: NodeId, connection: Connection, directory: Arc<Directory
             PING_INTERVAL
         })
         .keep_alive_while_idle(is_warm)
-        .keep_alive_timeout(PING_TIMEOUT)
+        .keep_alive_timeout(ping_timeout)
         .connect_with_connector_lazy(tower::service_fn(connect))
 }

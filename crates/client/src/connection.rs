@@ -11,6 +11,7 @@ use std::{
 use kiroa_api::HTTP2_FRAME_BYTES;
 use kiroa_config::{HTTP2_ALPN, Holder, get_server_name};
 use kiroa_types::NodeId;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -22,6 +23,9 @@ use crate::directory::{Directory, Revision};
 
 /// Timeout of the TCP handshake, and of the TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A bulk connection ends when TCP's data or keepalives are unacknowledged for this long.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Ciphertext that rustls accumulates for one `writev`: a whole HTTP/2 frame.
 const WRITE_BUFFER_BYTES: usize = 2 * HTTP2_FRAME_BYTES as usize;
 
@@ -36,14 +40,26 @@ pub(crate) struct NodeStream {
 }
 
 impl NodeStream {
-    /// Connects to `node` with the address and the credentials that `directory` has now.
-    pub(crate) async fn connect(node: NodeId, directory: Arc<Directory>) -> io::Result<Self> {
+    /// Connects to `node` with the address and the credentials that `directory` has now. With
+    /// `is_bulk`, TCP detects a peer that vanished.
+    pub(crate) async fn connect(
+        node: NodeId,
+        directory: Arc<Directory>,
+        is_bulk: bool,
+    ) -> io::Result<Self> {
         let revision = directory.reload_revision();
         let address = revision.get_address(node).map_err(io::Error::other)?;
         let connect = async {
             let dialer = directory.get_dialer(address);
             let (socket, socket_address) = dialer.connect_once(CONNECT_TIMEOUT).await?;
             socket.set_nodelay(true)?;
+            let keepalive = TcpKeepalive::new()
+                .with_time(KEEPALIVE_INTERVAL)
+                .with_interval(KEEPALIVE_INTERVAL);
+            if is_bulk {
+                SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+                SockRef::from(&socket).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+            }
             // An older kernel keeps its default.
             let _ = kiroa_config::shorten_retransmission_timeout(&socket);
             let config = revision.credentials.build_client_config(HTTP2_ALPN);

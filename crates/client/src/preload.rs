@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use kiroa_api::proto::{self, shard_client::ShardClient};
 use kiroa_protocol::api::{ApiError, BatchReference};
-use kiroa_types::{Block, NodeId, limits::MAX_SLICES};
+use kiroa_types::{Block, Hash, NodeId, limits::MAX_SLICES};
 
 use crate::{Client, ClientError, nodes::call_node};
 
@@ -13,7 +13,8 @@ use crate::{Client, ClientError, nodes::call_node};
 pub struct Submission {
     /// The whole block. It is uploaded or sent if `references` is `None`, and sent if a shard has lost a batch.
     pub block: Block,
-    /// One reference for each batch of `block`, in order.
+    /// One reference for each batch of `block`, in order. Others are refused with
+    /// `ApiError::InvalidRequest`, before anything is sent.
     pub references: Option<Vec<BatchReference>>,
 }
 
@@ -29,6 +30,27 @@ impl From<Block> for Submission {
 impl Submission {
     pub(crate) fn get_height(&self) -> u64 {
         self.block.context().height
+    }
+
+    /// Fails if `references` would commit other content than `block`.
+    pub(crate) fn check_references(&self) -> Result<(), ApiError> {
+        let Some(references) = &self.references else {
+            return Ok(());
+        };
+        let (height, batches) = (self.get_height(), self.block.iter_batches());
+        if references.len() != batches.len() {
+            return Err(ApiError::InvalidRequest(format!(
+                "the block of height {height} has {} batches, but {} references",
+                batches.len(),
+                references.len()
+            )));
+        }
+        match (batches.zip(references)).position(|(batch, it)| Hash::digest(&batch) != it.digest) {
+            Some(index) => Err(ApiError::InvalidRequest(format!(
+                "reference {index} of height {height} does not have the digest of batch {index}"
+            ))),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn encode_whole(&self) -> proto::Block {

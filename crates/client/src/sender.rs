@@ -56,8 +56,10 @@ struct State {
     placement: Option<Placement>,
     tracker: UploadTracker,
     blocks: BTreeMap<BlockKey, HeldBlock>,
-    /// The shard and the digest of each open upload.
+    /// The shard and the digest of each open upload, direct or relayed.
     open_uploads: BTreeSet<(u16, Hash)>,
+    /// The digests of the runs that are being sent to the coordinator.
+    relayed_digests: BTreeSet<Hash>,
 }
 
 impl State {
@@ -103,7 +105,7 @@ pub(crate) struct Sender {
     state: Mutex<State>,
     /// Notified when the deadline of an open upload may have moved.
     deadlines_changed: Notify,
-    /// Notified when an upload or a probe ends, or the placement changes.
+    /// Notified when an upload or a probe ends, a block commits, or the placement changes.
     progress: Notify,
 }
 
@@ -126,6 +128,7 @@ impl SenderHandle {
             tracker: UploadTracker::new(rand::random()),
             blocks: BTreeMap::new(),
             open_uploads: BTreeSet::new(),
+            relayed_digests: BTreeSet::new(),
         };
         let sender = Arc::new(Sender {
             client,
@@ -163,6 +166,7 @@ impl Sender {
     pub(crate) fn release_blocks(&self, committed_height: u64) {
         let blocks = &mut self.state.lock().blocks;
         blocks.retain(|&(height, _), _| height > committed_height);
+        self.progress.notify_waiters();
     }
 
     pub(crate) fn find_manifest(&self, block: &Block) -> Option<Vec<ManifestRun>> {
@@ -269,6 +273,7 @@ mod tests {
             tracker: UploadTracker::new(0),
             blocks: BTreeMap::new(),
             open_uploads: BTreeSet::new(),
+            relayed_digests: BTreeSet::new(),
         };
         let (bytes, start) = (Bytes::from(vec![0; MAX_HELD_BYTES / 16]), Instant::now());
         let heights = [1].into_iter().chain([2; 20]).chain([3]);

@@ -75,6 +75,8 @@ struct Submitter {
     options: SubmitOptions,
     input: mpsc::Receiver<Submission>,
     is_input_open: bool,
+    /// Why the last submission was invalid. It is reported after the results of the earlier ones.
+    input_error: Option<ApiError>,
     output: mpsc::Sender<Result<Commit, ClientError>>,
     /// The unacknowledged blocks, lowest height first.
     pending: VecDeque<PendingBlock>,
@@ -126,6 +128,7 @@ impl Client {
             },
             input,
             is_input_open: true,
+            input_error: None,
             output: output.clone(),
             pending: VecDeque::new(),
             pending_bytes: 0,
@@ -151,12 +154,12 @@ impl Submitter {
                 let Some(submission) = self.input.recv().await else {
                     return Ok(());
                 };
-                self.add_block(submission).await;
+                self.add_block(submission).await?;
             }
             let leader = timeout_at(self.deadline, self.client.find_leader()).await;
             let leader = leader.map_err(|_| self.client.create_timeout_error())??;
             let Err(cause) = self.run_stream(leader).await else {
-                return Ok(());
+                return (self.input_error.take()).map_or(Ok(()), |error| Err(error.into()));
             };
             // Later preloaded blocks probably refer to the same lost shard, so they are sent whole
             // too. A late run may only mean overload, which more whole blocks would increase.
@@ -184,7 +187,8 @@ impl Submitter {
         }
     }
 
-    async fn add_block(&mut self, submission: Submission) {
+    async fn add_block(&mut self, submission: Submission) -> Result<(), ApiError> {
+        submission.check_references()?;
         if self.pending.is_empty() {
             self.restart_timeout();
         }
@@ -199,6 +203,7 @@ impl Submitter {
             accepted_at,
             send_count: 0,
         });
+        Ok(())
     }
 
     fn is_accepting(&self) -> bool {
@@ -265,7 +270,8 @@ impl Submitter {
                 }
                 submission = receive_block, if is_accepting => match submission {
                     Some(submission) => {
-                        self.add_block(submission).await;
+                        self.input_error = self.add_block(submission).await.err();
+                        self.is_input_open = self.input_error.is_none();
                         self.send_blocks(pending_count, &requests);
                     }
                     None => self.is_input_open = false,

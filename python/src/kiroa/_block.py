@@ -56,6 +56,9 @@ class Block:
     batches: Sequence[bytes] = field(repr=False)
 
     def __post_init__(self) -> None:
+        # The block is encoded later, when the caller may have reused its list or its buffers.
+        batches = (it if isinstance(it, bytes) else memoryview(it).tobytes() for it in self.batches)
+        object.__setattr__(self, "batches", tuple(batches))
         _check_limit("batches", len(self.batches), _MAX_BATCHES)
         _check_limit("transactions", self.transaction_count, _MAX_TRANSACTIONS)
         batch_bytes = sum(_LENGTH.size + len(batch) for batch in self.batches)

@@ -61,12 +61,14 @@ class _Revision:
     """The authorities, the private key and the certificate."""
 
 
-def _check_key_pair(certificate: Path, key: Path) -> None:
-    """Fails if the files do not match, as happens while a rotation is being copied."""
+def _check_key_pair(certificate: Path, key: Path, contents: tuple[bytes, bytes]) -> None:
+    """Fails unless the files match and still have `contents`. A rotation replaces them in turn."""
     try:
         ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(certificate, key, password="")
     except ssl.SSLError as error:
         raise ConfigurationError(f"{key} is not the key of {certificate}: {error}") from error
+    if (certificate.read_bytes(), key.read_bytes()) != contents:
+        raise ConfigurationError(f"{key} or {certificate} was replaced while it was read")
 
 
 def _get_key_pair(directory: Path, role: Role) -> tuple[Path, Path]:
@@ -100,8 +102,8 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
                 raise ValueError("it revokes every authority of credentials/ca.crt")
         # Without a root, gRPC would trust the system's. The client's certificate verifies no node.
         pem_files = (authorities or certificate_pem, key_pem, certificate_pem)
-        if loaded and pem_files != loaded.pem_files:
-            _check_key_pair(certificate, key)
+        if not loaded or pem_files != loaded.pem_files:
+            _check_key_pair(certificate, key, (certificate_pem, key_pem))
         return _Revision(
             config["cluster_id"],
             number,

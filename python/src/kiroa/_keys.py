@@ -81,6 +81,13 @@ class SigningKey:
             file.write(json.dumps(fields, indent=2).encode() + b"\n")
             file.flush()
             os.fsync(file.fileno())
+        # Only POSIX can open a directory, whose new entry is not durable before this.
+        if os.name == "posix":
+            descriptor = os.open(Path(path).parent, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
 
     def sign_body(self, body: bytes) -> bytes:
         """Returns the 64-byte signature of an encoded transaction body."""

@@ -92,6 +92,8 @@ class LeaderTracker:
         self._leader: Leader | None = None
         # Why each coordinator is not the leader.
         self._causes: dict[str, KiroaError] = {}
+        # The start of each coordinator's last completed poll.
+        self._polled_at: dict[str, float] = {}
         # The time and the cause of the last request that a leader refused.
         self._refusal: tuple[float, KiroaError] | None = None
         self._waiter_count = 0
@@ -200,8 +202,8 @@ class LeaderTracker:
         return self.is_submitting and (is_overdue or since == -math.inf)
 
     def _poll_node(self, route: Route, stub: CoordinatorStub) -> proto.ClusterStatus | None:
-        node, status = route.node, None
-        self._silent_since.setdefault(node, time.monotonic())
+        node, status, started_at = route.node, None, time.monotonic()
+        self._silent_since.setdefault(node, started_at)
         try:
             status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
             cause: KiroaError = ApiError.from_message(status.problem)
@@ -227,7 +229,7 @@ class LeaderTracker:
                 self._causes.pop(node, None)
                 self._cancel_calls()
             elif self._leader is None:
-                self._causes[node] = cause
+                self._causes[node], self._polled_at[node] = cause, started_at
             self._condition.notify_all()
         return status
 
@@ -235,6 +237,7 @@ class LeaderTracker:
         """Returns the known leader, or waits for a coordinator to become active."""
         # After a fork, the condition may belong to a thread that no longer exists.
         self._cluster.lifetime.check_open()
+        started_at = time.monotonic()
         with self._condition:
             while True:
                 self._cluster.lifetime.check_open()
@@ -244,7 +247,8 @@ class LeaderTracker:
                 if self._leader:
                     return self._leader
                 for node, cause in self._causes.items():
-                    if not cause.is_retryable:
+                    # An operator may have removed the cause of an earlier poll.
+                    if not cause.is_retryable and self._polled_at[node] >= started_at:
                         raise self._causes.pop(node)
                 self._waiter_count += 1
                 if self._waiter_count == 1:

@@ -9,7 +9,7 @@ from kiroa._proof import Leaf, Record
 from kiroa._transaction import Status
 from kiroa.v1 import kiroa_pb2 as proto
 
-_STATUSES = list(Status)
+_STATUSES = list(map(Status, range(256)))
 
 
 @dataclass(frozen=True, slots=True)

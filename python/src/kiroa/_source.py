@@ -6,17 +6,23 @@ from collections.abc import Callable, Iterable, Iterator
 
 from kiroa._block import Block
 
+# Limit on waiting for a reader that has taken a block from a shared queue to store it.
+_HANDOVER_TIMEOUT_SECONDS = 2.0
+
 
 class BlockSource:
     """An iterator that successive submitters share.
 
     Nothing can interrupt a thread inside `next`. If its submitter stops meanwhile, the block that
-    it gets is kept for the next submitter of that iterator.
+    it gets is kept for the next submitter of that iterator. If the submitter failed with a
+    retryable error, the block also fills a gap in another iterator, which may share its queue.
     """
 
-    def __init__(self, blocks: Iterator[Block], kept_blocks: dict["BlockSource", Block]) -> None:
-        self._blocks, self._kept_blocks = blocks, kept_blocks
+    def __init__(self, blocks: Iterator[Block], sources: "BlockSources") -> None:
+        self._blocks, self.sources = blocks, sources
         self._lock = threading.Lock()
+        self.has_failed = False
+        """Whether its last submitter ended with a retryable error."""
 
     def iter_blocks(self, is_stopped: Callable[[], bool]) -> Iterator[Block]:
         while True:
@@ -24,11 +30,11 @@ class BlockSource:
                 if is_stopped():
                     return
                 try:
-                    block = self._kept_blocks.pop(self, None) or next(self._blocks)
+                    block = self.sources.take_kept_block(self) or next(self._blocks)
                 except StopIteration:
                     return
                 if is_stopped():
-                    self._kept_blocks[self] = block
+                    self.sources.keep_block(self, block)
                     return
             yield block
 
@@ -37,11 +43,35 @@ class BlockSources:
     """The sources of one client that have a reader or a kept block."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._condition = threading.Condition()
         self._sources: weakref.WeakValueDictionary[int, BlockSource] = weakref.WeakValueDictionary()
         self._kept_blocks: dict[BlockSource, Block] = {}
 
     def get_source(self, blocks: Iterable[Block]) -> BlockSource:
         iterator = iter(blocks)
-        with self._lock:
-            return self._sources.setdefault(id(iterator), BlockSource(iterator, self._kept_blocks))
+        with self._condition:
+            return self._sources.setdefault(id(iterator), BlockSource(iterator, self))
+
+    def keep_block(self, source: BlockSource, block: Block) -> None:
+        with self._condition:
+            self._kept_blocks[source] = block
+            self._condition.notify_all()
+
+    def take_kept_block(self, source: BlockSource) -> Block | None:
+        with self._condition:
+            return self._kept_blocks.pop(source, None)
+
+    def take_late_block(self, height: int) -> Block | None:
+        """Returns the block of `height` that the reader of a failed submitter got, if any."""
+
+        def find_source() -> BlockSource | None:
+            kept = self._kept_blocks.items()
+            return next(
+                (it for it, block in kept if it.has_failed and block.height == height), None
+            )
+
+        with self._condition:
+            if not any(source.has_failed for source in self._sources.values()):
+                return None
+            source = self._condition.wait_for(find_source, _HANDOVER_TIMEOUT_SECONDS)
+            return self._kept_blocks.pop(source) if source else None

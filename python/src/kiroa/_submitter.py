@@ -9,7 +9,7 @@ import grpc
 
 from kiroa._block import Block
 from kiroa._encoding import encode_field_prefix
-from kiroa._errors import ApiError, InvalidResponseError
+from kiroa._errors import ApiError, InvalidResponseError, KiroaError
 from kiroa._leader import LeaderTracker, RetryableError, is_run_unavailable
 from kiroa._lifetime import Lifetime
 from kiroa._responses import BlockResult, parse_block_result
@@ -86,15 +86,21 @@ class Submitter:
         has_room = len(self._pending) < self._max_pending_blocks
         return has_room and self._pending_bytes < _MAX_PENDING_BYTES and not is_replaying
 
+    def _iter_consecutive_blocks(self, source: BlockSource) -> Iterator[Block]:
+        height = None
+        for block in source.iter_blocks(lambda: self._is_stopped):
+            while height is not None and block.height != height + 1:
+                late_block = block.height > height and source.sources.take_late_block(height + 1)
+                if not late_block:
+                    raise ValueError(f"the block after height {height} has height {block.height}")
+                height += 1
+                yield late_block
+            height = block.height
+            yield block
+
     def _read_input(self, source: BlockSource) -> None:
         try:
-            previous_height = None
-            for block in source.iter_blocks(lambda: self._is_stopped):
-                if previous_height not in (None, block.height - 1):
-                    raise ValueError(
-                        f"the block after height {previous_height} has height {block.height}"
-                    )
-                previous_height = block.height
+            for block in self._iter_consecutive_blocks(source):
                 entry = _PendingBlock(block, self._uploader.upload_block(block))
                 with self._condition:
                     self._pending.append(entry)
@@ -158,6 +164,7 @@ class Submitter:
             call.cancel()
 
     def iter_results(self, source: BlockSource) -> Generator[BlockResult, None, None]:
+        source.has_failed = False
         threading.Thread(target=self._read_input, args=[source], daemon=True).start()
         try:
             self._wait_for_block()
@@ -176,5 +183,8 @@ class Submitter:
                                 entry.manifest = None
             if self._input_error:
                 raise self._input_error
+        except KiroaError as error:
+            source.has_failed = error.is_retryable
+            raise
         finally:
             self.close()

@@ -32,6 +32,15 @@ class Status(IntEnum):
     UNAUTHORIZED = 10
     SUPPLY_OVERFLOW = 11
 
+    @classmethod
+    def _missing_(cls, value: object) -> Self | None:
+        """Names the other status bytes, which a custom runtime can return, as in `CUSTOM_12`."""
+        if not isinstance(value, int) or value not in range(256):
+            return None
+        status = int.__new__(cls, value)
+        status._name_, status._value_ = f"CUSTOM_{value}", value
+        return status
+
 
 class Output(NamedTuple):
     """One payment of a transfer."""

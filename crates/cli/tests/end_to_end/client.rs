@@ -9,9 +9,14 @@ use kiroa_client::{
 };
 use kiroa_ledger::RecordId;
 use kiroa_protocol::api::BlockContent;
-use kiroa_types::{Block, BlockContext, Hash, NodeId};
+use kiroa_types::{Block, BlockContext, Hash, NodeId, encode_batch};
 use serde_json::json;
-use tokio::{net::TcpListener, time::timeout};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    time::timeout,
+};
 
 use crate::{
     fixture::{Fixture, TIMEOUT, create_command, run_successfully, wait_until},
@@ -70,6 +75,86 @@ fn preloaded_block_commits_by_reference_and_whole_after_its_shards_lose_the_batc
         commit_preloaded_block(false)
     });
     assert!(!commit_preloaded_block(true));
+}
+
+#[tokio::test]
+async fn references_to_other_content_are_refused_after_the_earlier_results() {
+    let mut fixture = Fixture::start("tiny", CLUSTER);
+    let options = ClientOptions {
+        preload_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&fixture.cluster.directory, options).unwrap();
+    fixture.wait_until_healthy();
+    let context = BlockContext {
+        height: 2,
+        fee_recipient: [0; 32],
+    };
+    let batches = [b"first", b"other"].map(|transaction| encode_batch(&[transaction]));
+    let block = Block::from_batches(context, &batches).unwrap();
+    let valid = client.preload_block(block, &[0]).await;
+    let is_refused = |error| matches!(error, ClientError::Api(ApiError::InvalidRequest(_)));
+    for indexes in [&[1, 0][..], &[0], &[], &[0, 1, 1]] {
+        let references = valid.references.as_ref().unwrap();
+        let invalid = Submission {
+            block: valid.block.clone(),
+            references: Some(indexes.iter().map(|&index| references[index]).collect()),
+        };
+        let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
+        for submission in [fixture.vector.blocks[0].clone().into(), invalid.clone()] {
+            blocks.send(submission).await.unwrap();
+        }
+        commits.recv().await.unwrap().unwrap();
+        assert!(is_refused(commits.recv().await.unwrap().unwrap_err()));
+        let speculation = client.speculate_block(invalid.clone(), None).await;
+        assert!(is_refused(speculation.unwrap_err()));
+        assert!(is_refused(client.commit_block(invalid).await.unwrap_err()));
+    }
+    let header = client.commit_block(valid.clone()).await.unwrap().header;
+    assert_eq!(header.block_hash, valid.block.compute_hash());
+}
+
+#[tokio::test]
+async fn late_ping_response_does_not_close_the_connection_of_a_block() {
+    let mut fixture = Fixture::start("tiny", CLUSTER);
+    fixture.wait_until_healthy();
+    let coordinator = NodeId::Coordinator(0);
+    let port = fixture.cluster.config.nodes[&coordinator].port;
+    let listeners = [create_listener(coordinator)];
+    let client = open_cut_off_client(&fixture, &listeners);
+    let [(_, listener)] = listeners;
+    listener.set_nonblocking(true).unwrap();
+    let listener = TcpListener::from_std(listener).unwrap();
+    // The proxy forwards nothing while `is_paused`.
+    let is_paused = watch::Sender::new(false);
+    let pause_receiver = is_paused.subscribe();
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = listener.accept().await {
+            let mut is_paused = pause_receiver.clone();
+            tokio::spawn(async move {
+                let mut outbound = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+                let mut copy = pin!(copy_bidirectional(&mut inbound, &mut outbound));
+                loop {
+                    let is_forwarding = !*is_paused.borrow_and_update();
+                    tokio::select! {
+                        biased;
+                        Ok(()) = is_paused.changed() => {}
+                        _ = &mut copy, if is_forwarding => return,
+                        else => return,
+                    }
+                }
+            });
+        }
+    });
+    commit_block(&client, fixture.vector.blocks[0].clone().into()).await;
+    // As behind a backlog on a slow link, TCP makes progress while no ping is answered.
+    is_paused.send_replace(true);
+    let submission = commit_block(&client, fixture.vector.blocks[1].clone().into());
+    let mut submission = pin!(submission);
+    let result = timeout(Duration::from_secs(7), &mut submission).await;
+    assert!(result.is_err());
+    is_paused.send_replace(false);
+    assert_eq!(submission.await.send_count, 1);
 }
 
 #[tokio::test]

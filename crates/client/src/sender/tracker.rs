@@ -75,6 +75,10 @@ impl Upload {
         self.shard
     }
 
+    pub(super) fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Returns 0 or 1.
     pub(super) fn connection_index(&self) -> u8 {
         self.connection_index
@@ -111,6 +115,8 @@ pub(super) struct UploadTracker {
     latency: LatencyEstimator,
     /// The bytes of the open uploads that are not late.
     window_bytes: usize,
+    /// The bytes of the runs on their way through the coordinator, which use the same link.
+    relayed_bytes: usize,
     open_count: usize,
     /// With at most this many open uploads, the link is nearly idle.
     tail_count: usize,
@@ -131,6 +137,7 @@ impl UploadTracker {
             skipped_draw_count: seed,
             latency: LatencyEstimator::new(INITIAL_LATENCY),
             window_bytes: 0,
+            relayed_bytes: 0,
             open_count: 0,
             tail_count: 1,
             hedge_count: 0,
@@ -170,7 +177,7 @@ impl UploadTracker {
     }
 
     pub(super) fn has_capacity(&self) -> bool {
-        self.window_bytes < WINDOW_BYTES
+        self.window_bytes + self.relayed_bytes < WINDOW_BYTES
     }
 
     /// Returns `placement` without the shards that this client avoids; `None` if it avoids most.
@@ -306,7 +313,8 @@ impl UploadTracker {
         Escalation::Repeat
     }
 
-    /// Ends `upload`, and returns whether the deadlines of the others may have moved.
+    /// Ends `upload`, and returns whether the deadlines of the others may have moved. Unless it
+    /// `is_acknowledged`, its bytes stay in the window until [`Self::finish_relay`].
     pub(super) fn finish_upload(
         &mut self,
         now: Timestamp,
@@ -318,6 +326,7 @@ impl UploadTracker {
         let link = self.links.entry(upload.shard).or_default();
         link.open_count -= 1;
         if !is_acknowledged {
+            self.relayed_bytes += upload.byte_count;
             self.avoid_shard(now, upload.shard, LinkStatus::Unreachable);
             return true;
         }
@@ -331,6 +340,10 @@ impl UploadTracker {
         let has_new_evidence = self.acknowledged_start < Some(upload.started_at);
         self.acknowledged_start = self.acknowledged_start.max(Some(upload.started_at));
         has_new_evidence || self.open_count <= self.tail_count
+    }
+
+    pub(super) fn finish_relay(&mut self, byte_count: usize) {
+        self.relayed_bytes -= byte_count;
     }
 
     /// A link that fails again soon after its return waits longer for its next probe.

@@ -38,10 +38,11 @@ impl Sender {
             state.tracker.start_uploads(self.origin.elapsed(), &sizes)
         };
         for (upload, ((_, digest), run)) in started.into_iter().zip(uploads) {
-            tokio::spawn(
-                self.clone()
-                    .deliver_run(upload, digest, BlockRun { height, run }.into()),
-            );
+            tokio::spawn(self.clone().deliver_run(
+                upload,
+                (height, digest),
+                BlockRun { height, run }.into(),
+            ));
         }
     }
 
@@ -63,7 +64,8 @@ impl Sender {
         run: proto::UploadRunRequest,
     ) -> Result<(), ClientError> {
         // A new leader requests the runs that it lacks.
-        let Some(leader) = *self.client.shared.leader.borrow() else {
+        let mut leaders = self.client.shared.leader.subscribe();
+        let Some(leader) = *leaders.borrow() else {
             return Ok(());
         };
         let mut coordinator = self
@@ -74,13 +76,17 @@ impl Sender {
             run: Some(run),
         });
         let timeout = self.client.shared.options.timeout;
-        (call_node(NodeId::Coordinator(leader.index), timeout, call).await).map(drop)
+        tokio::select! {
+            result = call_node(NodeId::Coordinator(leader.index), timeout, call) => result.map(drop),
+            // A call to a paused predecessor would keep the run in the window until its timeout.
+            _ = leaders.wait_for(|it| it.is_some_and(|it| it != leader)) => Ok(()),
+        }
     }
 
     async fn deliver_run(
         self: Arc<Self>,
         mut upload: Upload,
-        digest: Hash,
+        (height, digest): (u64, Hash),
         mut request: proto::UploadRunRequest,
     ) {
         // The client's link bounds the time of an upload, unless the shards are on this machine.
@@ -88,16 +94,39 @@ impl Sender {
             request.compress_content();
         }
         let is_acknowledged = upload.is_direct() && self.try_directly(&mut upload, &request).await;
-        let (shard, now) = (upload.shard(), self.origin.elapsed());
-        self.state.lock().open_uploads.remove(&(shard, digest));
+        let (shard, byte_count, now) = (upload.shard(), upload.byte_count(), self.origin.elapsed());
         if (self.state.lock().tracker).finish_upload(now, upload, is_acknowledged) {
             self.deadlines_changed.notify_waiters();
         }
-        self.progress.notify_waiters();
-        if !is_acknowledged && let Err(cause) = self.send_through_coordinator(shard, request).await
-        {
-            tracing::debug!(shard, %cause, "the coordinator did not take a run");
+        if !is_acknowledged {
+            self.progress.notify_waiters();
+            self.relay_run(shard, (height, digest), request).await;
+            self.state.lock().tracker.finish_relay(byte_count);
         }
+        self.state.lock().open_uploads.remove(&(shard, digest));
+        self.progress.notify_waiters();
+    }
+
+    /// Sends a run through the coordinator, unless `height` commits first. The coordinator requests
+    /// a late run for further shards, so only one copy at a time uses the client's link.
+    async fn relay_run(
+        &self,
+        shard: u16,
+        (height, digest): (u64, Hash),
+        run: proto::UploadRunRequest,
+    ) {
+        while !self.state.lock().relayed_digests.insert(digest) {
+            self.wait_until(|state| !state.relayed_digests.contains(&digest))
+                .await;
+        }
+        tokio::select! {
+            biased;
+            () = self.wait_until(|_| self.client.get_acknowledged_height() >= height) => {}
+            result = self.send_through_coordinator(shard, run) => if let Err(cause) = result {
+                tracing::debug!(shard, %cause, "the coordinator did not take a run");
+            }
+        }
+        self.state.lock().relayed_digests.remove(&digest);
     }
 
     /// Returns whether the shard acknowledged the run before the tracker gave up on it.

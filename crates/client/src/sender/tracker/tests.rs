@@ -171,3 +171,14 @@ fn last_two_uploads_are_repeated_at_once_for_a_time_after_a_repeat_has_won() {
     }
     assert_eq!(count_usable(&tracker), Some(SHARD_COUNT));
 }
+
+#[test]
+fn relayed_runs_stay_in_the_window() {
+    let mut tracker = create_tracker(SHARD_COUNT);
+    for upload in tracker.start_uploads(millis(0), &[(0, WINDOW_BYTES)]) {
+        tracker.finish_upload(millis(1_000), upload, false);
+    }
+    assert!(!tracker.has_capacity());
+    tracker.finish_relay(WINDOW_BYTES);
+    assert!(tracker.has_capacity());
+}

@@ -1,0 +1,8 @@
+# The Rust client closed its own connections on a slow link
+
+- **Found by** a model-run test of the clients.
+- **Symptom.** At 7 Mbit/s, `kiroa submit` sent its blocks repeatedly and timed out.
+- **Cause.** HTTP/2 pings queued behind the blocks and exceeded their 5 s timeout. Runs that were relayed through the coordinator had left the 8 MiB window. The coordinator requested each late run again, for several shards, and every copy was relayed, even after the commit.
+- **Fix.** Connections for blocks end when TCP gets no acknowledgement for 5 s; a ping closes them only after the timeout of an operation. Relayed runs stay in the window until their call ends, their block commits or the leader changes, and only one copy of a run is relayed at a time.
+- **Tests.** `late_ping_response_does_not_close_the_connection_of_a_block`, `relayed_runs_stay_in_the_window`.
+- **Cost.** If a proxy acknowledges the bytes of one such connection but stops forwarding them, the client replaces it after its timeout (60 s), not after 5 s. Failover depends on status polls and is unchanged.
