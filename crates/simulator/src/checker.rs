@@ -15,7 +15,7 @@ use kiroa_types::{AttemptId, Hash, Header, KeyList, NodeId, SessionId, StateVers
 use memchr::memmem::Finder;
 pub(crate) use responses::{ApiResult, ReceivedRequest};
 
-use self::{quorums::LogHistory, results::ConfirmedResults};
+use self::{quorums::LogHistory, responses::QueryRefusals, results::ConfirmedResults};
 use crate::{
     Coverage,
     oracle::Oracle,
@@ -78,6 +78,7 @@ pub(crate) struct Checker {
     /// The build of the attempts at each epoch and height.
     attempt_builds: BTreeMap<(u64, u64), kiroa_types::BuildId>,
     logs: LogHistory,
+    pub(crate) query_refusals: QueryRefusals,
     /// The hashes of the blocks that the client has declared final.
     final_blocks: BTreeSet<Hash>,
     /// The proposals that the client has not declared final, by block hash.
@@ -143,6 +144,7 @@ impl Checker {
                 .then(|| ConfirmedResults::new(oracle.base().version.height)),
             attempt_builds: BTreeMap::new(),
             logs: LogHistory::default(),
+            query_refusals: QueryRefusals::default(),
             oracle,
             final_blocks: BTreeSet::new(),
             speculative_versions: BTreeMap::new(),

@@ -210,11 +210,15 @@ impl Pipeline {
         self.remove_sessions(|session| !session.is_final() && session.id().height >= height)
     }
 
-    /// Drops the proposals that are invalid or have an invalid ancestor. Returns whether there were any.
+    /// Drops the proposals that are invalid or in excess, with their descendants. Returns whether
+    /// there were any.
     pub(crate) fn remove_invalid_proposals(&mut self) -> bool {
         let mut versions = Vec::new();
         for session in self.sessions.iter().filter(|it| !it.is_final()) {
-            if session.is_invalid() || versions.contains(&session.id().base_version) {
+            if session.is_invalid()
+                || session.is_excess()
+                || versions.contains(&session.id().base_version)
+            {
                 versions.push(session.version());
             }
         }
@@ -270,7 +274,11 @@ impl Pipeline {
                     (self.sessions.find_session_mut(&id)).zip(self.attempts.get(&id))
                 {
                     let transaction_count = attempt.live().transaction_count;
+                    let is_first = session.unconfirmed_since().is_some();
                     session.confirm_content(transaction_count, attempt.count_run_bytes());
+                    if is_first {
+                        self.sessions.refuse_excess_proposal(&id);
+                    }
                 }
             }
             Event::Failed {
@@ -380,6 +388,7 @@ impl Pipeline {
                 self.report_content_errors(findings.content_errors);
                 self.is_revision_outdated = true;
             }
+            self.apply_alternatives();
             let parts = (&mut self.attempts, &mut self.placer);
             let content_errors = start_attempts(
                 (&self.sessions, &self.window),
@@ -422,6 +431,23 @@ impl Pipeline {
             requests.collect(),
             &self.options,
         );
+    }
+
+    /// Changes the runs of each block that awaits a retry, if its last attempt tried the present
+    /// ones and lacked one of them.
+    fn apply_alternatives(&mut self) {
+        for session in self.sessions.iter_mut() {
+            let has_failed = |attempt: &Attempt| {
+                let tried = attempt.assignment().placements.iter();
+                let present = session.block().runs.iter();
+                attempt.iter_unsummarized_slices().next().is_some()
+                    && (tried.map(|it| (it.run_digest, it.transaction_count)))
+                        .eq(present.map(|it| (it.digest, it.transaction_count)))
+            };
+            if (self.attempts.get_retired(&session.id())).is_some_and(has_failed) {
+                session.apply_alternative();
+            }
+        }
     }
 
     /// Returns the error for `session` if it is a manifest, and no shard has shown one of the runs

@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{
     Timestamp,
-    api::{ApiError, RunSource, SubmittedBlock},
+    api::{ApiError, RunPlacement, RunSource, SubmittedBlock},
 };
 use kiroa_types::{
     SessionId, StateVersion,
@@ -14,6 +14,9 @@ pub(crate) struct Session {
     id: SessionId,
     version: StateVersion,
     block: SubmittedBlock,
+    /// A resubmission that describes other runs than the unconfirmed `block`. Either may be wrong,
+    /// so it applies only once `block` has failed.
+    alternative: Option<SubmittedBlock>,
     /// The sender's claim or an estimate, until the content is confirmed.
     byte_count: usize,
     is_final: bool,
@@ -26,7 +29,7 @@ pub(crate) struct Session {
     /// cover the count that a manifest or a reference states for a whole batch.
     confirmed_transaction_count: Option<u32>,
     /// Why no attempt can start until the client sends the block again: a preloaded batch is out of
-    /// reach, or the runs are too large.
+    /// reach, or the runs are too large for a block or for the limit on proposals.
     content_error: Option<ApiError>,
 }
 
@@ -68,15 +71,46 @@ impl Session {
         matches!(self.content_error, Some(ApiError::InvalidRequest(_)))
     }
 
+    /// Returns whether the block is a proposal for which its limit in bytes has no room.
+    pub(super) fn is_excess(&self) -> bool {
+        matches!(self.content_error, Some(ApiError::Busy { .. }))
+    }
+
     /// Records that shards hold every run, with these totals.
     pub(super) fn confirm_content(&mut self, transaction_count: u32, byte_count: usize) {
         self.unconfirmed_since = None;
         self.confirmed_transaction_count = Some(transaction_count);
         self.byte_count = byte_count;
+        // The latest sender is the likeliest to supply a retry.
+        let is_consistent = |it: &SubmittedBlock| it.count_transactions() == transaction_count;
+        if let Some(block) = self.alternative.take().filter(is_consistent) {
+            self.block = block;
+        }
     }
 
     pub(super) fn report_content_error(&mut self, error: ApiError) {
-        self.content_error = Some(error);
+        match self.alternative.take() {
+            Some(block) => drop(self.set_block(block)),
+            None => self.content_error = Some(error),
+        }
+    }
+
+    /// Turns to the alternative, because an attempt has ended without one of the present runs. If
+    /// the two disagree on the number of transactions, one is wrong, so they take turns.
+    pub(super) fn apply_alternative(&mut self) {
+        if let Some(block) = self.alternative.take() {
+            let previous = self.set_block(block);
+            self.alternative = Some(previous)
+                .filter(|it| it.count_transactions() != self.block.count_transactions());
+        }
+    }
+
+    /// Returns the previous block.
+    fn set_block(&mut self, block: SubmittedBlock) -> SubmittedBlock {
+        if self.unconfirmed_since.is_some() {
+            self.byte_count = block.count_bytes();
+        }
+        std::mem::replace(&mut self.block, block)
     }
 
     /// Takes the runs of a resubmission, unless the present ones are easier to supply.
@@ -92,12 +126,21 @@ impl Session {
             (RunSource::Coordinator(_), _) | (RunSource::Sender, RunSource::Preloaded) => true,
             (RunSource::Sender | RunSource::Preloaded, _) => false,
         };
-        self.content_error = None;
-        if !is_kept {
-            if self.unconfirmed_since.is_some() {
-                self.byte_count = block.count_bytes();
+        let has_failed = self.content_error.take().is_some();
+        let describe_run = |run: &RunPlacement| (run.digest, run.transaction_count);
+        let has_other_runs =
+            !(block.runs.iter().map(describe_run)).eq(self.block.runs.iter().map(describe_run));
+        match block.source {
+            _ if is_kept => {}
+            // The coordinator has cut these runs itself.
+            RunSource::Coordinator(_) => {
+                self.alternative = None;
+                self.set_block(block);
             }
-            self.block = block;
+            _ if has_other_runs && self.unconfirmed_since.is_some() && !has_failed => {
+                self.alternative = Some(block)
+            }
+            _ => drop(self.set_block(block)),
         }
         Ok(())
     }
@@ -152,6 +195,28 @@ impl Sessions {
 
     pub(super) fn find_session_mut(&mut self, id: &SessionId) -> Option<&mut Session> {
         self.all.iter_mut().find(|session| session.id == *id)
+    }
+
+    pub(super) fn iter_mut(&mut self) -> std::slice::IterMut<'_, Session> {
+        self.all.iter_mut()
+    }
+
+    /// Refuses the proposal `id` and its descendants if its confirmed size takes the confirmed
+    /// proposals above their limit in bytes, which admitted it by an estimate.
+    pub(super) fn refuse_excess_proposal(&mut self, id: &SessionId) {
+        let confirmed =
+            (self.all.iter()).filter(|it| !it.is_final && it.unconfirmed_since.is_none());
+        if confirmed.map(Session::byte_count).sum::<usize>() <= MAX_LIVE_BYTES {
+            return;
+        }
+        let mut refused = Vec::new();
+        for session in self.all.iter_mut().filter(|it| !it.is_final) {
+            if session.id == *id || refused.contains(&session.id.base_version) {
+                refused.push(session.version);
+                let (unit, limit) = ("block bytes".to_owned(), MAX_LIVE_BYTES);
+                session.content_error = Some(ApiError::Busy { unit, limit });
+            }
+        }
     }
 
     pub(crate) fn find_final(&self, height: u64) -> Option<&Session> {
@@ -209,6 +274,7 @@ impl Sessions {
             id,
             version: id.derive_version(),
             block,
+            alternative: None,
             byte_count,
             is_final: false,
             is_executed: false,
@@ -253,7 +319,6 @@ impl Sessions {
 
 #[cfg(test)]
 mod tests {
-    use kiroa_protocol::api::RunPlacement;
     use kiroa_types::{BlockContext, Hash};
 
     use super::*;

@@ -153,3 +153,73 @@ fn chain_is_retried_once_a_later_block_has_lost_its_assignment() {
     let attempt = fixture.pipeline.attempts.get(&tag.session).unwrap();
     assert_ne!(attempt.get_tag(), tag);
 }
+
+impl Fixture {
+    /// Lets shard 0 summarize the only run of the block at `version`, which has `run_bytes`.
+    fn confirm_run(&mut self, version: StateVersion, run_bytes: u32) {
+        let id = self.pipeline.sessions.find_session(version).unwrap().id();
+        let tag = self.pipeline.attempts.get(&id).unwrap().get_tag();
+        let body = Body::Summary {
+            slice: 0,
+            summary: Default::default(),
+            run_bytes,
+        };
+        let context = &mut PipelineContext {
+            now: Timestamp::ZERO,
+            lag: Duration::ZERO,
+            epoch: EPOCH,
+            replicas: &create_replicas(Default::default()),
+            health: &mut self.health,
+            commits: &mut Commits::new(create_genesis()),
+            heartbeats: &mut Heartbeats::new(1),
+            outbox: &mut Outbox::default(),
+        };
+        (self.pipeline).handle_envelope(NodeId::Shard(0), Envelope::new(tag, body), context);
+    }
+}
+
+#[test]
+fn contradicting_manifests_take_turns_until_shards_confirm_one() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let base = create_genesis().version;
+    let version = fixture.insert_manifest(base, 0, 1);
+    let session = fixture.pipeline.sessions.find_session(version).unwrap();
+    let (id, mut block) = (session.id(), session.block().clone());
+    block.runs[0].transaction_count = 2;
+    (fixture
+        .pipeline
+        .insert_block(Timestamp::ZERO, base, block, false))
+    .unwrap();
+    for (index, expected_count) in [1, 2, 1, 1, 1].into_iter().enumerate() {
+        fixture.advance_pipeline(Timestamp::ZERO);
+        let attempt = fixture.pipeline.attempts.get(&id).unwrap();
+        assert_eq!(
+            attempt.live().transaction_count,
+            expected_count,
+            "attempt {index}"
+        );
+        if index == 2 {
+            fixture.confirm_run(version, 1);
+        }
+        (fixture.pipeline.attempts).retire_attempt(&id, &fixture.pipeline.sessions);
+    }
+}
+
+#[test]
+fn proposal_whose_confirmed_size_exceeds_the_byte_limit_gets_busy_with_its_descendants() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let mut versions = vec![create_genesis().version];
+    for name in 0..12 {
+        versions.push(fixture.insert_manifest(versions[usize::from(name)], name, 1));
+    }
+    fixture.advance_pipeline(Timestamp::ZERO);
+    for &version in &versions[1..=9] {
+        fixture.confirm_run(version, 63 << 20);
+    }
+    for session in fixture.pipeline.sessions.iter() {
+        let is_busy = matches!(session.content_error(), Some(ApiError::Busy { .. }));
+        assert_eq!(is_busy, session.id().height > 8);
+    }
+    assert!(fixture.pipeline.remove_invalid_proposals());
+    assert_eq!(fixture.pipeline.sessions.iter().len(), 8);
+}

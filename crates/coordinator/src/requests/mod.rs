@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use kiroa_protocol::{
     Message, Outbox, RequestId, Timestamp,
-    api::{ApiError, Request, Response, SubmittedBlock},
+    api::{ApiError, BlockResult, Request, Response, SubmittedBlock},
 };
-use kiroa_types::{Hash, Header, NodeId, StateVersion};
+use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
 
 pub(crate) use self::queries::{Assembled, Queries};
 use self::{
@@ -87,6 +87,8 @@ enum Condition {
     Executed(StateVersion),
     /// The query with this sequence is answered.
     Query(u64),
+    /// The query with this sequence has found the header at which the keys then are queried.
+    HeaderQuery(u64, Vec<Key>),
     /// A round that starts at `sequence` confirms that this coordinator was not deposed. Without
     /// it, a paused coordinator could refuse a valid block or return an outdated record as the latest.
     Confirmed { sequence: u64, answer: Box<Answer> },
@@ -272,13 +274,36 @@ impl Requests {
                     expectation,
                 })
             }
-            Request::GetRecords { keys, height } => {
-                (self.queries.query_records(keys, height, context)).map(Condition::Query)
-            }
+            Request::GetRecords { keys, height } => self.start_records_query(keys, height, context),
             Request::GetStatus | Request::TakeOver { .. } | Request::CloseStream { .. } => {
                 unreachable!("any role answers these at once")
             }
         }
+    }
+
+    fn start_records_query(
+        &mut self,
+        keys: Vec<Key>,
+        height: Option<u64>,
+        context: &mut RequestContext<'_>,
+    ) -> Result<Condition, ApiError> {
+        if keys.len() > MAX_QUERY_KEYS {
+            return Err(ApiError::InvalidRequest(format!(
+                "query has {} keys, above the limit of {MAX_QUERY_KEYS}",
+                keys.len()
+            )));
+        }
+        let (history, is_latest) = (context.commits.history(), height.is_none());
+        let height = height.unwrap_or(history.committed_height());
+        history.check_committed(height)?;
+        let queries = &mut self.queries;
+        Ok(match history.get_result(height).map(|it| it.header) {
+            Some(header) => {
+                Condition::Query(queries.query_records(keys, header, is_latest, context))
+            }
+            None if height < self.base_height => return Err(ApiError::NotRetained { height }),
+            None => Condition::HeaderQuery(queries.query_header(height, context), keys),
+        })
     }
 
     /// Sends every response whose condition holds or whose deadline has passed. Returns whether a
@@ -318,7 +343,9 @@ impl Requests {
             if let Some(stream) = waiter.stream {
                 (self.streams).finish_submission(stream, answer.as_ref().err());
             }
-            if let Condition::Query(sequence) = waiter.condition {
+            if let Condition::Query(sequence) | Condition::HeaderQuery(sequence, _) =
+                waiter.condition
+            {
                 self.queries.cancel_query(sequence);
             }
             context.outbox.send_response(waiter.id, answer);
@@ -342,7 +369,18 @@ impl Requests {
                 expectation,
             } => self.find_result(height, expectation, &mut waiter.condition, context),
             Condition::Executed(version) => find_proposal_result(version, context),
-            Condition::Query(sequence) => match self.queries.take_answer(sequence) {
+            Condition::HeaderQuery(sequence, ref mut keys) => {
+                match self.queries.take_answer(sequence, context) {
+                    Some((Ok(Response::Result(BlockResult { header, .. })), _)) => {
+                        let keys = std::mem::take(keys);
+                        let sequence = self.queries.query_records(keys, header, false, context);
+                        waiter.condition = Condition::Query(sequence);
+                        None
+                    }
+                    answer => answer.map(|(answer, _)| answer),
+                }
+            }
+            Condition::Query(sequence) => match self.queries.take_answer(sequence, context) {
                 Some((answer, true)) => {
                     waiter.condition = Condition::confirm_answer(answer, context);
                     None

@@ -7,12 +7,13 @@ use kiroa_protocol::{
     Timestamp,
     api::{ApiError, BlockResult, Response},
 };
-use kiroa_types::{Header, Key, KeyList, NodeId, limits::MAX_QUERY_KEYS};
+use kiroa_types::{Header, Key, KeyList, NodeId};
 
 use super::{Answer, Expectation, RequestContext, records::assemble_records};
 use crate::{
     Completion,
     heartbeats::to_sequence,
+    replicas::{Replica, get_durable_height, get_watermark},
     timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
 
@@ -21,6 +22,8 @@ enum Purpose {
         height: u64,
         expectation: Expectation,
     },
+    /// The header for a query of records, if the history lacks it.
+    Header { height: u64 },
     Records {
         header: Header,
         keys: Vec<Key>,
@@ -38,27 +41,84 @@ struct PendingQuery {
     /// Advances with each round of questions.
     backoff: Backoff,
     next_round: Timestamp,
-    /// Number of refusals because the version is pruned.
-    pruned_count: usize,
-    /// The replicas that answered with a header but no receipts.
+    /// When each replica was last asked, until it replies.
+    sent_at: BTreeMap<NodeId, Timestamp>,
+    /// The replicas that have said that they lack the version.
+    replicas_without_version: BTreeSet<NodeId>,
+    /// The replicas that have committed the height of a result, but replied without receipts.
     replicas_without_receipts: BTreeSet<NodeId>,
+    /// The answer of one of them, which applies unless another replica has the receipts.
+    answer_without_receipts: Option<QueryAnswer>,
 }
 
 impl PendingQuery {
     /// A replica that copied a peer's state lacks older receipts, so the others are asked too. A
-    /// slow one must not make its receipts appear lost, nor a dead one fail the request.
-    fn awaits_other_source(&mut self, from: NodeId, context: &RequestContext<'_>) -> bool {
-        if self.replicas_without_receipts.insert(from) {
-            self.next_round = context.now;
-        }
+    /// slow one must not make its receipts appear lost, nor a dead one fail the request. One whose
+    /// log ends below `height` has none.
+    fn awaits_other_source(&self, height: u64, context: &RequestContext<'_>) -> bool {
         let max_wait = context.request_timeout / 2;
         let min_sequence = to_sequence(context.now.saturating_sub(max_wait));
         context.now < self.started_at + max_wait
             && (context.replicas.get_partition(RECEIPT_PARTITION).iter()).any(|replica| {
-                replica.get_voting_status(context.epoch).is_some()
+                (replica.get_voting_status(context.epoch))
+                    .is_some_and(|status| get_durable_height(status) >= height)
                     && replica.get_status_since(min_sequence).is_some()
                     && !self.replicas_without_receipts.contains(&replica.node())
+                    && !self.replicas_without_version.contains(&replica.node())
             })
+    }
+
+    /// Returns the error if no responsive voter of `partition` has the version. It is final only
+    /// if every replica has said so, because a silent one may still hold the version.
+    fn find_refusal(&self, partition: u16, context: &RequestContext<'_>) -> Option<ApiError> {
+        let replicas = context.replicas.get_partition(partition);
+        let has_refused = |it: &Replica| self.replicas_without_version.contains(&it.node());
+        let min_sequence = to_sequence(context.now.saturating_sub(RESPONSE_WINDOW));
+        let may_answer = |replica: &Replica| {
+            !has_refused(replica)
+                && replica.get_voting_status(context.epoch).is_some()
+                && replica.get_status_since(min_sequence).is_some()
+        };
+        if !replicas.iter().any(has_refused) || replicas.iter().any(may_answer) {
+            return None;
+        }
+        let height = match self.purpose {
+            Purpose::Records {
+                is_latest: true, ..
+            } => return Some(ApiError::Timeout),
+            Purpose::Records { header, .. } => header.version.height,
+            Purpose::Result { height, .. } | Purpose::Header { height } => height,
+        };
+        Some(match replicas.iter().find(|it| !has_refused(it)) {
+            None => ApiError::NotRetained { height },
+            Some(replica) => ApiError::PartitionUnavailable {
+                partition,
+                detail: format!(
+                    "{} does not answer queries, and no other replica retains height {height}",
+                    replica.node()
+                ),
+            },
+        })
+    }
+
+    /// Returns `Some` once no further reply is awaited. After `Ok`, `answers` is complete.
+    fn poll_completion(&mut self, context: &RequestContext<'_>) -> Option<Result<(), ApiError>> {
+        match self.purpose {
+            _ if self.questions.is_empty() => Some(Ok(())),
+            Purpose::Result { height, .. } if self.answer_without_receipts.is_some() => {
+                if self.awaits_other_source(height, context) {
+                    return None;
+                }
+                let answer = self.answer_without_receipts.take()?;
+                self.answers.insert(RECEIPT_PARTITION, answer);
+                Some(Ok(()))
+            }
+            _ if self.replicas_without_version.is_empty() => None,
+            _ => (self.questions.keys())
+                .filter_map(|&partition| self.find_refusal(partition, context))
+                .min_by_key(ApiError::is_retryable)
+                .map(Err),
+        }
     }
 }
 
@@ -82,7 +142,20 @@ impl Queries {
         self.pending.values().map(|query| query.next_round).min()
     }
 
-    pub(super) fn take_answer(&mut self, sequence: u64) -> Option<(Answer, bool)> {
+    pub(super) fn take_answer(
+        &mut self,
+        sequence: u64,
+        context: &mut RequestContext<'_>,
+    ) -> Option<(Answer, bool)> {
+        if let Some(query) = self.pending.get_mut(&sequence) {
+            let completion = query.poll_completion(context)?;
+            let query = self.pending.remove(&sequence)?;
+            let answer = match completion {
+                Ok(()) => finish_query(query, context),
+                Err(error) => (Some(Err(error)), false),
+            };
+            self.answers.insert(sequence, answer);
+        }
         let answer = self.answers.get_mut(&sequence)?.0.take()?;
         Some((answer, self.answers.remove(&sequence)?.1))
     }
@@ -107,8 +180,10 @@ impl Queries {
             started_at: context.now,
             backoff: Backoff::new(id.sequence),
             next_round: context.now,
-            pruned_count: 0,
+            sent_at: BTreeMap::new(),
+            replicas_without_version: BTreeSet::new(),
             replicas_without_receipts: BTreeSet::new(),
+            answer_without_receipts: None,
         };
         self.pending.insert(id.sequence, query);
         id.sequence
@@ -128,24 +203,20 @@ impl Queries {
         self.start_query(purpose, questions.into(), context)
     }
 
+    /// Asks for the result of the committed `height`, with or without its receipts.
+    pub(super) fn query_header(&mut self, height: u64, context: &mut RequestContext<'_>) -> u64 {
+        let questions = [(RECEIPT_PARTITION, Query::Result { height })];
+        self.start_query(Purpose::Header { height }, questions.into(), context)
+    }
+
     /// Asks every partition, because a proof includes the roots of all of them.
     pub(super) fn query_records(
         &mut self,
         keys: Vec<Key>,
-        height: Option<u64>,
+        header: Header,
+        is_latest: bool,
         context: &mut RequestContext<'_>,
-    ) -> Result<u64, ApiError> {
-        if keys.len() > MAX_QUERY_KEYS {
-            return Err(ApiError::InvalidRequest(format!(
-                "query has {} keys, above the limit of {MAX_QUERY_KEYS}",
-                keys.len()
-            )));
-        }
-        let (history, is_latest) = (context.commits.history(), height.is_none());
-        let height = height.unwrap_or(history.committed_height());
-        history.check_committed(height)?;
-        let result = history.get_result(height);
-        let header = result.ok_or(ApiError::NotRetained { height })?.header;
+    ) -> u64 {
         let partitioning = context.replicas.topology().partitioning;
         let create_question = |partition| {
             let is_owned = |key: &Key| partitioning.find_partition(key) == partition;
@@ -160,18 +231,29 @@ impl Queries {
             keys,
             is_latest,
         };
-        Ok(self.start_query(purpose, questions, context))
+        self.start_query(purpose, questions, context)
     }
 
-    /// Sends the questions that are new or overdue, each round to another usable replica.
+    /// Sends the questions that are new or overdue, each round to another usable replica. No
+    /// replica is asked again while its question or its reply may be in transit.
     pub(super) fn send_due_questions(&mut self, context: &mut RequestContext<'_>) {
         let (now, epoch) = (context.now, context.epoch);
         for query in self.pending.values_mut().filter(|it| now >= it.next_round) {
             for (&partition, question) in &query.questions {
                 let replicas = context.replicas.get_partition(partition);
-                let usable = replicas.iter().filter(|it| it.is_usable(now, epoch));
+                let backlogs = context.outbox.backlogs();
+                let is_candidate = |node: NodeId| {
+                    !query.replicas_without_version.contains(&node)
+                        && (query.answer_without_receipts.is_none()
+                            || !query.replicas_without_receipts.contains(&node))
+                        && (query.sent_at.get(&node))
+                            .is_none_or(|&sent_at| !backlogs.is_in_transit(now, node, sent_at))
+                };
+                let usable = (replicas.iter())
+                    .filter(|it| it.is_usable(now, epoch) && is_candidate(it.node()));
                 let round = query.backoff.step() as usize % replicas.len().max(1);
                 if let Some(replica) = usable.cycle().nth(round) {
+                    query.sent_at.insert(replica.node(), now);
                     let (id, query) = (query.id, question.clone());
                     (context.outbox).send_message(replica.node(), Message::Query { id, query });
                 }
@@ -193,21 +275,29 @@ impl Queries {
         else {
             return;
         };
-        match reply {
-            Ok(QueryAnswer::Result { receipts: None, .. })
-                if query.awaits_other_source(from, context) => {}
-            Ok(answer) if query.questions.remove(&partition).is_some() => {
+        query.sent_at.remove(&from);
+        match (reply, &query.purpose) {
+            (Ok(answer @ QueryAnswer::Result { receipts: None, .. }), Purpose::Result { .. }) => {
+                query.answer_without_receipts = Some(answer);
+                if query.replicas_without_receipts.insert(from) {
+                    query.next_round = context.now;
+                }
+            }
+            (Ok(answer), _) if query.questions.remove(&partition).is_some() => {
                 drop(query.answers.insert(partition, answer))
             }
-            Err(ReadRefusal::VersionUnavailable) => query.pruned_count += 1,
-            Ok(_) | Err(_) => {}
-        }
-        let replica_count = usize::from(context.replicas.topology().replica_count);
-        if (query.questions.is_empty()
-            || query.pruned_count > query.questions.len() * replica_count)
-            && let Some(query) = self.pending.remove(&sequence)
-        {
-            self.answers.insert(sequence, finish_query(query, context));
+            (Err(ReadRefusal::VersionUnavailable), _) => {
+                query.replicas_without_version.insert(from);
+            }
+            // At or below its watermark, this refusal means that the replica cannot read its disk.
+            (Err(ReadRefusal::NotCaughtUp), &Purpose::Result { height, .. }) => {
+                let mut replicas = context.replicas.get_partition(partition).iter();
+                let status = (replicas.find(|it| it.node() == from)).and_then(Replica::status);
+                if status.is_some_and(|status| get_watermark(status) >= height) {
+                    query.replicas_without_receipts.insert(from);
+                }
+            }
+            (Ok(_) | Err(_), _) => {}
         }
     }
 
@@ -219,35 +309,21 @@ impl Queries {
 }
 
 /// Returns the answer, or starts the job that assembles it, and whether it needs confirmation.
-fn finish_query(
-    mut query: PendingQuery,
-    context: &mut RequestContext<'_>,
-) -> (Option<Answer>, bool) {
-    let is_pruned = !query.questions.is_empty();
+fn finish_query(query: PendingQuery, context: &mut RequestContext<'_>) -> (Option<Answer>, bool) {
+    let convert_result =
+        |height, expectation: Expectation| match query.answers.get(&RECEIPT_PARTITION).cloned() {
+            Some(QueryAnswer::Result { header, receipts }) if header.version.height == height => {
+                (expectation.check_header(&header))
+                    .map(|()| Response::Result(BlockResult { header, receipts }))
+            }
+            _ => Err(ApiError::Timeout),
+        };
     match query.purpose {
         Purpose::Result {
             height,
             expectation,
-        } => {
-            let answer = match query.answers.pop_first() {
-                None => Err(ApiError::NotRetained { height }),
-                Some((_, QueryAnswer::Result { header, receipts }))
-                    if header.version.height == height =>
-                {
-                    (expectation.check_header(&header))
-                        .map(|()| Response::Result(BlockResult { header, receipts }))
-                }
-                Some(_) => Err(ApiError::Timeout),
-            };
-            (Some(answer), false)
-        }
-        Purpose::Records {
-            is_latest: true, ..
-        } if is_pruned => (Some(Err(ApiError::Timeout)), false),
-        Purpose::Records { header, .. } if is_pruned => {
-            let height = header.version.height;
-            (Some(Err(ApiError::NotRetained { height })), false)
-        }
+        } => (Some(convert_result(height, expectation)), false),
+        Purpose::Header { height } => (Some(convert_result(height, Expectation::Any)), false),
         Purpose::Records {
             header,
             keys,
@@ -266,3 +342,6 @@ fn finish_query(
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

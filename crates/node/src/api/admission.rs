@@ -7,7 +7,10 @@ use std::{sync::Arc, time::Duration};
 use kiroa_api::encode_status;
 use kiroa_protocol::{Machine, Metrics, api::ApiError};
 use kiroa_types::limits::MAX_QUERY_KEYS;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
+};
 use tonic::Status;
 
 use super::{Service, report_stop};
@@ -50,7 +53,7 @@ pub(super) struct ResponsePermit {
 /// One client's limits.
 #[derive(Clone)]
 pub(super) struct QueryLimits {
-    /// Bound on a query's wait for its turn, and on one wait for a commit.
+    /// Bound on a query's whole duration if it waits for its turn, and on one wait for a commit.
     pub(super) timeout: Duration,
     /// Shared by the clients of a role.
     running_keys: Arc<Semaphore>,
@@ -119,13 +122,21 @@ impl<M: Machine> Service<M> {
         request: M::Request,
         key_count: usize,
     ) -> Result<M::Response, Status> {
-        let running_keys = self.limits.running_keys.clone();
-        let turn = running_keys.acquire_many_owned(weigh_query(key_count) as u32);
-        let permit = (tokio::time::timeout(self.limits.timeout, turn).await)
+        let run_request = async |permit| {
+            let response = self.call_driver(|driver| driver.send_request(request, Some(permit)));
+            response.await?.await.map_err(report_stop)
+        };
+        let (running_keys, count) = (&self.limits.running_keys, weigh_query(key_count) as u32);
+        // Without a wait, the machine's own deadline applies, whose error names the cause.
+        if let Ok(permit) = running_keys.clone().try_acquire_many_owned(count) {
+            return run_request(permit).await;
+        }
+        let deadline = Instant::now() + self.limits.timeout;
+        let permit = (timeout_at(deadline, running_keys.clone().acquire_many_owned(count)).await)
             .map_err(|_| report_busy(MAX_RUNNING_KEYS, "query keys"))?
             .map_err(report_stop)?;
-        let response = self.call_driver(|driver| driver.send_request(request, Some(permit)));
-        response.await?.await.map_err(report_stop)
+        (timeout_at(deadline, run_request(permit)).await)
+            .map_err(|_| encode_status(ApiError::Timeout))?
     }
 
     /// Runs `inspect`, which returns at once, after the role's earlier inspections. It is never

@@ -205,7 +205,12 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         request: Request<proto::GetResultRequest>,
     ) -> Result<Response<proto::BlockResult>, Status> {
         let answer = match request.get_ref().is_waiting {
-            true => self.poll_result(request.get_ref().height).await?,
+            // The wait for the commit and the query that follows it share one timeout.
+            true => {
+                let poll = self.poll_result(request.get_ref().height);
+                let answer = tokio::time::timeout(self.limits.timeout, poll).await;
+                answer.unwrap_or(Ok(Err(ApiError::Timeout)))?
+            }
             false => self.run_query(convert_request(request)?).await?,
         };
         convert_answer(answer).map(Response::new)

@@ -7,6 +7,7 @@ use kiroa_api::proto;
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_config::{ClientRole, HTTP2_ALPN, Identity, Tuning, get_server_name};
 use kiroa_node::NodeOptions;
+use kiroa_protocol::api::ApiError;
 use kiroa_types::limits::MAX_QUERY_KEYS;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::{net::TcpStream, time::timeout};
@@ -172,4 +173,39 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
     wait_until("every waiting query is answered", are_all_answered).await;
     let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(1, &[])]).await;
     assert_eq!(heights, [1], "{error:?}");
+}
+
+/// A second timeout, which began with the query's turn, would end in `partition_unavailable`.
+#[tokio::test]
+async fn wait_for_a_turn_counts_against_the_timeout_of_a_query() {
+    let options = NodeOptions {
+        is_fault_control_enabled: true,
+        ..NodeOptions::default()
+    };
+    let mut tuning = Tuning::default();
+    (tuning.apply_assignment("coordinator.request_timeout=2s")).unwrap();
+    let cluster = TestCluster::start_with(options, 1, tuning).await;
+    let nodes: Vec<_> = cluster.cluster.config.nodes.keys().copied().collect();
+    cluster.block_peers(STATE, &[], &nodes).await.unwrap();
+    let send_query = async |delay| {
+        tokio::time::sleep(delay).await;
+        let request = proto::GetRecordsRequest {
+            keys: vec![vec![0; 32].into(); MAX_QUERY_KEYS],
+            height: None,
+        };
+        let mut coordinator = connect_coordinator(&cluster.query);
+        coordinator
+            .get_records(request)
+            .await
+            .unwrap_err()
+            .message()
+            .to_owned()
+    };
+    // On a slow host, the third query can find no queue. The scenario is then repeated.
+    wait_until("only the queued query gets `timeout`", async || {
+        let queries = [0, 0, 1].map(|delay| send_query(Duration::from_secs(delay)));
+        let messages = futures::future::join_all(queries).await;
+        messages[0].contains("no quorum") && messages[2] == ApiError::Timeout.to_string()
+    })
+    .await;
 }

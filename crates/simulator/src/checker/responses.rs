@@ -1,7 +1,12 @@
 //! Checks of the coordinators' responses.
 
-use kiroa_protocol::api::{ApiError, BlockResult, Record, Request, Response};
-use kiroa_types::{Hash, Header, Key, Value, limits::MAX_QUERY_KEYS};
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiroa_protocol::{
+    Message, Query, ReadRefusal,
+    api::{ApiError, BlockResult, Record, Request, Response},
+};
+use kiroa_types::{Hash, Header, Key, NodeId, Value, limits::MAX_QUERY_KEYS};
 
 use super::Checker;
 use crate::report::{CheckResult, require, violation};
@@ -15,6 +20,37 @@ pub(crate) struct ReceivedRequest {
     /// The lowest committed height that the answer may assume. It is 0 for a deposed coordinator,
     /// whose queries may be stale.
     min_height: u64,
+}
+
+/// Which replicas have told a coordinator that they lack a height.
+#[derive(Default)]
+pub(crate) struct QueryRefusals {
+    /// The height of each query, by the incarnation and the sequence of its identifier.
+    query_heights: BTreeMap<(u64, u64), u64>,
+    refusals: BTreeSet<(u64, NodeId)>,
+}
+
+impl QueryRefusals {
+    pub(crate) fn record_message(&mut self, from: NodeId, message: &Message) {
+        match message {
+            Message::Query { id, query } => {
+                let height = match query {
+                    Query::Records { version, .. } => version.height,
+                    Query::Result { height } => *height,
+                };
+                self.query_heights
+                    .insert((id.incarnation, id.sequence), height);
+            }
+            Message::QueryReply {
+                id,
+                answer: Err(ReadRefusal::VersionUnavailable),
+            } => {
+                let height = self.query_heights.get(&(id.incarnation, id.sequence));
+                self.refusals.extend(height.map(|&height| (height, from)));
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Checker {
@@ -216,13 +252,8 @@ impl Checker {
             ApiError::NotRetained { height } => (
                 "error.not_retained",
                 *height < self.oracle.base().version.height
-                    || matches!(
-                        request,
-                        Request::GetRecords {
-                            height: Some(_),
-                            ..
-                        }
-                    ),
+                    || (matches!(request, Request::GetRecords { height: Some(it), .. } if it == height)
+                        && (self.is_beyond_tolerance || self.is_refused_by_partition(*height))),
             ),
             ApiError::InvalidRequest(_) => (
                 "error.invalid_request",
@@ -240,6 +271,14 @@ impl Checker {
         );
         self.coverage.count_event(counter);
         Ok(())
+    }
+
+    /// Returns whether every replica of one partition has said that it lacks `height`.
+    fn is_refused_by_partition(&self, height: u64) -> bool {
+        (0..self.topology.partitioning.partition_count()).any(|partition| {
+            (self.iter_partition(partition))
+                .all(|(&node, _)| self.query_refusals.refusals.contains(&(height, node)))
+        })
     }
 
     fn is_conflict(&self, existing: &Hash, submitted: &Hash) -> bool {

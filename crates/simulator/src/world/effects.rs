@@ -109,6 +109,7 @@ impl World<'_> {
         if let Some(message) = &frame.message {
             if let Some(destination) = destination {
                 let to = self.nodes[destination].id;
+                self.checker.query_refusals.record_message(from, message);
                 match self.is_former(sender) {
                     true => (self.checker).check_former_message(sender, (from, to), message)?,
                     false => self.checker.check_message(from, to, message)?,

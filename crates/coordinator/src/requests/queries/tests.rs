@@ -1,0 +1,143 @@
+use std::time::Duration;
+
+use kiroa_protocol::{Build, Outbox, api::Request};
+use kiroa_types::StateVersion;
+
+use super::*;
+use crate::{
+    CoordinatorOptions,
+    commits::Commits,
+    health::Health,
+    heartbeats::Heartbeats,
+    pipeline::Pipeline,
+    replicas::Replicas,
+    requests::{Condition, Requests},
+    test_support::{EPOCH, create_genesis, create_status, create_topology},
+};
+
+fn create_header(height: u64) -> Header {
+    let lineage = Default::default();
+    Header {
+        version: StateVersion { height, lineage },
+        ..create_genesis()
+    }
+}
+
+/// Calls `test` with a coordinator that has only the header of height 1,000. Replica `i` of each
+/// partition is at `watermarks[i]`, or has never answered.
+fn run_with_context(watermarks: [Option<u64>; 3], test: impl FnOnce(&mut RequestContext<'_>)) {
+    let mut replicas = Replicas::new(create_topology());
+    for (index, node) in create_topology().list_state_nodes().enumerate() {
+        if let Some(height) = watermarks[index % 3] {
+            let mut status = create_status(None);
+            status.headers = vec![create_header(height)];
+            replicas.record_status(node, status, 1);
+        }
+    }
+    test(&mut RequestContext {
+        now: Timestamp::ZERO,
+        request_timeout: Duration::from_secs(5),
+        halt_height: u64::MAX,
+        epoch: EPOCH,
+        is_active: true,
+        problem: None,
+        replicas: &replicas,
+        health: &Health::new(Build::default(), 1),
+        commits: &mut Commits::new(create_header(1000)),
+        pipeline: &mut Pipeline::new(CoordinatorOptions::default(), 1),
+        heartbeats: &mut Heartbeats::new(1),
+        outbox: &mut Outbox::default(),
+    })
+}
+
+/// Delivers `reply` to the query `sequence`, and returns the query's answer if it has one now.
+fn deliver_reply(
+    (queries, sequence): (&mut Queries, u64),
+    (partition, replica): (u16, u16),
+    reply: Result<QueryAnswer, ReadRefusal>,
+    context: &mut RequestContext<'_>,
+) -> Option<Answer> {
+    queries.handle_reply(
+        (NodeId::State { partition, replica }, sequence),
+        reply,
+        context,
+    );
+    Some(queries.take_answer(sequence, context)?.0)
+}
+
+/// Returns the error of a query at height 7 after the `refusing` replicas have said that they lack it.
+fn refuse_records(watermarks: [Option<u64>; 3], refusing: &[(u16, u16)]) -> Option<ApiError> {
+    let mut answer = None;
+    run_with_context(watermarks, |context| {
+        let queries = &mut Queries::default();
+        let sequence = queries.query_records(Vec::new(), create_header(7), false, context);
+        answer = refusing.iter().find_map(|&replica| {
+            let refusal = Err(ReadRefusal::VersionUnavailable);
+            deliver_reply((queries, sequence), replica, refusal, context)
+        });
+    });
+    answer?.err()
+}
+
+#[test]
+fn version_is_not_retained_only_if_every_replica_of_one_partition_says_so() {
+    let all_running = [Some(1000); 3];
+    let two_of_each = [(0, 0), (0, 1), (1, 1), (1, 2)].repeat(3);
+    assert_eq!(refuse_records(all_running, &two_of_each), None);
+    let error = refuse_records(all_running, &[(1, 0), (1, 1), (1, 2)]);
+    assert_eq!(error, Some(ApiError::NotRetained { height: 7 }));
+    let error = refuse_records([Some(1000), Some(1000), None], &two_of_each);
+    assert!(error.unwrap().is_retryable());
+}
+
+#[test]
+fn records_below_the_recent_headers_are_queried_at_the_header_that_a_replica_returns() {
+    run_with_context([Some(1000); 3], |context| {
+        let (mut requests, header) = (Requests::new(0), create_header(7));
+        let (keys, height) = (Vec::new(), Some(7));
+        requests.handle_request(1, Request::GetRecords { keys, height }, context);
+        let Condition::HeaderQuery(sequence, _) = requests.waiters[0].condition else {
+            panic!("the request does not ask for the header");
+        };
+        let (partition, replica, receipts) = (RECEIPT_PARTITION, 0, None);
+        let from = (NodeId::State { partition, replica }, sequence);
+        let reply = Ok(QueryAnswer::Result { header, receipts });
+        requests.queries.handle_reply(from, reply, context);
+        requests.resolve_waiters(context);
+        let pending = requests.queries.pending.values();
+        let questions = Vec::from_iter(pending.flat_map(|query| query.questions.values().cloned()));
+        let (version, keys) = (header.version, KeyList::from_keys(&[]));
+        assert_eq!(questions, vec![Query::Records { version, keys }; 2]);
+    });
+}
+
+#[test]
+fn result_without_receipts_waits_only_for_a_replica_that_may_have_them() {
+    // The third replica's watermark, its refusal, and whether the result still waits for it.
+    for (watermark, refusal, is_awaited) in [
+        (6, None, false),
+        (7, None, true),
+        (7, Some(ReadRefusal::Overloaded), true),
+        (7, Some(ReadRefusal::NotCaughtUp), false),
+        (7, Some(ReadRefusal::VersionUnavailable), false),
+    ] {
+        run_with_context([Some(1000), Some(1000), Some(watermark)], |context| {
+            let (queries, header, receipts) = (&mut Queries::default(), create_header(7), None);
+            let sequence = queries.query_result(7, Expectation::Any, context);
+            let answer = Ok(QueryAnswer::Result { header, receipts });
+            let replies = [answer.clone(), answer].into_iter().chain(refusal.map(Err));
+            let result = (0..).zip(replies).find_map(|(replica, reply)| {
+                deliver_reply(
+                    (queries, sequence),
+                    (RECEIPT_PARTITION, replica),
+                    reply,
+                    context,
+                )
+            });
+            assert_eq!(result.is_none(), is_awaited, "{watermark}, {refusal:?}");
+            context.now += context.request_timeout / 2;
+            let result = result.or_else(|| Some(queries.take_answer(sequence, context)?.0));
+            assert!(matches!(result, Some(Ok(Response::Result(it))) if it.header == header));
+        });
+    }
+}
