@@ -64,6 +64,17 @@ fn shard_of_two_with_a_low_rate_loses_its_work() {
     assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
 }
 
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "cadence")]
+fn shard_of_two_with_a_low_rate_delays_no_burst() {
+    let kind = FaultKind::LimitRate(500_000);
+    let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, NodeId::Shard(0), kind);
+    let mut scenario = build_faulty_scenario(build_topology(1, 2, 2, 1), vec![fault]);
+    (scenario.client.burst_length, scenario.client.interval) = (3, millis(800));
+    assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+}
+
 #[test]
 fn slow_majority_of_the_shards_loses_its_work() {
     let faults = (0..7).map(|id| affect_links(NodeId::Shard(id), NodeSet::All, DELAY));

@@ -1,0 +1,34 @@
+"""Marks every test as expected to fail, and gives each worker its own cores and ports."""
+
+import os
+from contextlib import ExitStack
+
+import pytest
+
+CORES_PER_WORKER = 4
+PORTS_PER_WORKER = 2000
+MAX_WORKER_COUNT = 8
+
+
+def pytest_xdist_auto_num_workers():
+    return min(max(len(os.sched_getaffinity(0)) // CORES_PER_WORKER, 1), MAX_WORKER_COUNT)
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        # Many of the issues depend on a race, so a test can pass.
+        item.add_marker(pytest.mark.xfail(reason="see Known issues in README.md", strict=False))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_worker():
+    index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[index * CORES_PER_WORKER :][:CORES_PER_WORKER])
+    os.environ["KIROA_BASE_PORT"] = str(10_000 + index * PORTS_PER_WORKER)
+
+
+@pytest.fixture
+def resources():
+    with ExitStack() as stack:
+        yield stack

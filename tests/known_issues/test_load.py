@@ -1,0 +1,77 @@
+"""The issues of timing and overload. They need a release build."""
+
+import json
+import os
+import re
+import subprocess
+
+import pytest
+from support import PROGRAM, REPOSITORY
+
+from processes import limit_cores, run_process_group
+
+SLOT_MS = 300
+RUN_TIMEOUT_SECONDS = 150
+
+
+def run_measurement(command: str, core_count: int = 4, timeout=RUN_TIMEOUT_SECONDS) -> dict:
+    """Returns the JSON report of a `kiroa` command, which must succeed in time."""
+    command_line = [*limit_cores(core_count), PROGRAM, *command.split(), "--json"]
+    status, output = run_process_group(command_line, timeout)
+    assert status == 0, output[-2000:]
+    return json.loads(output)
+
+
+@pytest.mark.parametrize(("transaction_count", "block_count"), [(20_000, 100), (370_000, 6)])
+def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_count):
+    workload = f"--transactions {transaction_count} --blocks {block_count}"
+    counters = run_measurement(f"bench --shards 64 --coordinators 2 {workload}", 2)["counters"]
+    assert (counters["elections"], counters["attempt_retries"]) == (0, 0)
+
+
+def test_replica_rejoins_beside_busy_programs():
+    layout = "--shards 3 --partitions 2 --accounts 1000 --transactions 30 --interval 100ms"
+    # Niceness applies only within one session, so one shell starts the loops and the cluster.
+    script = "for _ in 1 2; do (while :; do :; done) & done; "
+    script += f'"$KIROA" chaos {layout} --faults replica-wipe,replica-old-disk'
+    status, output = run_process_group([*limit_cores(2), "sh", "-c", script], RUN_TIMEOUT_SECONDS)
+    assert status == 0, output[-2000:]
+
+
+def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot():
+    layout = "--shards 4 --partitions 1 --replicas 3 --coordinators 2 --accounts 100000"
+    peak_rate = run_measurement(f"bench {layout} --blocks 100")["transactions_per_second"]
+    interval_us = round(20_000e6 / (0.8 * peak_rate))
+    faults = "--faults shard-kill,shard-pause,replica-pause --count 3"
+    report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
+    assert report["latency_ms"]["max"] <= SLOT_MS
+
+
+def test_two_billion_keys_cause_no_late_block_and_no_election():
+    if os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 256 << 30:
+        pytest.skip("2 billion keys need 256 GiB of memory")
+    workload = "--accounts 2000000000 --interval 300ms --no-verify"
+    report = run_measurement(f"bench --partitions 16 --coordinators 2 {workload}", timeout=1100)
+    assert (report["blocks_over_300_ms"], report["counters"]["elections"]) == (0, 0)
+
+
+def test_queries_beyond_capacity_do_not_delay_blocks():
+    command = [REPOSITORY / "benchmarks/query-overload.sh", 0, 1600]
+    base_port = os.environ["KIROA_BASE_PORT"]
+    _, output = run_process_group(command, 300, BLOCKS="60", BASE_PORT=base_port)
+    idle, loaded = (json.loads(line)["p99_ms"] for line in output.splitlines())
+    assert loaded <= 1.1 * idle
+
+
+def measure_root_ms(flags: str) -> float:
+    program = PROGRAM.parent / "examples/store_benchmark"
+    layout = "--partitions 1 --keys 2500000 --creations 100 --blocks 20 --unhashed 0 --proofs 1"
+    output = subprocess.check_output([program, *layout.split(), *flags.split()], text=True)
+    return float(re.search(r"^3 root.*", output, re.MULTILINE).group().split()[-5])
+
+
+def test_keys_with_a_common_prefix_do_not_slow_blocks():
+    ground_keys = "--prefix-bits 60 --ground-keys 20000 --ground-updates 20000"
+    assert measure_root_ms(f"--updates 9900 {ground_keys}") <= 2 * measure_root_ms(
+        "--updates 14900"
+    )

@@ -1,0 +1,94 @@
+"""The issues that show on a small cluster."""
+
+import re
+import resource
+import shutil
+import time
+
+import grpc
+import kiroa
+import pytest
+from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
+from support import PROGRAM, REPOSITORY, Cluster, Vector, run_command, start_process
+
+REPLICATED = "--shards 1 --partitions 1 --replicas 3"
+RECOVERY_SECONDS = 15
+
+
+@pytest.fixture
+def vector():
+    return Vector("tiny")
+
+
+@pytest.fixture
+def create_cluster(tmp_path, vector, resources):
+    return lambda flags: Cluster(tmp_path / "cluster", vector.genesis_path, flags, resources)
+
+
+def test_crash_of_a_second_replica_needs_no_operator(create_cluster, vector):
+    cluster = create_cluster(REPLICATED)
+    cluster.start_all_nodes()
+    client = cluster.open_client(RECOVERY_SECONDS)
+    cluster.kill_node("state-0-0")
+    client.submit_block(vector.blocks[0])
+    cluster.kill_node("state-0-1")
+    cluster.start_node("state-0-1")
+    client.submit_block(vector.blocks[1])
+
+
+def test_stale_survivor_can_be_exported_beside_newer_checkpoints(create_cluster, vector, tmp_path):
+    tuning = "--set storage.min_checkpoint_log_bytes=1024 --set storage.checkpoint_log_percent=0"
+    cluster = create_cluster(f"--shards 1 --partitions 2 --replicas 3 {tuning}")
+    cluster.start_all_nodes()
+    client = cluster.open_client()
+    client.submit_block(vector.blocks[0])
+    cluster.pause_node("state-0-0")
+    for block in vector.blocks[1:]:
+        client.submit_block(block)
+        time.sleep(0.2)
+    for node in cluster.nodes:
+        cluster.kill_node(node)
+    for node in ("state-0-0", "state-1-0", "state-1-1", "state-1-2"):
+        command = [PROGRAM, "node", "--dir", cluster.directory, "--name", node, "--trust-disk"]
+        start_process(command, tmp_path / f"{node}.log", cluster.resources)
+    paths = ["--dir", cluster.directory, "--file", tmp_path / "state.snapshot"]
+    run_command("snapshot", "export", *paths, "--accept-data-loss", "--timeout", "15s")
+
+
+def test_idle_replica_that_cannot_write_stops(create_cluster):
+    cluster = create_cluster(REPLICATED)
+    cluster.start_all_nodes()
+    process = cluster.processes["state-0-0"]
+    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    process.wait(RECOVERY_SECONDS)
+
+
+def test_interleaved_block_does_not_follow_a_refused_one(create_cluster, vector):
+    cluster = create_cluster("--shards 1 --partitions 1")
+    cluster.start_all_nodes()
+    client = cluster.open_client()
+    client.submit_block(kiroa.Block(1, bytes(32), []))
+
+    def submit_on_new_stream(block):
+        content = kiroa_pb2.Block(encoded=block.encode())
+        request = kiroa_pb2.SubmitRequest(block=content, is_interleaved=True)
+        with client.open_channel("coordinator-0") as channel:
+            return list(kiroa_pb2_grpc.CoordinatorStub(channel).SubmitBlocks(iter([request])))
+
+    for block in vector.blocks[:2]:
+        with pytest.raises(grpc.RpcError):
+            submit_on_new_stream(block)
+
+
+def test_every_height_that_the_first_release_logged_can_be_exported(create_cluster, tmp_path):
+    cluster = create_cluster("--shards 1 --partitions 2")
+    stored = REPOSITORY / "testdata/releases/adf248b/used"
+    config = cluster.directory / "cluster.toml"
+    cluster_id = f'cluster_id = "{(stored / "cluster_id").read_text().strip()}"'
+    config.write_text(re.sub(r'cluster_id = ".*"', cluster_id, config.read_text()))
+    shutil.rmtree(cluster.directory / "data")
+    shutil.copytree(stored, cluster.directory / "data")
+    cluster.start_all_nodes()
+    for height in range(1, 5):
+        paths = ["--dir", cluster.directory, "--file", tmp_path / f"{height}.snapshot"]
+        run_command("snapshot", "export", *paths, "--height", height)

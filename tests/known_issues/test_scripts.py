@@ -1,0 +1,33 @@
+"""The issues that a script in `scripts/` shows.
+
+A script exits with 1 if its issue shows, 0 if it does not, and 2 if its set-up failed. With
+`--control` it leaves out the trigger.
+"""
+
+import sys
+from pathlib import Path
+
+import pytest
+from support import REPOSITORY
+
+from processes import run_process_group
+
+SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
+SETUP_ERROR_STATUS = 2
+COMMANDS = [
+    "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
+    "libraries/block_with_large_output_never_commits.py",
+    "libraries/feed_never_passes_large_block.py",
+    "libraries/replica_never_catches_up_past_large_block.py",
+]
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_script_shows_no_issue(command):
+    path, *arguments = command.split()
+    command_line = [sys.executable, SCRIPT_DIRECTORY / path, *arguments]
+    target_directory = str(REPOSITORY / "target/known-issues")
+    status, output = run_process_group(command_line, 900, CARGO_TARGET_DIR=target_directory)
+    if status == SETUP_ERROR_STATUS:
+        pytest.skip(f"the set-up failed: {output.strip()[-300:]}")
+    assert status == 0, output
