@@ -233,14 +233,15 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         request: Request<proto::SpeculateRequest>,
     ) -> Result<Response<proto::BlockResult>, Status> {
         let (service, mut reader) = (self.clone(), MessageReader::from_request(request)?);
-        let receive = async move { service.receive_block(&mut reader).await };
+        let receive = async move { (service.receive_block(&mut reader).await, reader) };
         let received = self.driver.resources.upload_runtime.spawn(receive).await;
+        // The reader holds the block's share of the budget while the block waits for the machine.
+        let (received, _reader) = received.map_err(report_stop)?;
         let Received::<proto::SpeculateRequest> {
             message,
             block,
             byte_count,
-        } = (received.map_err(report_stop)??)
-            .ok_or_else(|| Status::internal("the request has no message"))?;
+        } = received?.ok_or_else(|| Status::internal("the request has no message"))?;
         let parent_lineage = message
             .parent_lineage
             .map(|bytes| parse_hash("parent_lineage", &bytes));
