@@ -249,7 +249,13 @@ impl Queries {
                         && (query.sent_at.get(&node))
                             .is_none_or(|&sent_at| !backlogs.is_in_transit(now, node, sent_at))
                 };
-                let usable = (replicas.iter())
+                let has_height = |replica: &&Replica| match *question {
+                    Query::Result { height } => {
+                        (replica.status()).is_some_and(|it| get_durable_height(it) >= height)
+                    }
+                    Query::Records { .. } => true,
+                };
+                let usable = (replicas.iter().filter(has_height))
                     .filter(|it| it.is_usable(now, epoch) && is_candidate(it.node()));
                 let round = query.backoff.step() as usize % replicas.len().max(1);
                 if let Some(replica) = usable.cycle().nth(round) {

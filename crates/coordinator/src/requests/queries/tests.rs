@@ -141,3 +141,18 @@ fn result_without_receipts_waits_only_for_a_replica_that_may_have_them() {
         });
     }
 }
+
+#[test]
+fn replica_below_the_height_is_not_asked_for_its_result() {
+    run_with_context([Some(6), Some(7), Some(7)], |context| {
+        let mut queries = Queries::default();
+        let sequence = queries.query_result(7, Expectation::Any, context);
+        for _ in 0..3 {
+            queries.send_due_questions(context);
+            context.now = queries.poll_timeout().unwrap();
+        }
+        let partition = RECEIPT_PARTITION;
+        let expected = [1, 2].map(|replica| NodeId::State { partition, replica });
+        assert!(queries.pending[&sequence].sent_at.keys().eq(&expected));
+    });
+}
