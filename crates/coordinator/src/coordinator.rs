@@ -87,12 +87,14 @@ impl Coordinator {
         build: Build,
         options: CoordinatorOptions,
     ) -> Self {
+        let mut election = Election::new(id, incarnation);
+        election.set_members(0..topology.shard_count, 0..topology.coordinator_count);
         Self {
             options,
             now: Timestamp::ZERO,
             deadline: None,
             load: Load::default(),
-            election: Election::new(id, incarnation),
+            election,
             led_epoch: None,
             replicas: Replicas::new(topology),
             heartbeats: Heartbeats::new(incarnation),
@@ -220,6 +222,25 @@ impl Coordinator {
                 self.handle_replica_status(from, *status);
                 return Change::ReplicaStatus;
             }
+            (NodeId::Coordinator(_), Message::HeightRequest(id)) => {
+                let report = Message::HeightReport {
+                    id,
+                    epoch: self.election.epoch(),
+                    committed_height: self.get_committed_height(),
+                };
+                outbox.send_message(from, report)
+            }
+            (
+                _,
+                Message::HeightReport {
+                    id,
+                    epoch,
+                    committed_height,
+                },
+            ) if self.heartbeats.is_issued(id) => {
+                let (election, context) = &mut self.borrow_election();
+                election.observe_height(context, (from, id.sequence), epoch, committed_height)
+            }
             (_, Message::QueryReply { id, answer }) if self.heartbeats.is_issued(id) => {
                 let (requests, context) = &mut self.borrow_requests(None, outbox);
                 (requests.queries()).handle_reply((from, id.sequence), answer, context)
@@ -341,7 +362,11 @@ impl Machine for Coordinator {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(peer, is_reachable)
             }
-            Input::Membership { shards, .. } => {
+            Input::Membership {
+                shards,
+                coordinators,
+            } => {
+                (self.election).set_members(shards.iter().copied(), coordinators.into_iter());
                 (self.health).set_members(&shards, self.election.is_leading())
             }
             Input::Timeout => {}

@@ -14,8 +14,17 @@ pub(crate) fn find_partition_problem(
     active_epoch: Option<u64>,
     committed_height: u64,
 ) -> Option<ApiError> {
+    // A leader commits by the statuses of a majority, so one of every majority has its watermark,
+    // unless the operator has trusted old disks.
+    let has_watermark = |replica: &Replica| {
+        (replica.get_recent_status(now))
+            .is_some_and(|it| get_durable_height(it) >= committed_height)
+    };
     let is_available = |partition: &[Replica]| match active_epoch {
-        Some(epoch) => replicas.has_majority(partition, |replica| replica.is_usable(now, epoch)),
+        Some(epoch) => {
+            replicas.has_majority(partition, |replica| replica.is_usable(now, epoch))
+                && partition.iter().any(has_watermark)
+        }
         None => replicas.has_quorum(partition, |replica| {
             replica
                 .get_recent_status(now)
@@ -25,10 +34,11 @@ pub(crate) fn find_partition_problem(
     // A status from before the last commit may be behind only because it is old.
     let get_stale_height = |replica: &Replica| {
         let status = replica.get_recent_status(now).filter(|status| {
-            matches!(
-                status.voting_status,
-                VotingStatus::Empty | VotingStatus::Unverified
-            )
+            status.is_vote_assumed
+                || matches!(
+                    status.voting_status,
+                    VotingStatus::Empty | VotingStatus::Unverified
+                )
         })?;
         let height = get_durable_height(status);
         (!has_state(status) || (active_epoch.is_some() && height < committed_height))
@@ -44,8 +54,12 @@ pub(crate) fn find_partition_problem(
             },
             None => ApiError::PartitionUnavailable {
                 partition: index,
-                detail: Vec::from_iter(partition.iter().map(|it| describe_replica(now, it)))
-                    .join(", "),
+                detail: Vec::from_iter(
+                    partition
+                        .iter()
+                        .map(|it| describe_replica(now, it, committed_height)),
+                )
+                .join(", "),
             },
         }
     };
@@ -55,8 +69,15 @@ pub(crate) fn find_partition_problem(
         .min_by_key(ApiError::is_retryable)
 }
 
-fn describe_replica(now: Timestamp, replica: &Replica) -> String {
-    let state = match summarize_replica(now, replica).standing {
+fn describe_replica(now: Timestamp, replica: &Replica, committed_height: u64) -> String {
+    let ReplicaSummary {
+        node,
+        standing,
+        durable_height,
+        ..
+    } = summarize_replica(now, replica);
+    let is_assumed = replica.status().is_some_and(|it| it.is_vote_assumed);
+    let state = match standing {
         None => "does not answer",
         _ if replica.status().is_some_and(|it| it.is_log_stalled) => {
             "has a log write that does not finish"
@@ -64,9 +85,12 @@ fn describe_replica(now: Timestamp, replica: &Replica) -> String {
         Some(VotingStatus::Loading) => "is loading",
         Some(VotingStatus::Empty) => "has no state",
         Some(VotingStatus::Unverified) => "has restarted and is not verified",
+        Some(VotingStatus::Voting) if is_assumed && durable_height < committed_height => &format!(
+            "was trusted at height {durable_height} although height {committed_height} is committed"
+        ),
         Some(VotingStatus::Voting) => "is up",
     };
-    format!("{} {state}", replica.node())
+    format!("{node} {state}")
 }
 
 pub(crate) fn summarize_replica(now: Timestamp, replica: &Replica) -> ReplicaSummary {

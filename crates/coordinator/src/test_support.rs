@@ -52,6 +52,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         incarnation: 1,
         sequence: 1,
         voting_status: VotingStatus::Voting,
+        is_vote_assumed: false,
         promised_epoch: EPOCH,
         promise_incarnation: Some(0),
         generations: Default::default(),

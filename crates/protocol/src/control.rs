@@ -72,6 +72,17 @@ pub enum Message {
     Run(BlockRun),
     /// Coordinator to shard, from there to the replicas, and back the same way.
     PathProbe(crate::PathProbe),
+    /// Coordinator to shard or coordinator, in an election without a verified majority.
+    HeightRequest(HeartbeatId),
+    /// Answers a [`Message::HeightRequest`].
+    HeightReport {
+        /// The request's identifier.
+        id: HeartbeatId,
+        /// The highest epoch that the sender has seen.
+        epoch: u64,
+        /// The highest height that the sender knows to be committed.
+        committed_height: u64,
+    },
 }
 
 impl From<Envelope> for Message {
@@ -285,6 +296,8 @@ pub struct ReplicaStatus {
     pub sequence: u64,
     /// Whether the replica counts in a majority.
     pub voting_status: VotingStatus,
+    /// Whether the operator has trusted its disk, and it has not reached a leader's watermark since.
+    pub is_vote_assumed: bool,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,
     /// The coordinator incarnation that leads `promised_epoch`, or else the first that obtained the

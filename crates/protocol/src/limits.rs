@@ -84,6 +84,8 @@ impl Message {
             Self::Probe(_)
             | Self::Query { .. }
             | Self::QueryReply { .. }
+            | Self::HeightRequest(_)
+            | Self::HeightReport { .. }
             | Self::CatchUp(_)
             | Self::Shutdown(_)
             | Self::Run(_) => true,

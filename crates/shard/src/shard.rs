@@ -108,6 +108,15 @@ impl Shard {
             Message::PathProbe(probe) => {
                 (self.path_probes).handle_probe((from, probe), self.environment.topology, outbox)
             }
+            Message::HeightRequest(id) if matches!(from, NodeId::Coordinator(_)) => {
+                let live_attempts = self.fence.live_attempts();
+                let report = Message::HeightReport {
+                    id,
+                    epoch: live_attempts.epoch,
+                    committed_height: live_attempts.committed_height,
+                };
+                outbox.send_message(from, report);
+            }
             Message::Run(run) if matches!(from, NodeId::Coordinator(_)) => {
                 if let Some(completion) = self.intake.start_parsing(run, outbox) {
                     self.handle_completion(now, Completion::Run(completion), outbox);
@@ -432,6 +441,11 @@ impl Machine for Shard {
 
     fn collect_metrics(&self, metrics: &mut Metrics) {
         self.fence.collect_metrics(metrics);
+        metrics.add_gauge(
+            "announced_height",
+            "The committed height in the last heartbeat that the shard accepted.",
+            self.fence.live_attempts().committed_height,
+        );
         self.environment.counters.collect_metrics(metrics);
         self.intake.collect_metrics(metrics);
         let pending_count = (self.fence.iter_states())

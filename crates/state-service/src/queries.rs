@@ -42,7 +42,7 @@ pub enum ReplicaRequest {
 }
 
 /// What a replica can tell an operator about its disk. Heights and epochs are 0 without state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskEvidence {
     /// Random for each start of the replica.
     pub incarnation: u64,
@@ -50,6 +50,10 @@ pub struct DiskEvidence {
     pub voting_status: kiroa_protocol::VotingStatus,
     /// Whether its state is that of the disk with which it started, and not a peer's copy.
     pub has_initial_disk: bool,
+    /// Indexes of the peers that have not erased a shutdown token of that disk.
+    pub token_holders: Vec<u16>,
+    /// The lowest valid generation of each replica of the partition, by index.
+    pub min_generations: Vec<u32>,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,
     /// The epoch with which the log is aligned.

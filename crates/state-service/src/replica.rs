@@ -208,6 +208,8 @@ impl Replica {
             incarnation: self.incarnation,
             voting_status: self.get_voting_status(),
             has_initial_disk: self.restart.has_initial_disk(),
+            token_holders: self.restart.list_unerased_holders(),
+            min_generations: self.generations.minimums.clone(),
             promised_epoch: self.epochs.durable_promise(),
             log_epoch: state.map_or(0, |state| state.log().durable_epoch()),
             committed_height: state.map_or(0, |state| state.chain().get_watermark().height),
@@ -441,6 +443,9 @@ impl Replica {
             (self.intake.attempts(), self.intake.estimate_pending_bytes());
         let missing = state.advance(deadlines, &mut self.epochs, attempts, pending_bytes)?;
         let promise = self.epochs.promise();
+        if let Some(leader) = self.epochs.leader() {
+            (self.restart).record_heights(state.chain().durable_height(), leader.committed.height);
+        }
         if self.restart.is_disk_current() {
             state.resume_voting();
         } else if self.restart.are_tokens_erased(promise) {

@@ -42,6 +42,7 @@ impl StatusSources<'_> {
             incarnation: self.incarnation,
             sequence: 0,
             voting_status: self.slot.get_voting_status(),
+            is_vote_assumed: self.restart.is_vote_assumed(),
             promised_epoch: self.epochs.durable_promise(),
             promise_incarnation: (self.promisees).get_incarnation(self.epochs.durable_promise()),
             generations: self.generations.clone(),

@@ -60,6 +60,8 @@ pub(crate) struct Restart {
     min_holder_count: usize,
     origin: Origin,
     is_trusted: bool,
+    /// Whether this incarnation has durably held the watermark of a leader.
+    has_reached_leader: bool,
     held: HeldTokens,
     redemption: Redemption,
     /// The promise on the disk with which the node started.
@@ -86,6 +88,7 @@ impl Restart {
             min_holder_count: topology.majority() - 1,
             origin: Origin::NotLoaded,
             is_trusted,
+            has_reached_leader: false,
             held: HeldTokens::new(incarnation),
             redemption: Redemption::default(),
             loaded_epoch: 0,
@@ -107,6 +110,22 @@ impl Restart {
 
     pub(crate) fn is_trusted(&self) -> bool {
         self.is_trusted
+    }
+
+    /// Returns [`kiroa_protocol::ReplicaStatus::is_vote_assumed`].
+    pub(crate) fn is_vote_assumed(&self) -> bool {
+        self.is_trusted && !self.has_reached_leader
+    }
+
+    pub(crate) fn record_heights(&mut self, durable_height: u64, leader_height: u64) {
+        self.has_reached_leader |= durable_height >= leader_height;
+    }
+
+    /// Returns the peers that may still hold a token of the disk with which the node started.
+    pub(crate) fn list_unerased_holders(&self) -> Vec<u16> {
+        let mut holders = self.redemption.list_holders();
+        holders.retain(|&holder| !self.redemption.are_erased(&[holder]));
+        holders
     }
 
     /// Returns whether the state in memory is that of the disk with which the node started.

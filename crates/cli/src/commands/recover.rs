@@ -1,5 +1,7 @@
 //! `kiroa recover`.
 
+mod silent_peers;
+
 use std::{
     io::{self, BufRead, Write},
     path::PathBuf,
@@ -26,6 +28,9 @@ pub(crate) struct Arguments {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
+    /// Trust the disks even if committed blocks are missing from them, or a silent peer may still run
+    #[arg(long)]
+    accept_data_loss: bool,
 }
 
 /// A replica that does not answer has the default evidence.
@@ -127,6 +132,26 @@ fn ask_for_confirmation(names: &str) -> Result<()> {
     Ok(())
 }
 
+/// Returns the highest height that a coordinator or shard knows to be committed, with that node.
+async fn find_known_height(client: &Client) -> Option<(u64, NodeId)> {
+    let get_height = async |node| {
+        let height = match node {
+            NodeId::Coordinator(index) => {
+                let status = client.get_coordinator_status(index).await.ok()?;
+                status.committed.version.height
+            }
+            NodeId::Shard(_) => {
+                let diagnostics = client.get_diagnostics(node, None).await.ok()?;
+                diagnostics.sum_values("announced_height")
+            }
+            NodeId::State { .. } => return None,
+        };
+        Some((height, node))
+    };
+    let heights = join_all(client.get_config().list_nodes().into_iter().map(get_height)).await;
+    heights.into_iter().flatten().max()
+}
+
 #[tokio::main]
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let client = Client::open(&arguments.directory, ClientOptions::default())?;
@@ -139,19 +164,29 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("--exclude names {node}, which is not a state node of this cluster");
     }
-    let get_evidence = async |node| {
-        let evidence = client.get_disk_evidence(node).await;
-        (
-            node,
-            evidence
-                .inspect_err(|error| tracing::warn!(%error, "no evidence"))
-                .unwrap_or_default(),
-        )
-    };
-    let (replicas, status) = tokio::join!(
-        join_all(nodes.into_iter().map(get_evidence)),
-        client.get_status()
+    let (answers, known_height) = tokio::join!(
+        join_all(nodes.iter().map(|&node| client.get_disk_evidence(node))),
+        find_known_height(&client)
     );
+    let is_any_answered = answers.iter().any(Result::is_ok);
+    let mut replicas = Vec::<Replica>::new();
+    for (node, answer) in nodes.into_iter().zip(answers) {
+        let evidence = match answer {
+            Ok(evidence) => evidence,
+            Err(error) if error.is_permission_denied() => {
+                return Err(error).context("recover needs valid admin credentials");
+            }
+            Err(error) if !is_any_answered => {
+                return Err(error)
+                    .context("no replica answers; start them, and check the credentials");
+            }
+            Err(error) => {
+                tracing::warn!(%error, "no evidence");
+                DiskEvidence::default()
+            }
+        };
+        replicas.push((node, evidence));
+    }
     write_evidence(&mut output, &replicas)?;
     if let Some((node, _)) = replicas
         .iter()
@@ -159,13 +194,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("{node} is still loading its disk; run this command again when it has finished");
     }
-    let known_heights = replicas
-        .iter()
-        .map(|(_, evidence)| evidence.committed_height);
-    let committed_height = known_heights.fold(
-        status.map_or(0, |(_, status)| status.committed.version.height),
-        u64::max,
-    );
+    let (committed_height, witness) = (replicas.iter())
+        .map(|(node, evidence)| (evidence.committed_height, *node))
+        .chain(known_height)
+        .max()
+        .context("the cluster has no replica")?;
     let (majority, partitions) = (
         topology.majority(),
         replicas.chunks(topology.replica_count.into()),
@@ -193,7 +226,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         output,
         "\nheight {committed_height} is known to be committed"
     )?;
-    let mut trusted = Vec::<Replica>::new();
+    let (mut trusted, mut objections) = (Vec::<&Replica>::new(), Vec::new());
     for (index, partition) in partitions.enumerate() {
         let survivors: Vec<_> = partition.iter().filter(is_survivor).collect();
         if !has_quorum(partition, majority) {
@@ -203,12 +236,28 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
                 "{risk}; start its replicas, or restore a backup"
             );
             writeln!(output, "{risk}")?;
+            if (survivors.iter()).all(|(_, evidence)| evidence.durable_height < committed_height) {
+                objections.push(format!(
+                    "{witness} knows that height {committed_height} is committed, but no trusted disk of partition {index} has it"
+                ));
+            }
         } else if !needs_export {
             continue;
         }
         let is_needed =
             |replica: &&Replica| needs_export || replica.1.standing() == Standing::Unverified;
-        trusted.extend(partition.iter().filter(is_trustable).filter(is_needed));
+        for replica in partition.iter().filter(is_trustable).filter(is_needed) {
+            objections.extend(silent_peers::list_objections(&client, replica, partition).await);
+            trusted.push(replica);
+        }
+    }
+    ensure!(
+        objections.is_empty() || arguments.accept_data_loss,
+        "nothing was changed: {}; start the missing replicas with their disks, or pass --accept-data-loss",
+        objections.join("; ")
+    );
+    for objection in objections {
+        writeln!(output, "warning: {objection}")?;
     }
     let names = trusted
         .iter()
@@ -218,7 +267,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if !arguments.yes {
         ask_for_confirmation(&names)?;
     }
-    for (node, evidence) in trusted {
+    for &(node, ref evidence) in trusted {
         let result = client.trust_disk(node, evidence.incarnation).await;
         result
             .with_context(|| format!("cannot trust the disk of {node}; run this command again"))?;

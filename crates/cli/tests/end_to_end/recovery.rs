@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md`.
 
 mod full_disk;
+mod old_disks;
 mod quorum;
 mod releases;
 mod replicated;

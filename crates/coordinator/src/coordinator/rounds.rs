@@ -76,6 +76,9 @@ impl Coordinator {
             let heartbeat = Message::ReplicaHeartbeat(ReplicaHeartbeat { id, phase, latency });
             outbox.send_message(replica.node(), heartbeat);
         }
+        for node in self.election.poll_height_recipients(self.now) {
+            outbox.send_message(node, Message::HeightRequest(id));
+        }
         let polled_shards = is_round.then(|| self.pipeline.take_polled_shards());
         let polled_shards = polled_shards.unwrap_or_default();
         if live_attempts.is_some() {

@@ -1,5 +1,6 @@
 //! Winning, holding and losing an epoch.
 
+mod known_heights;
 mod lease;
 mod prefix;
 mod token_holders;
@@ -16,15 +17,20 @@ use kiroa_protocol::{
 use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
 
 use self::{
+    known_heights::{KnownHeights, QuorumKind, classify_quorums},
     lease::Lease,
-    prefix::{find_committed_roots, list_adopted_builds, list_best_log_epochs, select_prefix},
+    prefix::{
+        Quorum, find_committed_roots, list_adopted_builds, list_best_log_epochs, select_prefix,
+    },
     token_holders::TokenHolders,
 };
 use crate::{
     commits::Commits,
     heartbeats::Heartbeats,
-    replicas::{Replica, Replicas, get_watermark, has_state, holds_version, is_voter},
-    timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
+    replicas::{
+        Replica, Replicas, get_durable_height, get_watermark, has_state, holds_version, is_voter,
+    },
+    timeouts::{ANSWER_TIMEOUT, HEIGHT_REPORT_TIMEOUT, RESPONSE_WINDOW},
 };
 
 enum Role {
@@ -90,6 +96,7 @@ pub(crate) struct Election {
     /// The `log_epoch` of each partition's best log in the election of `epoch`.
     best_log_epochs: Vec<u64>,
     token_holders: TokenHolders,
+    known_heights: KnownHeights,
     adoption_backoff: Backoff,
     /// The committed height at the last adoption.
     adoption_height: u64,
@@ -115,6 +122,7 @@ impl Election {
             excluded: BTreeSet::new(),
             best_log_epochs: Vec::new(),
             token_holders: TokenHolders::default(),
+            known_heights: KnownHeights::default(),
             adoption_backoff: Backoff::new(incarnation),
             adoption_height: 0,
             election_count: 0,
@@ -239,6 +247,50 @@ impl Election {
         }
     }
 
+    pub(crate) fn set_members(
+        &mut self,
+        shards: impl Iterator<Item = u16>,
+        coordinators: impl Iterator<Item = u16>,
+    ) {
+        let others = coordinators
+            .filter(|&id| id != self.id)
+            .map(NodeId::Coordinator);
+        (self.known_heights).set_members(others.chain(shards.map(NodeId::Shard)).collect());
+    }
+
+    /// Returns the nodes to which a [`kiroa_protocol::Message::HeightRequest`] is due.
+    pub(crate) fn poll_height_recipients(&mut self, now: Timestamp) -> Vec<NodeId> {
+        match self.role {
+            Role::Standby => Vec::new(),
+            _ => self.known_heights.poll_recipients(now, !self.is_leading()),
+        }
+    }
+
+    /// Takes the answer of `node` to request `sequence`. Steps down if a shard follows an `epoch`
+    /// that makes it ignore this one, as after a restore of every replica from old copies.
+    pub(crate) fn observe_height(
+        &mut self,
+        context: &mut ElectionContext<'_>,
+        (node, sequence): (NodeId, u64),
+        epoch: u64,
+        height: u64,
+    ) {
+        if self.is_standby() || !self.known_heights.record_answer(node, sequence) {
+            return;
+        }
+        let next_sequence = context.heartbeats.get_next_sequence();
+        let committed_height = context.commits.history().committed_height();
+        if !self.is_leading() {
+            (self.known_heights).record_height(node, height, next_sequence);
+        }
+        let is_epoch_reused =
+            epoch == self.epoch && (!self.is_leading() || height > committed_height);
+        if matches!(node, NodeId::Shard(_)) && (epoch > self.epoch || is_epoch_reused) {
+            (self.epoch, self.epoch_sequence) = (epoch, next_sequence);
+            self.step_down(committed_height);
+        }
+    }
+
     /// Records that a client has lost the leader of `epoch`.
     pub(crate) fn record_client_report(&mut self, now: Timestamp, epoch: u64) {
         self.lease.record_client_report(now, epoch);
@@ -345,6 +397,9 @@ impl Election {
             self.lease.acquire(position.1);
             self.wait_for_promises(None, None);
             self.election_count += 1;
+            self.known_heights.start_election();
+            let kind = classify_quorums(replicas, |replica| replica.get_recent_status(now));
+            (self.known_heights).start_requests(kind, context.heartbeats.get_next_sequence());
             context.heartbeats.schedule_round(now);
         }
     }
@@ -407,6 +462,14 @@ impl Election {
             (context.heartbeats).schedule_round(quorum_since + ANSWER_TIMEOUT);
             return self.wait_for_promises(Some(quorum_since), None);
         }
+        let kind = classify_quorums(replicas, |it| it.status().filter(|_| is_confirmed(it)));
+        (self.known_heights).start_requests(kind, context.heartbeats.get_next_sequence());
+        if kind == QuorumKind::Assumed
+            && !self.known_heights.have_all_answered()
+            && now < quorum_since + HEIGHT_REPORT_TIMEOUT
+        {
+            return self.wait_for_promises(Some(quorum_since), None);
+        }
         let is_excluded = |replica: &Replica| self.excluded.contains(&replica.node());
         self.excluded = select_exclusions(replicas, is_excluded, is_confirmed);
         let quorums: Vec<Vec<_>> = (replicas.iter_partitions())
@@ -422,6 +485,19 @@ impl Election {
             .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));
         match selection {
             Ok((prefix, roots)) => {
+                let start_height = committed.version.height + prefix.len() as u64;
+                if let Some(((height, sequence), node)) = self.known_heights.find_bound(kind)
+                    && height > start_height
+                {
+                    // Until a later round excludes it, a newer epoch may have committed `height`.
+                    let refusal = describe_shortest_log(&quorums, height)
+                        .filter(|_| replicas.confirms_epoch(epoch, sequence));
+                    if refusal.is_some() && self.get_refusal().is_none() {
+                        tracing::error!(%node, height, start_height, "the quorum lacks a committed height");
+                    }
+                    return self.wait_for_promises(Some(quorum_since), refusal);
+                }
+                self.known_heights.clear_heights();
                 if let Some(roots) = roots {
                     context.commits.set_partition_roots(roots);
                 }
@@ -560,6 +636,19 @@ impl Election {
             }
         }
     }
+}
+
+/// Returns the error for the partition whose best log is the furthest below `committed_height`.
+fn describe_shortest_log(quorums: &[Quorum<'_>], committed_height: u64) -> Option<ApiError> {
+    let best_logs = quorums.iter().filter_map(|quorum| {
+        let logs = (quorum.iter()).map(|(node, it)| (it.log_epoch, get_durable_height(it), *node));
+        logs.max().map(|(_, height, node)| (height, node))
+    });
+    (best_logs.min()).map(|(height, node)| ApiError::StalePartition {
+        node,
+        height,
+        committed_height,
+    })
 }
 
 /// Returns the replicas that `is_selected` accepts, in each partition whose other `is_present`

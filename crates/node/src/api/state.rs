@@ -138,6 +138,8 @@ impl State for Service<Replica> {
             committed_height: evidence.committed_height,
             durable_height: evidence.durable_height,
             is_log_stalled: evidence.is_log_stalled,
+            token_holders: evidence.token_holders.into_iter().map(u32::from).collect(),
+            min_generations: evidence.min_generations,
         }))
     }
 

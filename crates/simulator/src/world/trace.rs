@@ -92,6 +92,7 @@ fn describe_message(message: &Message) -> String {
                 tag.session.derive_version()
             )
         }
+        Message::HeightRequest(_) | Message::HeightReport { .. } => format!("{message:?}"),
         Message::Probe(probe) => format!("probe {:?}", probe.sent_at),
         Message::PathProbe(probe) => format!("path probe {:?}", probe.sent_at),
         Message::ShardHeartbeat { live_attempts, .. } => {

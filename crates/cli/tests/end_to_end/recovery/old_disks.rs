@@ -1,0 +1,167 @@
+//! Replicas have old disks, and a running node knows more than they do. Every test proves P3.
+
+use kiroa_types::NodeId;
+
+use super::{Files, REPLICATED, name_replica};
+use crate::fixture::{Fixture, assert_refused, run_successfully, wait_until};
+
+const RESTORED: NodeId = name_replica(0, 0);
+const LAGGING: NodeId = name_replica(0, 1);
+const MISSING: NodeId = name_replica(0, 2);
+const SHARD: NodeId = NodeId::Shard(0);
+const COORDINATORS: [NodeId; 2] = [NodeId::Coordinator(0), NodeId::Coordinator(1)];
+const LAYOUT: &str = "--shards 1 --partitions 1 --replicas 3 --coordinators 2";
+const STALE_CAUSE: &str = ", but height 8 is committed";
+
+fn wait_for_known_height(fixture: &Fixture, node: NodeId, height: u64) {
+    let name = match node {
+        NodeId::Shard(_) => "announced_height",
+        _ => "committed_height",
+    };
+    wait_until("the node knows the committed height", || {
+        fixture.read_metric(node, name) == Some(height)
+    });
+}
+
+/// Commits height 8, and kills every node but the one that `select_witness` returns. Only `MISSING`
+/// then has the blocks above height 3. Restarts all others, and returns the witness.
+fn restart_with_old_disks(select_witness: fn(&Fixture) -> NodeId) -> (Fixture, NodeId) {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    fixture.submit_prefix(3);
+    let copy = fixture.stop_and_read_files(RESTORED);
+    fixture.supervisor.start_node(RESTORED).unwrap();
+    fixture.wait_for_admission(RESTORED);
+    fixture.supervisor.kill_node(LAGGING).unwrap();
+    fixture.submit_prefix(8);
+    let witness = select_witness(&fixture);
+    wait_for_known_height(&fixture, witness, 8);
+    let mut nodes = fixture.list_nodes();
+    nodes.retain(|&node| node != witness);
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    fixture.stop_and_replace_files(RESTORED, &copy);
+    nodes.retain(|&node| node != MISSING);
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    (fixture, witness)
+}
+
+fn wait_until_unverified(fixture: &Fixture, nodes: [NodeId; 2]) {
+    for node in nodes {
+        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
+    }
+}
+
+fn find_standby(fixture: &Fixture) -> NodeId {
+    let leader = fixture.find_active_coordinator();
+    COORDINATORS.into_iter().find(|&it| it != leader).unwrap()
+}
+
+#[test]
+fn election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby_knows() {
+    for select_witness in [|_: &Fixture| SHARD, find_standby] {
+        let (mut fixture, witness) = restart_with_old_disks(select_witness);
+        fixture.restart_with_files(MISSING, &Files::new());
+        fixture.wait_for_refusal(STALE_CAUSE);
+        // The operator accepts the loss.
+        let mut nodes = Vec::from(COORDINATORS);
+        nodes.extend((witness == SHARD).then_some(SHARD));
+        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.wait_until_healthy();
+        fixture.submit_prefix(10);
+    }
+}
+
+#[test]
+fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag() {
+    for select_witness in [|_: &Fixture| SHARD, find_standby] {
+        let (mut fixture, witness) = restart_with_old_disks(select_witness);
+        let cause = format!("nothing was changed: {witness} knows that height 8 is committed");
+        assert_refused(&mut fixture.create_command("recover --yes"), &cause);
+        run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+        fixture.wait_for_refusal(STALE_CAUSE);
+        fixture.supervisor.start_node(MISSING).unwrap();
+        fixture.wait_until_healthy();
+        fixture.assert_height(8);
+    }
+}
+
+#[test]
+fn status_fails_while_every_voter_is_below_the_leaders_height() {
+    let (fixture, _) = restart_with_old_disks(Fixture::find_active_coordinator);
+    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    wait_until("the status names the committed height", || {
+        let problem = fixture.get_status()["problem"].to_string();
+        problem.contains("height 8 is committed") && !problem.contains("not verified")
+    });
+}
+
+#[test]
+fn recover_reports_denied_calls_instead_of_unreachable_replicas() {
+    let fixture = Fixture::start("dense", REPLICATED);
+    fixture.remove_admin_key();
+    let output = assert_refused(&mut fixture.create_command("recover"), "admin credentials");
+    assert!(output.stdout.is_empty());
+}
+
+#[test]
+fn recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.supervisor.kill_node(LAGGING).unwrap();
+    wait_until("the leader has lost the replica", || {
+        fixture.get_status()["replicas"][1]["standing"] == "unreachable"
+    });
+    fixture.submit_prefix(4);
+    fixture.supervisor.stop_nodes([RESTORED]).unwrap();
+    assert!(fixture.get_data_path(RESTORED, "shutdown").exists());
+    fixture.supervisor.pause_node(MISSING).unwrap();
+    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
+    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    let cause = "state-0-2 is not known to be stopped, and may hold a token";
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    fixture.supervisor.kill_node(MISSING).unwrap();
+    run_successfully(&mut fixture.create_command("recover --yes"));
+    fixture.submit_prefix(8);
+}
+
+#[test]
+fn recover_refuses_a_replica_with_a_revoked_key_until_the_silent_peer_is_stopped() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    fixture.supervisor.pause_node(MISSING).unwrap();
+    fixture.supervisor.kill_nodes([RESTORED, LAGGING]).unwrap();
+    for step in ["rotate", "revoke --previous"] {
+        run_successfully(&mut fixture.create_command(&format!("credentials {step} {RESTORED}")));
+    }
+    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
+    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    let cause = "state-0-2 is not known to be stopped, and may accept a process of state-0-0";
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    fixture.supervisor.kill_node(MISSING).unwrap();
+    run_successfully(&mut fixture.create_command("recover --yes"));
+    fixture.submit_prefix(8);
+}
+
+#[test]
+fn running_shard_follows_a_cluster_that_was_restored_from_old_copies() {
+    for election_count in [1, 3] {
+        let mut fixture = Fixture::start(
+            "dense",
+            "--shards 1 --partitions 1 --replicas 1 --coordinators 1",
+        );
+        let nodes = [COORDINATORS[0], RESTORED];
+        fixture.submit_prefix(3);
+        let copy = fixture.stop_and_read_files(RESTORED);
+        for _ in 0..election_count {
+            fixture.supervisor.kill_nodes(nodes).unwrap();
+            fixture.supervisor.start_nodes(nodes).unwrap();
+            fixture.wait_until_healthy();
+        }
+        fixture.submit_prefix(8);
+        wait_for_known_height(&fixture, SHARD, 8);
+        fixture.supervisor.kill_nodes(nodes).unwrap();
+        fixture.stop_and_replace_files(RESTORED, &copy);
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.submit_prefix(10);
+    }
+}
