@@ -34,7 +34,7 @@ pub(crate) fn find_partition_problem(
     // A status from before the last commit may be behind only because it is old.
     let get_stale_height = |replica: &Replica| {
         let status = replica.get_recent_status(now).filter(|status| {
-            status.is_vote_assumed
+            (status.is_vote_assumed && has_state(status))
                 || matches!(
                     status.voting_status,
                     VotingStatus::Empty | VotingStatus::Unverified

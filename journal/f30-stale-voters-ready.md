@@ -1,0 +1,14 @@
+# F30: the status stayed ready while every voter was below the committed height
+
+**Found by.** A model-run test of the operator's tools.
+
+**Symptom.** After `recover` trusted two old disks under a running leader, `status` succeeded and blocks timed out.
+
+**Cause.** A partition counted as available with any majority of voters in the epoch.
+
+**Fix.** One responsive replica must also hold the leader's watermark. The error names both heights. It is retryable
+while a replica is silent, and `stale_partition` once all answer.
+
+**Test.** `status_fails_while_every_voter_is_below_the_leaders_height`.
+
+**Cost.** None.
