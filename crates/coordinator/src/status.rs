@@ -44,6 +44,7 @@ pub(crate) fn find_partition_problem(
         (!has_state(status) || (active_epoch.is_some() && height < committed_height))
             .then_some((height, replica.node()))
     };
+    let leader_height = active_epoch.map_or(0, |_| committed_height);
     let explain_partition = |(index, partition): (u16, &[Replica])| {
         let stale_heights: Option<Vec<_>> = partition.iter().map(get_stale_height).collect();
         match stale_heights.and_then(|heights| heights.into_iter().max()) {
@@ -57,7 +58,7 @@ pub(crate) fn find_partition_problem(
                 detail: Vec::from_iter(
                     partition
                         .iter()
-                        .map(|it| describe_replica(now, it, committed_height)),
+                        .map(|it| describe_replica(now, it, leader_height)),
                 )
                 .join(", "),
             },

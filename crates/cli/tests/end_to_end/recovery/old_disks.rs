@@ -91,7 +91,8 @@ fn status_fails_while_every_voter_is_below_the_leaders_height() {
     let (fixture, _) = restart_with_old_disks(Fixture::find_active_coordinator);
     run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
     wait_until("the status names the committed height", || {
-        let problem = fixture.get_status()["problem"].to_string();
+        let output = fixture.create_command("status").output().unwrap();
+        let problem = String::from_utf8_lossy(&output.stderr);
         problem.contains("height 8 is committed") && !problem.contains("not verified")
     });
 }
