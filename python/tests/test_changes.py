@@ -176,6 +176,37 @@ def test_client_accepts_every_generation_that_is_not_revoked(start_cluster, dens
             CoordinatorStub(channel).GetStatus(GetStatusRequest())
 
 
+def test_open_channel_follows_key_replacements_of_its_node(start_cluster, monkeypatch):
+    cluster = start_cluster()
+    monkeypatch.setattr("kiroa._cluster._RELOAD_INTERVAL_SECONDS", 0)
+
+    def replace_key():
+        for step in ("rotate", "revoke --previous"):
+            apply_change(cluster, "credentials", *step.split(), "coordinator-0")
+
+    replace_key()
+    with cluster.open_client().open_channel("coordinator-0") as channel:
+        get_status = CoordinatorStub(channel).GetStatus
+        get_status(GetStatusRequest())
+        replace_key()
+        cluster.kill_node("coordinator-0")
+        cluster.start_node("coordinator-0")
+        get_status.future(GetStatusRequest(), timeout=60, wait_for_ready=True).result()
+
+
+@pytest.mark.parametrize("name", ["admin.key", "admin.crt", "ca.crt"])
+def test_client_with_an_unusable_file_applies_a_revocation(dense, tmp_path, monkeypatch, name):
+    directory = tmp_path / "cluster"
+    run_command("init", "--dir", directory, "--genesis", dense.genesis_path)
+    monkeypatch.setattr("kiroa._cluster._RELOAD_INTERVAL_SECONDS", 0)
+    cluster = ClusterDirectory(directory, "admin")
+    route = cluster.find_route("coordinator-0")
+    run_command("credentials", "--dir", directory, "revoke", "coordinator-0")
+    (directory / "credentials" / name).write_text("damaged")
+    assert cluster.is_revoked(route)
+    assert cluster.find_route("coordinator-0").pem_files == route.pem_files
+
+
 def test_proposal_above_the_limit_raises_busy(start_cluster, dense):
     client = start_cluster().open_client()
     rivals = (

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use kiroa_api::proto::NodeDiagnostics;
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_config::{ClientRole, Cluster, Identity};
 use kiroa_types::NodeId;
@@ -37,10 +38,28 @@ pub(crate) fn open_query_client(
     Client::open(directory, options)
 }
 
-async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
+async fn fetch_diagnostics(client: &Client, node: NodeId) -> Result<NodeDiagnostics> {
     client.wait_for_lookup(node).await;
     let call = tokio::time::timeout(REPORT_TIMEOUT, client.get_diagnostics(node, None));
-    let diagnostics = (call.await).with_context(|| format!("{node} does not answer"))??;
+    Ok((call.await).with_context(|| format!("{node} does not answer"))??)
+}
+
+/// Returns whether the replica `node` answers, and has the standing `voting`.
+pub(crate) async fn is_replica_voting(client: &Client, node: NodeId) -> bool {
+    fetch_diagnostics(client, node)
+        .await
+        .is_ok_and(|diagnostics| {
+            let mut samples = diagnostics.samples.iter();
+            samples.any(|sample| {
+                sample.name == "standing"
+                    && sample.value > 0
+                    && sample.labels.values().any(|it| it == "voting")
+            })
+        })
+}
+
+async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
+    let diagnostics = fetch_diagnostics(client, node).await?;
     let samples = diagnostics.samples.iter();
     let labels = (samples.filter(|sample| sample.name == "build_info"))
         .flat_map(|sample| sample.labels.clone());

@@ -46,11 +46,13 @@ impl ClusterEditor {
                 cluster.directory.display()
             ));
         }
-        Ok(Self {
+        let mut editor = Self {
             cluster,
             new_files: Vec::new(),
             _lock: lock,
-        })
+        };
+        editor.add_missing_authority()?;
+        Ok(editor)
     }
 
     /// Returns the configuration with the changes so far.

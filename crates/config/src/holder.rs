@@ -90,6 +90,13 @@ pub struct CredentialRecord {
     pub generation: u32,
     /// Certificates of lower generations are revoked.
     pub min_generation: u32,
+    /// The number of moves to another host, if the holder is the only replica of its partition.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub move_count: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl CredentialRecord {

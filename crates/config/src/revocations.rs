@@ -17,6 +17,26 @@ struct RevocationsFile {
     min_generations: BTreeMap<String, u32>,
 }
 
+/// Returns the first line of a file whose remaining content is `body`.
+fn format_checksum_line(body: &str) -> String {
+    format!("# {}", Hash::digest(body.as_bytes()))
+}
+
+/// Returns `None` if `content` does not match its checksum.
+fn parse_file(content: &[u8]) -> Option<RevocationsFile> {
+    let (line, body) = str::from_utf8(content).ok()?.split_once('\n')?;
+    (line == format_checksum_line(body)).then(|| toml::from_str(body).ok())?
+}
+
+/// Whether a node's stored revocations were usable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RevocationsIntegrity {
+    /// The file is absent, or matches its checksum.
+    Intact,
+    /// The file was ignored, so only the revocations of `cluster.toml` apply.
+    Damaged,
+}
+
 impl Cluster {
     /// The file is outside the node's data directory, so that it stays when that disk is replaced.
     fn get_revocations_path(&self, node: NodeId) -> PathBuf {
@@ -24,21 +44,29 @@ impl Cluster {
     }
 
     /// Adds the revocations that `node` has stored for this cluster to the configuration.
-    pub fn restore_revocations(&mut self, node: NodeId) -> Result<(), ConfigError> {
+    /// A damaged file adds nothing, because a replica's peers would adopt a wrong value.
+    pub fn restore_revocations(
+        &mut self,
+        node: NodeId,
+    ) -> Result<RevocationsIntegrity, ConfigError> {
         let path = self.get_revocations_path(node);
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result.map_err(ConfigError::wrap_io("read", &path))?,
+        let file = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok(RevocationsIntegrity::Intact);
+            }
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => None,
+            result => parse_file(&result.map_err(ConfigError::wrap_io("read", &path))?),
         };
-        let file: RevocationsFile =
-            toml::from_str(&text).map_err(|error| ConfigError::reject_file(&path, error))?;
+        let Some(file) = file else {
+            return Ok(RevocationsIntegrity::Damaged);
+        };
         if file.cluster_id == self.config.cluster_id {
             for (name, min_generation) in file.min_generations {
                 let record = self.config.credentials.entry(name).or_default();
                 record.min_generation = record.min_generation.max(min_generation);
             }
         }
-        Ok(())
+        Ok(RevocationsIntegrity::Intact)
     }
 
     /// Durably stores the revocations of the configuration for `node`, if there are any. They must
@@ -54,7 +82,8 @@ impl Cluster {
         if file.min_generations.is_empty() {
             return Ok(());
         }
-        let text = toml::to_string(&file).expect("every field has a TOML representation");
+        let body = toml::to_string(&file).expect("every field has a TOML representation");
+        let text = format!("{}\n{body}", format_checksum_line(&body));
         update_file(&self.get_revocations_path(node), text, PUBLIC_MODE)
     }
 }

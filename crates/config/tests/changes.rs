@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use kiroa_config::{
     ClientRole, Cluster, ClusterEditor, ClusterSpec, ConfigError, DirectoryWatcher, Hosts,
-    Identity, StatelessRole, Tuning, build_topology, write_cluster,
+    Identity, RevocationsIntegrity, StatelessRole, Tuning, build_topology, write_cluster,
 };
 use kiroa_types::{Hash, Header, NodeId};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -360,4 +360,57 @@ fn authority_key_that_others_may_read_signs_nothing() {
     fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
     let error = apply_change(directory.path(), |it| it.rotate_credentials("admin")).unwrap_err();
     assert!(error.to_string().contains("mode 600, not 644"), "{error}");
+}
+
+#[test]
+fn stored_revocations_with_any_flipped_bit_are_ignored_and_rewritten() {
+    let (directory, _) = create_cluster();
+    let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    cluster.store_revocations(REPLICA).unwrap();
+    let path = directory.path().join("data/revocations/state-0-0.toml");
+    let content = fs::read(&path).unwrap();
+    for bit_index in 0..content.len() * 8 {
+        let (mut damaged, mut restarted) = (content.clone(), cluster.clone());
+        damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+        fs::write(&path, damaged).unwrap();
+        let integrity = restarted.restore_revocations(REPLICA).unwrap();
+        assert_eq!(restarted.config, cluster.config);
+        assert_eq!(integrity, RevocationsIntegrity::Damaged);
+    }
+    cluster.store_revocations(REPLICA).unwrap();
+    assert_eq!(fs::read(path).unwrap(), content);
+}
+
+#[test]
+fn next_change_completes_an_interrupted_rotation_of_the_authority() {
+    let changes: [Change; 2] = [
+        |it| it.revoke_credentials("query"),
+        |it| it.rotate_credentials("query"),
+    ];
+    for name in ["ca.crt.partial", "ca.key.partial"] {
+        for change in changes {
+            let (directory, cluster) = create_cluster();
+            let blocking_path = cluster.get_credentials_directory().join(name);
+            fs::create_dir(&blocking_path).unwrap();
+            apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap_err();
+            fs::remove_dir(blocking_path).unwrap();
+            let cluster = apply_change(directory.path(), change).unwrap();
+            let credentials = cluster.load_credentials(ADMIN).unwrap();
+            cluster.check_credentials_current(&credentials).unwrap();
+            apply_change(directory.path(), |it| it.rotate_credentials("admin")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn outdated_authority_file_does_not_replace_a_key_that_has_signed() {
+    let (directory, cluster) = create_cluster();
+    let path = cluster.get_credentials_directory().join("ca.crt");
+    let outdated = fs::read(&path).unwrap();
+    apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap();
+    apply_change(directory.path(), |it| it.rotate_credentials("shard-0")).unwrap();
+    fs::write(path, outdated).unwrap();
+    let credentials = read_credentials(&cluster);
+    apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    assert_eq!(read_credentials(&cluster), credentials);
 }

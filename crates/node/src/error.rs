@@ -78,6 +78,14 @@ impl NodeError {
             Self::Listen { cause, .. } if cause.kind() != io::ErrorKind::PermissionDenied => {
                 return UNAVAILABLE_EXIT_CODE;
             }
+            Self::Config(ConfigError::Io { cause, .. })
+                if matches!(
+                    cause.kind(),
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                ) =>
+            {
+                return UNAVAILABLE_EXIT_CODE;
+            }
             Self::Resource(_) => return UNAVAILABLE_EXIT_CODE,
             _ => return STARTUP_EXIT_CODE,
         };

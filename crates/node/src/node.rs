@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiroa_config::{Cluster, Identity};
+use kiroa_config::{Cluster, Identity, RevocationsIntegrity};
 use kiroa_coordinator::Coordinator;
 use kiroa_ed25519::Backend;
 use kiroa_protocol::Endpoint;
@@ -164,7 +164,11 @@ impl Node {
         options: NodeOptions,
     ) -> Result<Self, NodeError> {
         let mut cluster = cluster.clone();
-        cluster.restore_revocations(node)?;
+        if cluster.restore_revocations(node)? == RevocationsIntegrity::Damaged {
+            tracing::warn!(
+                "the node's file in data/revocations is damaged; using the revocations of cluster.toml"
+            );
+        }
         let cluster = &cluster;
         let (config, address) = (&cluster.config, cluster.get_address(node)?);
         if config.runtime != runtime.name() {
@@ -189,7 +193,13 @@ impl Node {
         }
         check_moved_state(cluster, node)?;
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
-        cluster.store_revocations(node)?;
+        cluster.record_move_count(node)?;
+        // Only a replica's statuses depend on the file. For any other node, the reloader repeats
+        // the write and reports its failure.
+        let storage = cluster.store_revocations(node);
+        if matches!(node, NodeId::State { .. }) {
+            storage?;
+        }
         let io_runtime = Executor::start("io", threads.io_count, io_priority)?;
         let io_handle = io_runtime.handle.clone();
         let _context = io_handle.enter();

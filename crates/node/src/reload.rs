@@ -116,7 +116,10 @@ impl<M: Machine> Reloader<M> {
         let (cluster, transport) = (change.cluster, &driver.resources.transport);
         let config = &cluster.config;
         let address = config.nodes.get(&self.node);
-        if let Some(address) = address.filter(|&it| Some(it) != self.config.nodes.get(&self.node)) {
+        // A sole replica that moved away and back has its address, but maybe not the latest state.
+        let has_moved = address != self.config.nodes.get(&self.node)
+            || config.get_move_count(self.node) != self.config.get_move_count(self.node);
+        if let Some(address) = address.filter(|_| has_moved) {
             let is_revoked = (transport.get_credentials().holder().generation)
                 < config
                     .get_credential_record(&self.node.to_string())
@@ -138,7 +141,7 @@ impl<M: Machine> Reloader<M> {
         transport.set_credentials(credentials);
         // A replica's statuses vouch for these revocations, so they must survive its restart.
         let storage = cluster.store_revocations(self.node);
-        if storage.is_ok() {
+        if storage.is_ok() || !matches!(self.node, NodeId::State { .. }) {
             driver.update_generations(config);
         }
         if config.nodes != self.config.nodes {

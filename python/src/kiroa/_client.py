@@ -12,6 +12,7 @@ import grpc
 
 from kiroa import _records
 from kiroa._block import Block
+from kiroa._channel import ReloadingChannel
 from kiroa._cluster import ClusterDirectory, Role
 from kiroa._encoding import check_bytes32, compute_digest
 from kiroa._errors import ApiError, InvalidResponseError
@@ -84,7 +85,7 @@ class Client:
     def open_channel(self, node: str) -> grpc.Channel:
         """Returns a new channel to `node`, such as "shard-0", for the stubs in `kiroa.v1`."""
         self._cluster.lifetime.check_open()
-        return self._cluster.probe_route(node).open_channel()
+        return ReloadingChannel(self._cluster, node)
 
     @property
     def acknowledged_height(self) -> int:

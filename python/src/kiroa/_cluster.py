@@ -75,9 +75,26 @@ def _get_key_pair(directory: Path, role: Role) -> tuple[Path, Path]:
     return directory / "credentials" / f"{role}.crt", directory / "credentials" / f"{role}.key"
 
 
+def _read_pem_files(
+    directory: Path, role: Role, loaded: _Revision | None
+) -> tuple[bytes, bytes, bytes]:
+    """Returns the files of `loaded` if the new ones are unusable, so revocations still apply."""
+    certificate, key = _get_key_pair(directory, role)
+    try:
+        authorities = (directory / "credentials" / "ca.crt").read_bytes()
+        pem_files = (authorities, read_private_file(key), certificate.read_bytes())
+        if not loaded or pem_files != loaded.pem_files:
+            select_authorities(authorities, 0)
+            _check_key_pair(certificate, key, (pem_files[2], pem_files[1]))
+    except (OSError, ValueError, ConfigurationError):
+        if not loaded:
+            raise
+        return loaded.pem_files
+    return pem_files
+
+
 def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Revision:
     path, credentials = directory / "cluster.toml", directory / "credentials"
-    certificate, key = _get_key_pair(directory, role)
     try:
         config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         if config["version"] not in _CONFIG_VERSIONS:
@@ -94,16 +111,13 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
         for name, record in config.get("credentials", {}).items():
             generations[name] = int(record["generation"])
             min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
-        authorities = (credentials / "ca.crt").read_bytes()
-        key_pem, certificate_pem = read_private_file(key), certificate.read_bytes()
+        authorities, key_pem, certificate_pem = _read_pem_files(directory, role, loaded)
         if min_authority := min_generations.get(_AUTHORITY_NAME):
             authorities = select_authorities(authorities, min_authority)
             if not (authorities or loaded):
                 raise ValueError("it revokes every authority of credentials/ca.crt")
         # Without a root, gRPC would trust the system's. The client's certificate verifies no node.
         pem_files = (authorities or certificate_pem, key_pem, certificate_pem)
-        if not loaded or pem_files != loaded.pem_files:
-            _check_key_pair(certificate, key, (certificate_pem, key_pem))
         return _Revision(
             config["cluster_id"],
             number,
@@ -191,11 +205,20 @@ class ClusterDirectory:
         key_pair = _get_key_pair(self._directory, self._role)
         return fetch_generation(route.node, route.address, route.pem_files[0], key_pair)
 
-    def probe_route(self, node: str) -> Route:
-        """Like `find_route`, for a channel that is never replaced."""
+    def probe_route(self, node: str) -> None:
+        """Waits for the generation that `node` presents, if its route depends on it."""
         if (route := self.find_route(node)).generation:
             self._presented.record_generation(node, self._fetch_generation(route))
-        return self.find_route(node)
+
+    def start_probe(self, node: str) -> None:
+        """Asks `node` for its generation in the background."""
+        with suppress(ConfigurationError):
+            route = self.find_route(node)
+            self._presented.start_probe(node, lambda: self._fetch_generation(route))
+
+    def has_later_generation(self, route: Route) -> bool:
+        """Returns whether the node has been issued a certificate that `route` does not accept."""
+        return 0 < route.generation < self._get_revision().generations.get(route.node, 0)
 
     def is_revoked(self, route: Route) -> bool:
         """Returns whether a channel of `route` may have accepted a certificate that is revoked."""
@@ -217,9 +240,7 @@ class ClusterDirectory:
         min_generation = self._get_revision().min_generations.get(node, 0)
         is_unavailable = isinstance(cause, CallError) and cause.code == grpc.StatusCode.UNAVAILABLE
         if min_generation and is_unavailable:
-            with suppress(ConfigurationError):
-                current = self.find_route(node)
-                self._presented.start_probe(node, lambda: self._fetch_generation(current))
+            self.start_probe(node)
             generation = self._presented.get_generation(node)
             if generation is not None and generation < min_generation:
                 detail = f"generation {generation} of the credentials of {node} is revoked"
@@ -228,9 +249,11 @@ class ClusterDirectory:
 
 
 class NodeChannel:
-    """A channel that is replaced when its route changes, and closed with the client."""
+    """A channel that is replaced when its route changes."""
 
-    def __init__(self, cluster: ClusterDirectory, node: str) -> None:
+    def __init__(
+        self, cluster: ClusterDirectory, node: str, is_closed_with_client: bool = True
+    ) -> None:
         self._cluster = cluster
         # The lock protects the fields below it.
         self._lock = threading.Lock()
@@ -238,7 +261,12 @@ class NodeChannel:
         # Closing a replaced channel would fail the calls of the threads that still hold it.
         self._channels = [self._route.open_channel()]
         self._is_closed = False
-        cluster.lifetime.add_resource(self)
+        if is_closed_with_client:
+            cluster.lifetime.add_resource(self)
+
+    def list_channels(self) -> list[grpc.Channel]:
+        """Returns the replaced channels and the current one."""
+        return list(self._channels)
 
     def get_channel_with_route(self) -> tuple[grpc.Channel, Route]:
         """A node that was removed keeps its last channel."""

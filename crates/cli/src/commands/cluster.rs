@@ -8,10 +8,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kiroa_client::ClientOptions;
-use kiroa_config::{ClusterEditor, RELOAD_INTERVAL, StatelessRole};
+use kiroa_config::{ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole};
 use kiroa_types::NodeId;
 
-use crate::node_report::{NodeReport, collect_reports, open_query_client};
+use crate::node_report::{NodeReport, collect_reports, is_replica_voting, open_query_client};
 
 /// Add, remove and move nodes, also while the cluster runs
 ///
@@ -62,6 +62,10 @@ enum Action {
         name: NodeId,
         #[command(flatten)]
         address: Address,
+        /// Move a replica although a peer that may have been moved does not vote. Acknowledged
+        /// blocks can be lost if an old process of either ever runs again
+        #[arg(long = "old-processes-stopped")]
+        are_old_processes_stopped: bool,
     },
     /// Write a new revision to the bundles, after an edit of the tuning in cluster.toml
     Update,
@@ -134,6 +138,35 @@ async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
     }
 }
 
+/// Fails if another replica of the partition of `node` may have been moved, and its new process
+/// does not vote. The old process of `node` may then lack that revocation, so the two old processes
+/// could form a majority.
+#[tokio::main(flavor = "current_thread")]
+async fn check_earlier_moves(directory: &Path, config: &ClusterConfig, node: NodeId) -> Result<()> {
+    let NodeId::State { partition, .. } = node else {
+        return Ok(());
+    };
+    for replica in 0..config.topology.replica_count {
+        let peer = NodeId::State { partition, replica };
+        if peer == node
+            || config
+                .get_credential_record(&peer.to_string())
+                .min_generation
+                == 0
+        {
+            continue;
+        }
+        let client = open_query_client(directory, ClientOptions::default())?;
+        ensure!(
+            is_replica_voting(&client, peer).await,
+            "{peer} has a revoked generation, as after a move, and does not report that it votes; \
+             wait until it does, or pass --old-processes-stopped if no old process of {peer} or \
+             {node} can run again (see \"Move a node\" in docs/operations.md)"
+        );
+    }
+    Ok(())
+}
+
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let open_editor = || open_editor(&arguments.directory);
     match arguments.action {
@@ -152,9 +185,16 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             editor.remove_node(name)?;
             commit_changes(editor)
         }
-        Action::Move { name, address } => {
+        Action::Move {
+            name,
+            address,
+            are_old_processes_stopped,
+        } => {
             let mut editor = open_editor()?;
             editor.move_node(name, address.host.as_deref(), address.port)?;
+            if !are_old_processes_stopped {
+                check_earlier_moves(&arguments.directory, editor.config(), name)?;
+            }
             commit_changes(editor)
         }
         Action::Update => commit_changes(open_editor()?),

@@ -6,7 +6,7 @@ use rustls::pki_types::CertificateDer;
 
 use super::{ClusterEditor, reject};
 use crate::{
-    ClientRole, ConfigError, CredentialRecord, Holder, Identity,
+    ClientRole, ConfigError, CredentialRecord, Credentials, Holder, Identity,
     authority::{AUTHORITY_KEY_FILE, Authority},
     cluster::CREDENTIALS_DIRECTORY,
     files::{PRIVATE_MODE, PUBLIC_MODE, read_file},
@@ -51,6 +51,9 @@ impl ClusterEditor {
 
     fn read_authority_file(&self, name: &str) -> Result<(PathBuf, String), ConfigError> {
         let path = self.cluster.get_credentials_directory().join(name);
+        if let Some((_, text, _)) = self.new_files.iter().rfind(|file| file.0 == path) {
+            return Ok((path, text.clone()));
+        }
         let text = String::from_utf8(read_file(&path)?);
         let text = text.map_err(|error| ConfigError::reject_file(&path, error))?;
         Ok((path, text))
@@ -81,6 +84,42 @@ impl ClusterEditor {
             ),
         ]);
         Ok(())
+    }
+
+    /// `ca.crt` is written last, so it lacks `generation` after any interruption.
+    fn add_authority(&mut self, generation: u32) -> Result<(), ConfigError> {
+        let (path, authorities) = self.read_authority_file(AUTHORITY_FILE)?;
+        let pair = Authority::generate(&self.cluster.config.cluster_id, generation)?.to_pem();
+        let authorities = format!("{}\n{}", authorities.trim_end(), pair.certificate);
+        self.new_files.extend([
+            (
+                path.with_file_name(AUTHORITY_KEY_FILE),
+                pair.private_key,
+                PRIVATE_MODE,
+            ),
+            (path, authorities, PUBLIC_MODE),
+        ]);
+        Ok(())
+    }
+
+    /// Adds the authority that an interrupted change has recorded in `cluster.toml` only. If a
+    /// certificate has an unknown issuer, `ca.crt` is an outdated copy instead, and `ca.key` stays.
+    pub(super) fn add_missing_authority(&mut self) -> Result<(), ConfigError> {
+        let generation = self.get_record(AUTHORITY_NAME).generation;
+        let directory = self.cluster.get_credentials_directory();
+        let credentials = Credentials::load(&directory, Identity::Client(ClientRole::Admin));
+        if !credentials.is_ok_and(|it| it.find_latest_authority() < generation) {
+            return Ok(());
+        }
+        let (_, authorities) = self.read_authority_file(AUTHORITY_FILE)?;
+        let has_unknown_issuer = (self.cluster.config.list_holders().iter())
+            .filter(|holder| !self.get_record(&holder.name).is_revoked())
+            .filter_map(|holder| self.read_certificate(holder).ok())
+            .any(|certificate| !verify_issuer(&authorities, &certificate));
+        match has_unknown_issuer {
+            true => Ok(()),
+            false => self.add_authority(generation),
+        }
     }
 
     /// Issues the certificates that an interrupted change has recorded in `cluster.toml` only. The
@@ -130,15 +169,7 @@ impl ClusterEditor {
         let mut record = self.get_record(name);
         record.generation = (record.generation.saturating_add(1)).max(record.min_generation);
         if name == AUTHORITY_NAME {
-            let (path, mut authorities) = self.read_authority_file(AUTHORITY_FILE)?;
-            let pair =
-                Authority::generate(&self.cluster.config.cluster_id, record.generation)?.to_pem();
-            authorities = format!("{}\n{}", authorities.trim_end(), pair.certificate);
-            let key_path = path.with_file_name(AUTHORITY_KEY_FILE);
-            self.new_files.extend([
-                (path, authorities, PUBLIC_MODE),
-                (key_path, pair.private_key, PRIVATE_MODE),
-            ]);
+            self.add_authority(record.generation)?;
         } else {
             self.issue_certificate(&Holder {
                 generation: record.generation,

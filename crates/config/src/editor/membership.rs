@@ -124,6 +124,13 @@ impl ClusterEditor {
         if self.cluster.config.nodes[&node] == previous {
             return reject(format!("{node} already has the address {previous}"));
         }
+        let config = &mut self.cluster.config;
+        let is_sole_replica =
+            matches!(node, NodeId::State { .. }) && config.topology.replica_count == 1;
+        if is_sole_replica && config.nodes[&node].host != previous.host {
+            let record = config.credentials.entry(node.to_string()).or_default();
+            record.move_count = record.move_count.saturating_add(1);
+        }
         self.revoke_credentials(&node.to_string())?;
         self.rotate_credentials(&node.to_string())
     }

@@ -156,6 +156,100 @@ fn moved_sole_replica_writes_nothing_until_its_directory_has_followed() {
     fixture.submit_prefix(2);
 }
 
+#[test]
+fn sole_replica_that_moves_back_refuses_the_directory_that_it_left() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    fixture.submit_prefix(1);
+    let node = "state-0-0".parse().unwrap();
+    let address = fixture.cluster.config.nodes[&node].clone();
+    let move_replica = |fixture: &mut Fixture, host: &str| {
+        fixture.supervisor.kill_node(node).unwrap();
+        fixture.run_change(&format!(
+            "cluster move {node} --host {host} --port {}",
+            address.port
+        ));
+        fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
+    };
+    let directory = fixture.cluster.get_data_directory(node);
+    let [outdated, current] = ["outdated", "current"].map(|it| fixture.directory.path().join(it));
+    move_replica(&mut fixture, "127.0.0.2");
+    run_successfully(Command::new("cp").arg("-a").arg(&directory).arg(&outdated));
+    fixture.supervisor.start_node(node).unwrap();
+    fixture.submit_prefix(2);
+    move_replica(&mut fixture, &address.host);
+    fs::rename(&directory, &current).unwrap();
+    fs::rename(&outdated, &directory).unwrap();
+    let mut start = fixture.create_command("node --name state-0-0");
+    let output = assert_refused(&mut start, "has move_count 0, but cluster.toml has 2");
+    assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(current, directory).unwrap();
+    fixture.supervisor.start_node(node).unwrap();
+    fixture.submit_prefix(3);
+}
+
+#[test]
+fn running_sole_replica_exits_if_it_was_moved_away_and_back() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    let node = "state-0-0".parse().unwrap();
+    let address = &fixture.cluster.config.nodes[&node];
+    let mut editor = ClusterEditor::open(&fixture.cluster.directory).unwrap();
+    for host in ["127.0.0.2", &address.host] {
+        editor
+            .move_node(node, Some(host), Some(address.port))
+            .unwrap();
+    }
+    editor.commit_changes().unwrap();
+    wait_until("the replica exits", || {
+        !fixture.supervisor.collect_exits().unwrap().is_empty()
+    });
+}
+
+#[test]
+fn coordinator_that_cannot_store_a_revocation_starts_and_enforces_it() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    let leaked = fixture.leak_client();
+    let path = "data/revocations/coordinator-0.toml.partial";
+    fs::create_dir_all(fixture.cluster.directory.join(path)).unwrap();
+    fixture.supervisor.kill_node(COORDINATOR).unwrap();
+    fixture.run_change("credentials revoke leaked");
+    fixture.supervisor.start_node(COORDINATOR).unwrap();
+    fixture.submit_prefix(1);
+    assert_refused(
+        create_command("status --dir").arg(leaked),
+        "of leaked is revoked",
+    );
+    fixture.wait_for_reload_failure();
+}
+
+#[test]
+fn second_replica_moves_only_after_the_first_one_votes() {
+    let mut fixture = Fixture::start(
+        "tiny",
+        "--coordinators 1 --shards 1 --partitions 1 --replicas 3",
+    );
+    fixture.submit_prefix(1);
+    let node = "state-0-0".parse().unwrap();
+    let port = fixture.cluster.config.nodes[&node].port;
+    fixture.supervisor.kill_node(node).unwrap();
+    fixture.supervisor.kill_node(COORDINATOR).unwrap();
+    fixture.run_change("cluster move state-0-0");
+    fixture.run_change(&format!("cluster move state-0-0 --port {port}"));
+    let mut second_move = fixture.create_command("cluster move state-0-1");
+    assert_refused(&mut second_move, "does not report that it votes");
+    // Without a coordinator, the new process answers but is not admitted.
+    fixture.supervisor.start_node(node).unwrap();
+    wait_until("the replica answers", || {
+        fixture.read_metric(node, "config_revision") == Some(2)
+    });
+    assert_refused(&mut second_move, "does not report that it votes");
+    fixture.supervisor.start_node(COORDINATOR).unwrap();
+    wait_until("the move is accepted", || {
+        second_move.output().unwrap().status.success()
+    });
+    fixture.run_change("cluster move state-0-2 --old-processes-stopped");
+}
+
 /// Like a file capability, the shell's fork leaves the node without the parent-death signal.
 #[test]
 fn node_that_lost_the_parent_death_signal_ends_with_its_supervisor() {
