@@ -15,7 +15,9 @@ from processes import run_process_group
 SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
 SETUP_ERROR_STATUS = 2
 COMMANDS = [
+    "clients/rust_client_never_commits_on_slow_link.py",
     "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
+    "history/host_shutdown_with_two_partitions_needs_operator.py",
     "libraries/block_with_large_output_never_commits.py",
     "libraries/feed_never_passes_large_block.py",
     "libraries/replica_never_catches_up_past_large_block.py",
