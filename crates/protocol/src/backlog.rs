@@ -23,6 +23,16 @@ pub(crate) struct Backlog {
     pub(crate) received_at: Option<Timestamp>,
 }
 
+impl Backlog {
+    /// Returns the age of the oldest unacknowledged message, if the peer acknowledges bulk data.
+    fn measure_outbound(&self, now: Timestamp) -> Option<Duration> {
+        let is_advancing = now < self.delivered_at + MAX_TRANSFER_PAUSE;
+        (self.queued_at)
+            .filter(|&queued_at| self.delivered_at > queued_at && is_advancing)
+            .map(|queued_at| now.saturating_sub(queued_at))
+    }
+}
+
 /// The backlogs of a node's links.
 #[derive(Debug, Default)]
 pub struct Backlogs(BTreeMap<NodeId, Backlog>);
@@ -48,11 +58,7 @@ impl Backlogs {
         if backlog.received_at.is_some_and(is_recent) {
             return Some(Duration::MAX);
         }
-        (backlog.queued_at)
-            .filter(|&queued_at| {
-                backlog.delivered_at > queued_at && is_recent(backlog.delivered_at)
-            })
-            .map(|queued_at| now.saturating_sub(queued_at))
+        backlog.measure_outbound(now)
     }
 
     /// Returns whether a bulk message that was sent to `peer` at `sent_at`, or its reply, may be in
@@ -63,9 +69,16 @@ impl Backlogs {
             || self.measure_transfer(now, peer) >= Some(now.saturating_sub(sent_at))
     }
 
-    /// Lists the peers for which [`Self::measure_transfer`] has an age, with that age.
+    /// Lists the peers for which [`Self::measure_transfer`] has an age, with that age. Messages
+    /// from a coordinator are omitted: it receives the report, and knows their exact age.
     pub fn iter_transfers(&self, now: Timestamp) -> impl Iterator<Item = (NodeId, Duration)> {
-        (self.0.keys()).filter_map(move |&peer| Some((peer, self.measure_transfer(now, peer)?)))
+        self.0.iter().filter_map(move |(&peer, backlog)| {
+            let age = match peer {
+                NodeId::Coordinator(_) => backlog.measure_outbound(now),
+                NodeId::Shard(_) | NodeId::State { .. } => self.measure_transfer(now, peer),
+            };
+            Some((peer, age?))
+        })
     }
 }
 
@@ -85,5 +98,18 @@ mod tests {
         backlogs.set_backlog(peer, backlog);
         let ages = [5, 6].map(|now| backlogs.measure_transfer(Duration::from_secs(now), peer));
         assert_eq!(ages, [Some(Duration::from_secs(4)), None]);
+    }
+
+    #[test]
+    fn message_from_a_coordinator_is_not_listed_as_a_transfer() {
+        let (mut backlogs, now) = (Backlogs::default(), Duration::from_secs(1));
+        let backlog = Backlog {
+            received_at: Some(now),
+            ..Backlog::default()
+        };
+        backlogs.set_backlog(NodeId::Coordinator(0), backlog);
+        backlogs.set_backlog(NodeId::Shard(0), backlog);
+        let transfers = Vec::from_iter(backlogs.iter_transfers(now));
+        assert_eq!(transfers, [(NodeId::Shard(0), Duration::MAX)]);
     }
 }

@@ -60,6 +60,8 @@ pub(super) struct Watch {
     poll_backoff: Backoff,
     /// The stragglers at the last poll, and since when they are unchanged.
     stragglers: Option<(Stragglers, Timestamp)>,
+    /// The start of the retry timeout: the last poll that found a change or an older transfer.
+    progressed_at: Timestamp,
 }
 
 impl Watch {
@@ -69,6 +71,11 @@ impl Watch {
 
     pub(super) fn get_stragglers(&self) -> Option<&Stragglers> {
         Some(&self.stragglers.as_ref()?.0)
+    }
+
+    /// Returns whether a transfer of `transfer_age` was queued before the stragglers last changed.
+    pub(super) fn awaits_transfer(&self, now: Timestamp, transfer_age: Option<Duration>) -> bool {
+        (self.stragglers.as_ref()).is_some_and(|(_, since)| transfer_age >= Some(now - *since))
     }
 
     /// Returns the revision of the poll that has just ended, or else starts one with `revision`.
@@ -143,6 +150,7 @@ impl Monitor {
             poll_revision: None,
             poll_backoff: Backoff::default(),
             stragglers: None,
+            progressed_at: now,
         }
     }
 
@@ -195,15 +203,16 @@ impl Monitor {
         stragglers: Stragglers,
         situation: Situation,
     ) -> (Action, bool) {
+        // A retry would queue its messages behind those that have been moving since the last change.
+        let is_transferring = watch.awaits_transfer(now, situation.transfer_age);
         let previous = watch.stragglers.take();
         let stuck_since = previous.filter(|(previous, _)| *previous == stragglers);
         let stuck_since = stuck_since.map(|(_, since)| since);
-        // A retry would queue its messages behind those that have been moving since the last change.
-        let is_transferring =
-            stuck_since.is_some_and(|since| situation.transfer_age >= Some(now - since));
-        let stuck_since = stuck_since.map(|since| if is_transferring { now } else { since });
         let (stragglers, _) = (watch.stragglers).insert((stragglers, stuck_since.unwrap_or(now)));
         let is_stuck = stuck_since.is_some();
+        if !is_stuck || is_transferring {
+            watch.progressed_at = now;
+        }
         let newest = || stragglers.values().map(|evidence| &evidence.newest);
         let hosts = || stragglers.values().flat_map(SliceEvidence::iter_hosts);
         let is_computing = newest().any(HostEvidence::is_computing);
@@ -254,7 +263,7 @@ impl Monitor {
                 slices: stragglers.keys().copied().take(count).collect(),
                 is_blamed: !is_cause_common && (is_stuck || !is_computing),
             }
-        } else if is_retry_useful && stuck_since.is_some_and(|since| now >= since + timeout) {
+        } else if is_retry_useful && is_stuck && now >= watch.progressed_at + timeout {
             let is_blamed = !self.is_first_try();
             Action::Retry { is_blamed }
         } else {
@@ -408,27 +417,36 @@ mod tests {
 
     #[test]
     fn retry_waits_for_a_transfer_that_began_before_the_last_change() {
-        for (transfer_age, is_retried) in [(Duration::from_secs(2), false), (MIN_TIMEOUT, true)] {
-            let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
-            let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
-            let mut actions = (0..60).map(|poll| {
-                let evidence = SliceEvidence {
-                    newest: describe_host(0, Finished, 0),
-                    earlier: Vec::new(),
-                    is_undelivered: true,
-                };
-                let situation = Situation {
-                    slice_count: 1,
-                    has_spare_shard: false,
-                    is_retry_costly: false,
-                    is_overloaded: false,
-                    transfer_age: Some(transfer_age),
-                };
-                let now = Duration::from_secs(poll);
-                (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
-            });
-            assert_eq!(actions.any(|action| action != Action::Wait), is_retried);
-        }
+        assert_eq!(find_retry_poll(|now| now + Duration::from_secs(2)), None);
+        assert_eq!(find_retry_poll(|_| MIN_TIMEOUT), Some(1));
+    }
+
+    #[test]
+    fn retry_does_not_wait_for_later_messages_on_a_link_that_stays_full() {
+        assert_eq!(find_retry_poll(|_| Duration::from_secs(7)), Some(8));
+    }
+
+    /// Returns the first of 60 polls, a second apart and with equal stragglers, that causes an action.
+    fn find_retry_poll(get_transfer_age: fn(Timestamp) -> Duration) -> Option<u64> {
+        let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
+        let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
+        (0..60).find(|&poll| {
+            let now = Duration::from_secs(poll);
+            let evidence = SliceEvidence {
+                newest: describe_host(0, Finished, 0),
+                earlier: Vec::new(),
+                is_undelivered: true,
+            };
+            let situation = Situation {
+                slice_count: 1,
+                has_spare_shard: false,
+                is_retry_costly: false,
+                is_overloaded: false,
+                transfer_age: Some(get_transfer_age(now)),
+            };
+            (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
+                != Action::Wait
+        })
     }
 
     #[test]

@@ -402,26 +402,36 @@ impl Recovery {
             context.health.is_trusted(shard)
                 && !context.health.can_execute(shard, attempt.live().build)
         });
+        // Another build costs an election, and its shards would wait for the same sender.
+        let awaits_sender = session.block().source == RunSource::Sender
+            && !stragglers.is_empty()
+            && stragglers.values().all(|it| it.newest.awaits_run());
+        let needs_other_build = has_other_build && !has_spare_shard;
+        let transfer_age = measure_transfers(attempt, revision, context);
         let situation = Situation {
             slice_count: attempt.live().slice_count.into(),
-            has_spare_shard: has_spare_shard || has_other_build,
+            has_spare_shard: has_spare_shard || (has_other_build && !awaits_sender),
             is_retry_costly: repair.attempts.iter().count() >= MIN_BACKLOG_BLOCKS,
             is_overloaded: context.is_overloaded(),
-            transfer_age: measure_transfers(attempt, revision, context),
+            transfer_age,
         };
         // A shard that restarted has lost its slices of the whole chain, and each poll would repair
         // only one of the blocks that the plan of `watched` waits for.
         let is_chain_lost = watched.id() != session.id()
-            && situation.transfer_age.is_none()
             && stragglers.values().any(|it| it.newest.lacks_assignment());
         let (now, is_first_try) = (context.now, self.monitor.is_first_try());
         let (action, is_advancing) =
             (self.monitor).choose_action(now, watch, stragglers, situation);
+        let is_chain_lost = is_chain_lost && !watch.awaits_transfer(now, transfer_age);
         let (Action::BackUp { is_blamed, .. } | Action::Retry { is_blamed }) = action else {
             return Ok(is_advancing && is_first_try);
         };
         // If only shards of another build remain, they are selected once these are suspected.
-        if is_blamed || (has_other_build && !has_spare_shard && !is_advancing) {
+        let is_suspected = match needs_other_build {
+            true => !awaits_sender && (is_blamed || !is_advancing),
+            false => is_blamed,
+        };
+        if is_suspected {
             let is_executor_blamed = slices.contains(&SERIAL_SLICE);
             for (slice, &shard) in slices.iter().zip(&shards) {
                 if *slice == SERIAL_SLICE || !is_executor_blamed {

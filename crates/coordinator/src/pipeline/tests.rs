@@ -1,5 +1,5 @@
-use kiroa_protocol::{Body, Build, ShardStatus, api::RunPlacement};
-use kiroa_types::{BlockContext, Hash};
+use kiroa_protocol::{Body, Build, ShardStatus, SliceProgress, SliceReport, api::RunPlacement};
+use kiroa_types::{BlockContext, BuildId, Hash};
 
 use super::*;
 use crate::test_support::{EPOCH, create_genesis, create_replicas};
@@ -50,14 +50,24 @@ impl Fixture {
     }
 
     fn advance_pipeline(&mut self, now: Timestamp) {
+        self.advance_with_statuses(now, |_, _| {});
+    }
+
+    /// As [`Self::advance_pipeline`], after `edit_status` has changed each shard's answer.
+    fn advance_with_statuses(
+        &mut self,
+        now: Timestamp,
+        edit_status: impl Fn(u16, &mut ShardStatus),
+    ) {
         let replicas = &create_replicas(Default::default());
         for shard in 0..SHARD_COUNT {
-            let status = ShardStatus {
+            let mut status = ShardStatus {
                 epoch: EPOCH,
                 revision: self.pipeline.publish_live_attempts(0).revision,
                 build: create_build(),
                 ..ShardStatus::default()
             };
+            edit_status(shard, &mut status);
             self.health.record_status(shard, status, replicas);
         }
         let context = &mut PipelineContext {
@@ -222,4 +232,33 @@ fn proposal_whose_confirmed_size_exceeds_the_byte_limit_gets_busy_with_its_desce
     }
     assert!(fixture.pipeline.remove_invalid_proposals());
     assert_eq!(fixture.pipeline.sessions.iter().len(), 8);
+}
+
+#[test]
+fn run_that_its_sender_has_not_supplied_does_not_move_the_block_to_another_build() {
+    for other_build_count in [1, 2, 3] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        let version = fixture.insert_manifest(create_genesis().version, 0, 1);
+        (fixture.pipeline.finalize_version(Timestamp::ZERO, version)).unwrap();
+        let mut builds = std::collections::BTreeSet::new();
+        for step in 0..500 {
+            let slices =
+                Vec::from_iter(fixture.pipeline.attempts.iter().map(|attempt| SliceReport {
+                    attempt: attempt.live().attempt.sequence,
+                    slice: 0,
+                    progress: SliceProgress::AwaitingRun,
+                }));
+            let now = Duration::from_millis(10) * step;
+            fixture.advance_with_statuses(now, |shard, status| {
+                status.build.id = BuildId((shard < other_build_count).into());
+                status.slices = slices.clone();
+            });
+            let bound = fixture.pipeline.attempts.get_build(version.height);
+            let selection = fixture
+                .health
+                .select_shards_for_build(version.height, bound);
+            builds.insert(selection.build);
+        }
+        assert_eq!(builds.len(), 1, "other_build_count = {other_build_count}");
+    }
 }
