@@ -8,7 +8,9 @@ use kiroa_simulator::{
 };
 use kiroa_types::{NodeId, Topology};
 
-use crate::support::{SEED_COUNT, assert_scenario_passes, build_topology, millis, name_replica};
+use crate::support::{
+    SEED_COUNT, assert_run_passes, assert_scenario_passes, build_topology, millis, name_replica,
+};
 
 const DELAY: FrameAction = FrameAction::Delay(millis(25));
 /// Below one round trip through [`DELAY`].
@@ -72,7 +74,11 @@ fn shard_of_two_with_a_low_rate_delays_no_burst() {
     let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, NodeId::Shard(0), kind);
     let mut scenario = build_faulty_scenario(build_topology(1, 2, 2, 1), vec![fault]);
     (scenario.client.burst_length, scenario.client.interval) = (3, millis(800));
-    assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+    // Only some timings show it.
+    for seed in 0..200 {
+        scenario.seed = seed;
+        assert_run_passes(&scenario);
+    }
 }
 
 #[test]
