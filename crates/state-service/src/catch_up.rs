@@ -21,8 +21,14 @@ use serve::DurableChain;
 use transfer::{Transfer, TransferJob, TransferStep};
 
 use crate::{
-    attempts::Attempts, deadlines::Deadlines, epochs::Epochs, error::Result,
-    options::ReplicaOptions, startup::Loaded, state::LoadedState,
+    attempts::Attempts,
+    deadlines::Deadlines,
+    epochs::Epochs,
+    error::Result,
+    options::ReplicaOptions,
+    read_failure::{PeerSurvey, ReadFailure, SurveyStep},
+    startup::Loaded,
+    state::LoadedState,
 };
 
 /// Bound on the number of requests that are served at once.
@@ -81,6 +87,8 @@ pub(crate) struct CatchUp {
     serving_count: usize,
     /// The sender, id and content of each request for a piece that a job is serving.
     served_pieces: Vec<(NodeId, u64, TransferRequest)>,
+    survey: Option<PeerSurvey>,
+    next_survey_id: u64,
     counters: Counters,
     actions: Vec<CatchUpAction>,
 }
@@ -105,6 +113,8 @@ impl CatchUp {
             lateness: Duration::ZERO,
             serving_count: 0,
             served_pieces: Vec::new(),
+            survey: None,
+            next_survey_id: incarnation,
             counters: Counters::default(),
             actions: Vec::new(),
         }
@@ -158,6 +168,45 @@ impl CatchUp {
         self.transfer.set_receiver(receiver, true);
     }
 
+    /// Begins to survey the peers of a replica whose load ended with `failure`.
+    pub(crate) fn start_survey(
+        &mut self,
+        now: Timestamp,
+        failure: ReadFailure,
+        replica_count: u16,
+    ) {
+        self.next_survey_id = self.next_survey_id.wrapping_add(1);
+        self.survey = Some(PeerSurvey::new(
+            now,
+            self.next_survey_id,
+            failure,
+            replica_count,
+        ));
+    }
+
+    /// Returns the failure of [`Self::start_survey`] once the peers suffice, or its error at the timeout.
+    pub(crate) fn advance_survey(
+        &mut self,
+        deadlines: &mut Deadlines,
+    ) -> Result<Option<ReadFailure>> {
+        let Some(step) = (self.survey.as_mut()).and_then(|survey| survey.poll_step(deadlines))
+        else {
+            return Ok(None);
+        };
+        if let SurveyStep::Query(id) = step {
+            let create_query = |&peer| {
+                CatchUpAction::Send(peer, Box::new(CatchUpMessage::StateQuery { id }.into()))
+            };
+            self.actions
+                .extend(self.repair_peers.iter().map(create_query));
+            return Ok(None);
+        }
+        match (step, self.survey.take().map(|survey| survey.failure)) {
+            (SurveyStep::TimedOut, Some(failure)) => Err(failure.error.into()),
+            (_, failure) => Ok(failure),
+        }
+    }
+
     /// Handles a message from `peer`. Returns false if it is undecodable or not from a peer.
     pub(crate) fn handle_message(
         &mut self,
@@ -186,6 +235,18 @@ impl CatchUp {
                     && let Ok(Reply::Piece(TransferPiece::Headers { headers, .. })) = reply
                 {
                     state.repair_headers(headers);
+                }
+            }
+            Ok(CatchUpMessage::StateQuery { id }) => {
+                if let Some(state) = state {
+                    let is_voting = state.is_voting();
+                    let reply = Box::new(CatchUpMessage::StateReply { id, is_voting }.into());
+                    self.actions.push(CatchUpAction::Send(peer, reply));
+                }
+            }
+            Ok(CatchUpMessage::StateReply { id, is_voting }) => {
+                if let Some(survey) = &mut self.survey {
+                    survey.record_answer(id, peer, is_voting);
                 }
             }
             Err(_) => return Ok(false),

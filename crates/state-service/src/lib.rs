@@ -42,6 +42,7 @@ mod output;
 mod promisees;
 mod pruning;
 mod queries;
+mod read_failure;
 mod reads;
 mod replay;
 mod replica;

@@ -386,6 +386,11 @@ impl Replica {
                 self.slot.mark_empty();
                 epoch
             }
+            Loaded::Unreadable(failure) => {
+                (self.catch_up).start_survey(now, failure, self.topology.replica_count);
+                self.request_pass();
+                return Ok(());
+            }
         };
         if durable_promise > self.epochs.durable_promise() {
             self.promisees.forget_promise(durable_promise);
@@ -410,6 +415,10 @@ impl Replica {
         self.perform_actions(outbox);
         self.catch_up.observe_transfers(now, outbox.backlogs());
         if let Some(load) = self.slot.poll_load() {
+            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
+        }
+        if let Some(failure) = self.catch_up.advance_survey(deadlines)? {
+            let load = self.slot.repeat_load(failure);
             run_job(outbox, JobClass::Background, || Event::Loaded(load()));
         }
         if self.get_voting_status() == VotingStatus::Empty {

@@ -10,6 +10,7 @@ use crate::{
     chain::Chain,
     error::Result,
     options::ReplicaOptions,
+    read_failure::ReadFailure,
     startup::{Loaded, Loader, ReplicaDisk},
     state::LoadedState,
 };
@@ -93,7 +94,16 @@ impl StateSlot {
         };
         let (loader, genesis) = (self.loader.clone(), genesis.take());
         self.content = Content::Loading;
-        Some(move || loader.load_directory(genesis.as_deref()))
+        Some(move || loader.load_directory(genesis, false))
+    }
+
+    /// Returns the job that repeats the load of `failure`, and moves the files aside if it fails again.
+    pub(crate) fn repeat_load(
+        &self,
+        failure: ReadFailure,
+    ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
+        let loader = self.loader.clone();
+        move || loader.load_directory(failure.genesis, true)
     }
 
     /// Returns the job that frees the memory of the state and installs the one of `receiver`. The
@@ -126,7 +136,7 @@ impl StateSlot {
                 .storage()
                 .close_handle("the state is being loaded again")?;
             drop(state);
-            loader.load_directory(None)
+            loader.load_directory(None, false)
         })
     }
 

@@ -11,7 +11,10 @@ use kiroa_storage::{
 };
 use kiroa_types::GenesisSource;
 
-use crate::error::{ReplicaError, Result};
+use crate::{
+    error::{ReplicaError, Result},
+    read_failure::ReadFailure,
+};
 
 // A start that is refused for a damaged header changes no file, because recovery has checked it.
 const _: () = assert!(RECENT_HEADER_COUNT as u64 <= kiroa_storage::REQUIRED_HEADER_COUNT);
@@ -31,6 +34,7 @@ pub(crate) enum Loaded {
     /// The state and its recent committed headers.
     State(Box<Recovered>, Vec<CommittedHeader>),
     Empty(Box<TransferReceiver>),
+    Unreadable(ReadFailure),
 }
 
 impl Loaded {
@@ -92,13 +96,22 @@ impl Loader {
     }
 
     /// Opens the directory. If it is damaged and the partition has peers, moves its files aside.
-    pub(crate) fn load_directory(&self, genesis: Option<&dyn GenesisSource>) -> Result<Loaded> {
-        let loaded = match self.open_directory(genesis) {
+    /// A read error counts as damage only with `is_state_redundant`.
+    pub(crate) fn load_directory(
+        &self,
+        genesis: Option<Arc<dyn GenesisSource>>,
+        is_state_redundant: bool,
+    ) -> Result<Loaded> {
+        let loaded = match self.open_directory(genesis.as_deref()) {
             Err(error) if error.is_unreadable() && self.has_peers => {
+                if !error.is_damage() && !is_state_redundant {
+                    tracing::error!(%error, "keeping the unreadable files unless the other replicas hold every committed block");
+                    return Ok(Loaded::Unreadable(ReadFailure { error, genesis }));
+                }
                 tracing::error!(%error, "moving the damaged files aside to copy a peer's state");
                 self.quarantine_count.fetch_add(1, Ordering::Relaxed);
                 kiroa_storage::quarantine_damaged_files(self.disk.clone())?;
-                self.open_directory(genesis)?
+                self.open_directory(genesis.as_deref())?
             }
             Err(
                 error @ StorageError::Bootstrap {
@@ -116,7 +129,7 @@ impl Loader {
             result => result?,
         };
         match &loaded {
-            Loaded::State(..) => {}
+            Loaded::State(..) | Loaded::Unreadable(_) => {}
             Loaded::Empty(receiver) if receiver.count_received_bytes() > 0 => {
                 tracing::warn!(
                     byte_count = receiver.count_received_bytes(),
@@ -144,7 +157,7 @@ impl Loader {
         match storage.install_replacement(receiver) {
             Err(error @ StorageError::InvalidTransfer(_)) => {
                 tracing::warn!(%error, "keeping the old state and restarting the snapshot transfer");
-                self.load_directory(None)
+                self.load_directory(None, false)
             }
             result => Ok(Loaded::from_recovered(
                 result?,

@@ -35,26 +35,36 @@ pub(crate) fn report_marker_conflict(
 }
 
 /// Fails unless the state files belong to `context.identity`. With `has_marker`, files that name
-/// no owner must be those of an interrupted load of the base state.
-pub(crate) fn check_ownership(context: &Context, has_marker: bool) -> Result<()> {
+/// no owner must be those of an interrupted load of the base state. Returns the read error of
+/// a manifest whose owner is therefore unchecked.
+pub(crate) fn check_ownership(context: &Context, has_marker: bool) -> Result<Option<StorageError>> {
     let directory = &context.directory;
-    let manifest = match Manifest::read_from(directory) {
-        Err(error) if error.is_unreadable() => None,
-        result => result?,
+    let mut read_error = None;
+    let mut defer_error = |result: Result<Option<Manifest>>| match result {
+        Err(error) if error.is_damage() => Ok(None),
+        Err(error) if error.is_unreadable() => {
+            read_error = Some(error);
+            Ok(None)
+        }
+        result => result,
     };
-    let manifests = [manifest, read_replacement_manifest(directory)?];
+    let manifests = [
+        defer_error(Manifest::read_from(directory))?,
+        defer_error(read_replacement_manifest(directory))?,
+    ];
     let mut owners = manifests
         .iter()
         .flatten()
         .filter_map(|manifest| manifest.owner);
     if owners.clone().next().is_some() {
-        return owners.try_for_each(|owner| context.identity.check_against(&owner, directory));
+        owners.try_for_each(|owner| context.identity.check_against(&owner, directory))?;
+        return Ok(read_error);
     }
     check_base_header(context)?;
     if has_marker && !is_unused(directory, manifests[0].as_ref())? {
         return Err(report_marker_conflict(directory, "they name no cluster"));
     }
-    Ok(())
+    Ok(read_error)
 }
 
 /// Compares the first stored header, unless it is damaged, with the base of the identity.

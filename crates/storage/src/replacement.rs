@@ -29,10 +29,11 @@ pub(crate) fn remove_replacement(directory: &Directory) -> Result<()> {
     Ok(())
 }
 
-/// Returns the replacement's manifest; `None` if it is absent or damaged.
+/// Returns the replacement's manifest; `None` if it is absent or damaged. A read error is returned,
+/// because the manifest may be complete.
 fn read_manifest(replacement: &Directory) -> Result<Option<Manifest>> {
     match Manifest::read_from(replacement) {
-        Err(error) if error.is_unreadable() => Ok(None),
+        Err(error) if error.is_damage() => Ok(None),
         result => result,
     }
 }
@@ -73,8 +74,10 @@ impl Storage {
             directory: self.context.directory.with_prefix(REPLACEMENT_PREFIX),
             ..self.context.clone()
         };
-        let manifest = read_manifest(&context.directory)?.unwrap_or_default();
-        match TransferReceiver::resume(context.clone(), manifest) {
+        let result = read_manifest(&context.directory).and_then(|manifest| {
+            TransferReceiver::resume(context.clone(), manifest.unwrap_or_default())
+        });
+        match result {
             Err(error) if error.is_unreadable() => {
                 self.discard_replacement()?;
                 TransferReceiver::resume(context, Manifest::default())

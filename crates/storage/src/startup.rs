@@ -160,8 +160,10 @@ pub fn open(
         _ if has_marker && error.is_unreadable() => report_marker_conflict(directory, error),
         _ => error,
     };
-    check_ownership(&context, has_marker).map_err(convert_error)?;
+    let read_error = check_ownership(&context, has_marker).map_err(convert_error)?;
     claim_directory(directory, identity)?;
+    // Only now, so that a foreign directory is not quarantined for it.
+    read_error.map_or(Ok(()), Err)?;
     // A killed process can leave renames unsynced, which must not be undone once relied on.
     directory.sync_entries()?;
     install_complete_replacement(directory)?;
@@ -244,7 +246,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
     if directory.contains_file(BASE_SNAPSHOT_NAME)? {
         // Damage must not lead to a quarantine: every replica may have the same bad copy.
         let convert_error = |error| match error {
-            SnapshotError::Storage(error) if !error.is_unreadable() => error,
+            SnapshotError::Storage(error) if !error.is_damage() => error,
             error => report_invalid_snapshot(directory, error),
         };
         let snapshot = (directory.open_file(BASE_SNAPSHOT_NAME))
@@ -324,6 +326,8 @@ fn write_base_state(
 /// directory opens as damaged or as empty.
 pub fn quarantine_damaged_files(disk: Arc<dyn Disk>) -> Result<()> {
     let directory = Directory::new(disk);
+    // Its manifest may be the unreadable file.
+    remove_replacement(&directory)?;
     let names = directory.list_files()?;
     // Without a manifest, the quarantined files may be those of an interrupted call.
     let has_manifest = names.iter().any(|name| name == Manifest::NAME);

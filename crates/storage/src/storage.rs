@@ -192,6 +192,13 @@ impl Storage {
         result.map_err(|error| self.convert_read_error(error))
     }
 
+    /// Returns where to continue if the block at `height` is not retained: the next salvaged height,
+    /// or else the start of the log.
+    pub(crate) fn find_retained_height(&self, height: u64) -> u64 {
+        let log_start = self.get_block_heights().start;
+        (self.get_salvage().find_next_height(height)).map_or(log_start, |next| next.min(log_start))
+    }
+
     fn get_salvage(&self) -> Arc<Salvage> {
         self.salvage.lock().clone()
     }

@@ -101,7 +101,8 @@ pub enum TransferPiece {
     Blocks {
         /// As requested.
         first_height: u64,
-        /// Height of the first block that the source retains.
+        /// The lowest height above `first_height` that a repair has salvaged, or else the start of
+        /// the log of the source.
         retained_height: u64,
         /// Consecutive blocks with their headers; empty if the first is not retained or committed.
         blocks: Vec<(BlockRecord, CommittedHeader)>,
@@ -183,7 +184,7 @@ impl Storage {
                     self.read_headers(first_height..first_height + records.len() as u64)?;
                 TransferPiece::Blocks {
                     first_height,
-                    retained_height: self.get_block_heights().start,
+                    retained_height: self.find_retained_height(first_height),
                     blocks: records.into_iter().zip(headers).collect(),
                 }
             }

@@ -416,6 +416,30 @@ async fn start_with_lagging_replicas(settings: &str) -> Fixture {
 }
 
 #[test]
+fn export_is_refused_below_the_height_of_a_restarted_replica() {
+    let mut fixture = start_with_lagging_replicas(SHORT_LOG);
+    let replicas = [(0, 1), (0, 2), (1, 1), (1, 2)]
+        .map(|(partition, replica)| NodeId::State { partition, replica });
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    fixture.supervisor.kill_nodes(replicas).unwrap();
+    for node in replicas {
+        fixture.supervisor.start_node(node).unwrap();
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { fixture.open_client() });
+    wait_until("the restarted replica has loaded its state", || {
+        let evidence = runtime.block_on(client.get_disk_evidence(replicas[1]));
+        evidence.is_ok_and(|evidence| evidence.committed_height > 2)
+    });
+    assert_refused(&mut create_export_command(&fixture), "but does not vote");
+    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
+    assert!(exported.get_height() <= 2);
+}
+
+#[test]
 fn export_leaves_lagging_replicas_with_and_without_a_coordinator() {
     for settings in [SHORT_LOG, "--set storage.max_piece_bytes=40"] {
         let mut fixture = start_with_lagging_replicas(settings);

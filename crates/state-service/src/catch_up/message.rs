@@ -30,6 +30,14 @@ pub(super) enum CatchUpMessage {
         id: u64,
         reply: Result<Reply, Refusal>,
     },
+    /// Asks whether the peer votes. Only one that has a state answers.
+    StateQuery {
+        id: u64,
+    },
+    StateReply {
+        id: u64,
+        is_voting: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -162,6 +162,58 @@ fn replica_with_an_unreadable_sector_moves_its_files_aside_and_copies_a_snapshot
 }
 
 #[test]
+fn read_error_at_a_start_discards_no_state_that_the_partition_needs() {
+    for faulty_count in [2, 3] {
+        let mut cluster = Cluster::create_voting(3);
+        cluster.commit_blocks(3);
+        for node in &mut cluster.nodes[..faulty_count] {
+            node.endpoint = None;
+            node.disk.set_unreadable("manifest", 0, true);
+        }
+        (0..faulty_count).for_each(|index| cluster.restart_node(index));
+        cluster.advance_time(10_000);
+        for index in 0..faulty_count {
+            cluster.assert_stopped(index, "manifest");
+            cluster.nodes[index]
+                .disk
+                .set_unreadable("manifest", 0, false);
+            cluster.restart_node(index);
+            assert_eq!(cluster.get_voting_status(index), VotingStatus::Unverified);
+        }
+    }
+}
+
+#[test]
+fn unreadable_state_is_discarded_if_a_majority_votes_or_every_peer_has_a_state() {
+    for (replica_count, are_peers_restarted) in [(2, true), (3, true), (5, false)] {
+        let mut cluster = Cluster::create_voting(replica_count);
+        cluster.commit_blocks(3);
+        match are_peers_restarted {
+            true => (1..replica_count).for_each(|index| cluster.restart_node(index)),
+            false => cluster.nodes[1].endpoint = None,
+        }
+        cluster.nodes[0].disk.set_unreadable("manifest", 0, true);
+        cluster.restart_node(0);
+        assert_eq!(cluster.get_metric(0, "found_damage"), 1, "{replica_count}");
+    }
+}
+
+#[test]
+fn read_error_that_ends_before_the_peers_answer_discards_no_state() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.nodes[0].disk.set_unreadable("manifest", 0, true);
+    cluster.nodes[1].is_isolated = true;
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Loading);
+    cluster.nodes[0].disk.set_unreadable("manifest", 0, false);
+    cluster.nodes[1].is_isolated = false;
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "found_damage"), 0);
+}
+
+#[test]
 fn replica_with_an_invalid_base_snapshot_keeps_it_until_a_peer_supplies_the_state() {
     let mut cluster = Cluster::create_voting(3);
     cluster.commit_blocks(3);

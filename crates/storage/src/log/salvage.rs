@@ -2,7 +2,7 @@
 //!
 //! Recovery needs a log without a gap, so a repair moves its start past the damage. The files
 //! before it stay, with a list of their committed blocks, until the retention policy ends them.
-//! No start depends on them, and a block that cannot be read is not retained.
+//! No start depends on those files, and a block that cannot be read is not retained.
 
 use std::ops::Range;
 
@@ -23,16 +23,23 @@ impl SealedFile for Salvage {
 }
 
 impl Salvage {
-    /// Returns the stored list; an empty one if its file is missing or damaged.
+    /// Returns the stored list; an empty one if its file is missing or damaged. A read error is
+    /// returned: it may be transient, and a start removes the segments that the list does not name.
     pub(crate) fn load_from(directory: &Directory) -> Result<Self> {
         match Self::read_from(directory) {
-            Err(error) if error.is_unreadable() => Ok(Self::default()),
+            Err(error) if error.is_damage() => Ok(Self::default()),
             result => result.map(Option::unwrap_or_default),
         }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.blocks.is_empty()
+    }
+
+    /// Returns the lowest listed height above `height`.
+    pub(crate) fn find_next_height(&self, height: u64) -> Option<u64> {
+        let index = (self.blocks).partition_point(|block| block.version.height <= height);
+        self.blocks.get(index).map(|block| block.version.height)
     }
 
     pub(crate) fn contains_segment(&self, segment: u64) -> bool {

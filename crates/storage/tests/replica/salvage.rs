@@ -18,7 +18,12 @@ fn create_damaged_replica() -> (MemoryDisk, Replica) {
     let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
     replica.commit_through(40).unwrap();
     replica.0.storage.append(&[], true).unwrap();
-    let block_hash = &CHAIN.blocks[20].block_hash.0;
+    corrupt_block(&disk, 20);
+    (disk, replica)
+}
+
+fn corrupt_block(disk: &MemoryDisk, height: usize) {
+    let block_hash = &CHAIN.blocks[height].block_hash.0;
     let find_record = |(name, bytes): (String, Vec<u8>)| {
         let offset = bytes.windows(32).position(|window| window == block_hash)?;
         name.starts_with("log-").then_some((name, offset))
@@ -29,7 +34,6 @@ fn create_damaged_replica() -> (MemoryDisk, Replica) {
         .find_map(find_record)
         .unwrap();
     disk.corrupt_bit(&name, offset as u64 * 8);
-    (disk, replica)
 }
 
 fn repair_log(replica: &Replica) -> Result<()> {
@@ -92,6 +96,40 @@ fn power_loss_at_every_operation_of_a_repair_leaves_the_damage_or_every_other_bl
         }
         if is_finished {
             break;
+        }
+    }
+}
+
+#[test]
+fn read_error_in_the_list_fails_the_start_and_removes_no_block() {
+    let (disk, replica) = create_damaged_replica();
+    repair_log(&replica).unwrap();
+    disk.set_unreadable("salvage", 0, true);
+    let result = Replica::open_with(share_disk(&disk), &create_options());
+    assert!(result.is_err_and(|error| error.is_unreadable() && !error.is_damage()));
+    disk.set_unreadable("salvage", 0, false);
+    let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+    assert_eq!(list_lost_heights(&replica), [20]);
+}
+
+#[test]
+fn transfer_continues_at_the_next_salvaged_block_after_an_expired_or_damaged_one() {
+    let (disk, replica) = create_damaged_replica();
+    repair_log(&replica).unwrap();
+    corrupt_block(&disk, 10);
+    let log_start = replica.0.storage.get_block_heights().start;
+    for (first_height, expected_height) in [(0, 1), (10, 11), (20, 21), (u64::MAX, log_start)] {
+        let request = TransferRequest::Blocks {
+            first_height,
+            last_height: 40,
+        };
+        match replica.0.storage.serve(&replica.0.store, &request).unwrap() {
+            TransferPiece::Blocks {
+                retained_height,
+                blocks,
+                ..
+            } => assert_eq!((retained_height, blocks.len()), (expected_height, 0)),
+            _ => panic!("the answer to {request:?} is of another kind"),
         }
     }
 }

@@ -370,3 +370,31 @@ fn old_state_stays_usable_during_a_replacement_and_survives_an_invalid_one() {
     reopened.0.storage.discard_replacement().unwrap();
     assert!(!Replica::open(&disk).unwrap().0.has_replacement);
 }
+
+#[test]
+fn unreadable_manifest_of_a_complete_replacement_fails_the_start() {
+    let ((_, source), (disk, replica)) = (create_replica(40), create_replica(5));
+    let mut receiver = replica.0.storage.open_replacement().unwrap();
+    receive_state(&mut receiver, &source).unwrap();
+    receiver.finish().unwrap();
+    disk.set_unreadable("replacement.manifest", 0, true);
+    assert!(open_disk(&disk).is_err_and(|error| error.is_unreadable() && !error.is_damage()));
+    let copy = MemoryDisk::new();
+    copy.replace_files(disk.export_files());
+    assert_eq!(
+        Replica::open(&copy).unwrap().get_height(),
+        source.get_height()
+    );
+    quarantine_damaged_files(share_disk(&disk)).unwrap();
+    open_receiver(&disk).unwrap();
+}
+
+#[test]
+fn unreadable_base_snapshot_is_a_read_error_and_not_an_invalid_file() {
+    let disk = create_marked_disk();
+    let mut files = disk.export_files();
+    files.insert(BASE_SNAPSHOT_NAME.to_owned(), vec![0; 256]);
+    disk.replace_files(files);
+    disk.set_unreadable(BASE_SNAPSHOT_NAME, 0, true);
+    assert!(open_disk(&disk).is_err_and(|error| error.is_unreadable() && !error.is_damage()));
+}

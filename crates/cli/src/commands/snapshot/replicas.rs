@@ -114,6 +114,34 @@ impl Replicas {
         ReplicaHeights(answers.into_iter().flatten().collect())
     }
 
+    /// Returns the highest committed height on the disk of any running replica, and that replica.
+    /// Unlike [`Self::survey_replicas`], it includes the restarted ones, which serve no export yet.
+    fn find_highest_disk(&self) -> Option<(u64, NodeId)> {
+        let topology = self.client.topology();
+        let calls = (0..topology.partitioning.partition_count()).flat_map(|partition| {
+            (0..topology.replica_count).map(move |replica| async move {
+                let node = NodeId::State { partition, replica };
+                let evidence = self.client.get_disk_evidence(node).await.ok()?;
+                Some((evidence.committed_height, node))
+            })
+        });
+        self.runtime
+            .block_on(join_all(calls))
+            .into_iter()
+            .flatten()
+            .max()
+    }
+
+    /// Fails with `loss` and `remedy`, or only warns if the operator accepts the loss.
+    fn check_loss(&self, loss: &str, remedy: &str) -> Result<(), SnapshotError> {
+        if !self.options.is_loss_accepted {
+            let reason = format!("{loss}; {remedy}, or pass --accept-data-loss");
+            return Err(SnapshotError::Behind(reason));
+        }
+        eprintln!("warning: {loss}; consensus must submit them again");
+        Ok(())
+    }
+
     /// Fails if, in an exported partition, no replica that answers retains the blocks after `height`.
     fn check_retention(&self, height: u64) -> Result<(), String> {
         let heights = self.survey_replicas(self.options.timeout);
@@ -215,14 +243,7 @@ impl Replicas {
                 "height {committed_height} was committed, but the trusted replicas of a partition \
                  lack the blocks above height {height}"
             );
-            if !self.options.is_loss_accepted {
-                let reason = format!(
-                    "{loss}; start and trust every replica that has its disk, or pass \
-                     --accept-data-loss"
-                );
-                return Err(SnapshotError::Behind(reason));
-            }
-            eprintln!("warning: {loss}; consensus must submit them again");
+            self.check_loss(&loss, "start and trust every replica that has its disk")?;
         }
         for (preferred, replica) in self.preferred_replicas.iter().zip(selection.best_indices) {
             preferred.store(replica as u16, Relaxed);
@@ -246,8 +267,10 @@ impl PieceSource for Replicas {
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
         let (mut is_active, mut coordinator_height) = self.query_coordinators();
         let (exact_height, mut selection) = (self.options.exact_height, None);
+        let mut highest_disk = None;
         if !is_active && exact_height.is_none() {
             selection = self.select_header()?;
+            highest_disk = self.find_highest_disk();
             // A coordinator may have become active meanwhile.
             let (is_active_now, height) = self.query_coordinators();
             (is_active, coordinator_height) = (is_active_now, coordinator_height.max(height));
@@ -271,8 +294,20 @@ impl PieceSource for Replicas {
             }
             (Some(height), _) => Ok(ExportTarget::Exact(height)),
             _ if is_active => Ok(ExportTarget::Committed(committed_height)),
-            (_, Some(selection)) => self.accept_selection(selection, committed_height),
+            (_, Some(selection)) => {
+                let disk_height = highest_disk.map_or(0, |(height, _)| height);
+                self.accept_selection(selection, committed_height.max(disk_height))
+            }
             (_, None) => {
+                if let Some((height, node)) =
+                    highest_disk.filter(|(height, _)| *height > committed_height)
+                {
+                    let loss = format!(
+                        "{node} has committed height {height} but does not vote, and the voting \
+                         replicas lack the blocks above height {committed_height}"
+                    );
+                    self.check_loss(&loss, "start a coordinator or run `kiroa recover`")?;
+                }
                 eprintln!(
                     "warning: no coordinator is active and a partition has no replica restarted with \
                      --trust-disk, so the snapshot may lack the last acknowledged blocks; see \
