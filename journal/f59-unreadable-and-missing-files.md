@@ -15,4 +15,4 @@ begins again. After a read error, headers are read one by one.
 `transfer_begins_again_if_one_of_its_files_is_missing_or_unreadable`,
 `unreadable_header_ends_a_read_at_its_own_height_and_is_repaired`.
 
-**Cost.** A transient read error at a start now causes a copy of the state.
+**Cost.** A read error at a start can cause a copy of the state; `n-transient-read-error-at-start.md` limits when.
