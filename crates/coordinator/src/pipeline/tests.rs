@@ -262,3 +262,45 @@ fn run_that_its_sender_has_not_supplied_does_not_move_the_block_to_another_build
         assert_eq!(builds.len(), 1, "other_build_count = {other_build_count}");
     }
 }
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "exceed pipeline_bytes")]
+fn final_preloaded_blocks_stay_within_the_pipeline_bytes() {
+    let options = CoordinatorOptions::default();
+    let max_bytes = options.pipeline_bytes;
+    let mut fixture = Fixture::new(options);
+    let mut versions = vec![create_genesis().version];
+    for name in 0..12 {
+        let base = versions[usize::from(name)];
+        let context = BlockContext {
+            height: base.height + 1,
+            fee_recipient: Default::default(),
+        };
+        // 6,400 transfers with 256 outputs each have 63 MiB.
+        let batch = kiroa_protocol::api::BatchReference {
+            digest: Hash::digest(&[name]),
+            transaction_count: 6400,
+            shard: 0,
+        };
+        let block = SubmittedBlock::from_batches(context, &[batch]).unwrap();
+        let id = (fixture.pipeline).insert_block(Timestamp::ZERO, base, block, true);
+        versions.push(id.unwrap().derive_version());
+        fixture.pipeline.window.record_execution(40, false);
+    }
+    fixture.advance_pipeline(Timestamp::ZERO);
+    let started_count = fixture.pipeline.attempts.iter().count();
+    for &version in &versions[1..=started_count] {
+        fixture.confirm_run(version, 63 << 20);
+    }
+    fixture.advance_pipeline(Timestamp::ZERO);
+    let Pipeline {
+        attempts, sessions, ..
+    } = &fixture.pipeline;
+    let started = (sessions.iter()).filter(|session| attempts.get(&session.id()).is_some());
+    let byte_count: usize = started.map(|session| session.byte_count()).sum();
+    assert!(
+        byte_count <= max_bytes,
+        "started blocks of {byte_count} bytes exceed pipeline_bytes"
+    );
+}

@@ -124,3 +124,30 @@ fn disk_error_after_recovery_from_a_foreign_disk_keeps_the_state() {
         assert_scenario_passes(scenario, &["disk.foreign", "disk.wiped", "stop.disk_error"]);
     assert_eq!(coverage.get_count("stop.foreign_disk"), 0);
 }
+
+/// The log of replica 0 hangs, and 2 s later replica 1 restarts cleanly with the only coordinator.
+fn build_restart_beside_hung_disk(block_interval_ms: u64) -> Scenario {
+    let stall = FaultKind::StallJobs(Some(JobClass::Log));
+    let host = NodeSet::List(vec![name_replica(0, 1), NodeId::Coordinator(0)]);
+    let faults = vec![
+        Fault::new(millis(500), Fault::WHOLE_PHASE, name_replica(0, 0), stall),
+        Fault::new(millis(2500), millis(200), host, FaultKind::Stop),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(3000), faults);
+    scenario.client.interval = millis(block_interval_ms);
+    scenario.phases[1].required_block_count = 2;
+    scenario
+}
+
+#[test]
+fn clean_restart_beside_a_hung_write_needs_no_operator() {
+    let counters = ["fault.clean_stop", "check.progress_under_faults"];
+    assert_scenario_passes(build_restart_beside_hung_disk(30), &counters);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn clean_restart_beside_an_idle_hung_disk_needs_no_operator() {
+    assert_scenario_passes(build_restart_beside_hung_disk(10_000), &[]);
+}

@@ -156,3 +156,60 @@ fn replica_below_the_height_is_not_asked_for_its_result() {
         assert!(queries.pending[&sequence].sent_at.keys().eq(&expected));
     });
 }
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "waited for the silent voter")]
+fn voter_whose_reads_hang_delays_only_the_first_result() {
+    run_with_context([Some(1000); 3], |context| {
+        let queries = &mut Queries::default();
+        let delays = [7, 8, 9].map(|height| {
+            let (start, header) = (context.now, create_header(height));
+            // Every replica still answers heartbeats.
+            let mut replicas = Replicas::new(create_topology());
+            for node in create_topology().list_state_nodes() {
+                let mut status = create_status(None);
+                status.headers = vec![create_header(1000)];
+                status.heartbeat.sequence = to_sequence(start);
+                replicas.record_status(node, status, 1);
+            }
+            let now = &mut context.now;
+            let context = &mut RequestContext {
+                now: start,
+                problem: None,
+                replicas: &replicas,
+                commits: context.commits,
+                pipeline: context.pipeline,
+                heartbeats: context.heartbeats,
+                outbox: context.outbox,
+                ..*context
+            };
+            let sequence = queries.query_result(height, Expectation::Any, context);
+            let mut answer = (0..2).find_map(|replica| {
+                let reply = Ok(QueryAnswer::Result {
+                    header,
+                    receipts: None,
+                });
+                deliver_reply(
+                    (queries, sequence),
+                    (RECEIPT_PARTITION, replica),
+                    reply,
+                    context,
+                )
+            });
+            while answer.is_none() {
+                assert!(context.now - start < context.request_timeout, "no answer");
+                queries.send_due_questions(context);
+                context.now += Duration::from_millis(10);
+                answer = queries.take_answer(sequence, context).map(|it| it.0);
+            }
+            assert!(matches!(answer, Some(Ok(Response::Result(it))) if it.header == header));
+            *now = context.now;
+            *now - start
+        });
+        assert!(
+            delays[1..].iter().all(|delay| delay.as_secs() == 0),
+            "the results waited for the silent voter for {delays:?}"
+        );
+    });
+}

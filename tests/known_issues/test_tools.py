@@ -1,0 +1,64 @@
+"""The issues that `kiroa-checker` and `kiroa chaos` show. They need a release build of both."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from support import PROGRAM, Cluster, run_command, start_process, wait_until
+
+LOAD_SECONDS = 50
+# Read on import, before the worker is limited to its own cores.
+ALL_CORES = os.sched_getaffinity(0)
+
+
+def test_unpaced_whole_blocks_cause_no_election(tmp_path, resources):
+    cores = sorted(os.sched_getaffinity(0))
+    resources.callback(os.sched_setaffinity, 0, cores)
+    os.sched_setaffinity(0, ALL_CORES)
+    genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
+    files = ["--genesis", genesis, "--blocks", blocks]
+    workload = "--workload sweeps --accounts 2000 --transactions 500 --block-count 3000"
+    run_command("generate", *files, *workload.split())
+    resources.callback(blocks.unlink)
+    layout = "--shards 6 --partitions 2 --replicas 3 --coordinators 2"
+    cluster = Cluster(tmp_path / "cluster", genesis, layout, resources)
+    cluster.start_all_nodes()
+    # Each coordinator shares 2 cores with 3 shards.
+    for node, process in cluster.processes.items():
+        if not node.startswith("state"):
+            host_cores = cores[:2] if int(node[-1]) % 2 == 0 else cores[-2:]
+            for thread in Path(f"/proc/{process.pid}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), host_cores)
+    client = cluster.open_client()
+    initial_epoch = client.get_status().epoch
+    command = [PROGRAM.with_name("kiroa-checker"), "record", "--dir", cluster.directory, *files]
+    command += ["--kiroa", PROGRAM, "--client", "grpc", "--max-pending", "128"]
+    command += ["--output", tmp_path / "history"]
+    checker = start_process(command, tmp_path / "checker.log", resources)
+    deadline = time.monotonic() + LOAD_SECONDS
+    while checker.poll() is None and time.monotonic() < deadline:
+        status = client.get_status()
+        assert status.epoch == initial_epoch, f"an election by height {status.committed.height}"
+        time.sleep(0.5)
+    assert not checker.returncode, (tmp_path / "checker.log").read_text()
+
+
+def list_paused_children(process_id: int) -> list[int]:
+    paths = Path(f"/proc/{process_id}/task").glob("*/children")
+    children = [int(child) for path in paths for child in path.read_text().split()]
+    return [child for child in children if "(stopped)" in Path(f"/proc/{child}/status").read_text()]
+
+
+def test_sighup_to_a_paused_node_does_not_break_the_exit_rule(tmp_path, resources):
+    flags = "--shards 2 --partitions 1 --accounts 1000 --transactions 30 --interval 100ms"
+    flags += " --faults shard-pause --fault-duration 3s --settle-blocks 10"
+    log_path = tmp_path / "chaos.log"
+    command = [PROGRAM, "chaos", "--temp-dir", tmp_path, *flags.split()]
+    chaos = start_process(command, log_path, resources)
+    wait_until("a shard is paused", lambda: list_paused_children(chaos.pid))
+    (shard,) = list_paused_children(chaos.pid)
+    # A stopped process gets both signals when its process group is orphaned.
+    os.kill(shard, signal.SIGHUP)
+    os.kill(shard, signal.SIGCONT)
+    assert chaos.wait(LOAD_SECONDS) == 0, log_path.read_text()[-2000:]
