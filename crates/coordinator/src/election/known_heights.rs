@@ -18,7 +18,7 @@ pub(super) enum QuorumKind {
     Verified,
     /// Every replica has state. The operator may have restored all of them on purpose.
     Complete,
-    /// The quorum needs a trusted or an empty replica.
+    /// The quorum needs a trusted replica, or one that is or may have been empty.
     Assumed,
 }
 
@@ -34,7 +34,8 @@ pub(super) fn classify_quorums<'a>(
     let classify_partition = |partition: &'a [Replica]| {
         if replicas.has_majority(partition, |it| select(it).is_some_and(is_verified)) {
             QuorumKind::Verified
-        } else if partition.iter().filter_map(&select).any(is_assumed) {
+        } else if partition.len() == 2 || partition.iter().filter_map(&select).any(is_assumed) {
+            // An empty one of two replicas copies its peer before the election, so no status shows it.
             QuorumKind::Assumed
         } else {
             QuorumKind::Complete

@@ -73,6 +73,22 @@ fn election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby
 }
 
 #[test]
+fn election_after_one_of_two_replicas_copied_an_old_disk_stays_above_the_height_of_a_shard() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 2");
+    fixture.submit_prefix(3);
+    let copy = fixture.stop_and_read_files(RESTORED);
+    fixture.supervisor.start_node(RESTORED).unwrap();
+    fixture.submit_prefix(8);
+    wait_for_known_height(&fixture, SHARD, 8);
+    let nodes = vec![COORDINATORS[0], RESTORED, LAGGING];
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    fixture.stop_and_replace_files(RESTORED, &copy);
+    fixture.stop_and_replace_files(LAGGING, &Files::new());
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.wait_for_refusal(STALE_CAUSE);
+}
+
+#[test]
 fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag() {
     for select_witness in [|_: &Fixture| SHARD, find_standby] {
         let (mut fixture, witness) = restart_with_old_disks(select_witness);
