@@ -18,5 +18,5 @@ at its height.
 `power_loss_at_every_operation_of_a_repair_leaves_the_damage_or_every_other_block`,
 `old_headers_are_restored_from_the_retained_log_without_a_peer`.
 
-**Cost.** One more kind of file in format 3. The kept files are not scrubbed, and `export --height` reaches back
-only to the start of the log.
+**Cost.** One more kind of file in format 3. The kept files are not scrubbed, and a refused `export --height` names
+the start of the log as the lowest height, although the kept blocks export too.

@@ -17,10 +17,16 @@ SETUP_ERROR_STATUS = 2
 COMMANDS = [
     "clients/rust_client_never_commits_on_slow_link.py",
     "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
+    "history/feeders_are_slow_at_descriptor_limit.py",
     "history/host_shutdown_with_two_partitions_needs_operator.py",
     "libraries/block_with_large_output_never_commits.py",
     "libraries/feed_never_passes_large_block.py",
     "libraries/replica_never_catches_up_past_large_block.py",
+    "recovery/export_ignores_height_known_to_shards.py",
+    "recovery/known_height_is_ignored.py",
+    "recovery/late_shard_ignores_restored_cluster.py",
+    "recovery/restarted_leader_ignores_standby_height.py",
+    "recovery/uncommitted_rival_passes_height_check.py",
 ]
 
 

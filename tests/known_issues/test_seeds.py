@@ -1,11 +1,9 @@
-"""Simulator seeds that break the rule `cadence`. A change of the node logic changes their runs."""
+"""Simulator seeds that break a rule. A change of the node logic changes their runs."""
 
 import pytest
 from support import run_command
 
-SEEDS = [50004920]
 
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_lasting_faults_delay_no_block_beyond_its_slot(seed):
+@pytest.mark.parametrize("seed", [51009145, 51022361])
+def test_seed_breaks_no_rule(seed):
     run_command("simulate", "--seeds", seed)
