@@ -12,7 +12,7 @@ use kiroa_types::{GenesisSource, NodeId};
 /// Run one node in the foreground
 ///
 /// Nodes start in any order. Any signal that ends the process is a safe way to stop it. The exit
-/// status is 78 after an error that a restart cannot fix, such as a port in use.
+/// status is 78 after an error that a restart cannot fix, and 75 if a port is in use.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     /// The cluster directory, or this host's bundle
