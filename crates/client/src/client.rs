@@ -235,10 +235,10 @@ fn create_channel(node: NodeId, connection: Connection, shared: &Shared) -> Chan
         shared.directory.clone(),
         matches!(connection, Connection::Bulk(_)),
     );
-    // A ping queues behind the blocks of its connection, so its delay does not indicate a failure
-    // until the operation has timed out. TCP's acknowledgements show the progress meanwhile.
+    // A ping queues behind the blocks of its connection, so a short delay indicates no failure. The
+    // operation must still have time for another connection if this one has stalled at a proxy.
     let ping_timeout = match is_warm {
-        true => shared.options.timeout.max(PING_TIMEOUT),
+        true => (shared.options.timeout / 4).max(PING_TIMEOUT),
         false => PING_TIMEOUT,
     };
     let connect = move |_| {

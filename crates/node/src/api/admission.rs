@@ -132,7 +132,13 @@ impl<M: Machine> Service<M> {
             return run_request(permit).await;
         }
         let deadline = Instant::now() + self.limits.timeout;
-        let permit = (timeout_at(deadline, running_keys.clone().acquire_many_owned(count)).await)
+        // The head of a long queue must have time left to run, or every turn would be wasted.
+        let turn_deadline = deadline - self.limits.timeout / 4;
+        let permit = (timeout_at(
+            turn_deadline,
+            running_keys.clone().acquire_many_owned(count),
+        )
+        .await)
             .map_err(|_| report_busy(MAX_RUNNING_KEYS, "query keys"))?
             .map_err(report_stop)?;
         (timeout_at(deadline, run_request(permit)).await)

@@ -176,8 +176,8 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
 }
 
 /// A second timeout, which began with the query's turn, would end in `partition_unavailable`.
-#[tokio::test]
-async fn wait_for_a_turn_counts_against_the_timeout_of_a_query() {
+/// Sends a query `delay` after two that hold every turn for 2 s, and requires `expected` in its error.
+async fn assert_queued_query_fails(delay: Duration, expected: &str) {
     let options = NodeOptions {
         is_fault_control_enabled: true,
         ..NodeOptions::default()
@@ -202,10 +202,20 @@ async fn wait_for_a_turn_counts_against_the_timeout_of_a_query() {
             .to_owned()
     };
     // On a slow host, the third query can find no queue. The scenario is then repeated.
-    wait_until("only the queued query gets `timeout`", async || {
-        let queries = [0, 0, 1].map(|delay| send_query(Duration::from_secs(delay)));
+    wait_until("the queued query gets the expected error", async || {
+        let queries = [Duration::ZERO, Duration::ZERO, delay].map(&send_query);
         let messages = futures::future::join_all(queries).await;
-        messages[0].contains("no quorum") && messages[2] == ApiError::Timeout.to_string()
+        messages[0].contains("no quorum") && messages[2].contains(expected)
     })
     .await;
+}
+
+#[tokio::test]
+async fn wait_for_a_turn_counts_against_the_timeout_of_a_query() {
+    assert_queued_query_fails(Duration::from_secs(1), &ApiError::Timeout.to_string()).await;
+}
+
+#[tokio::test]
+async fn query_whose_turn_would_come_too_late_to_run_gets_busy() {
+    assert_queued_query_fails(Duration::from_millis(200), "query keys").await;
 }
