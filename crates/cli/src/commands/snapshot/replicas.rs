@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::Result;
 use futures::future::join_all;
+use kiroa_api::proto::Standing;
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_storage::{
     ExportTarget, LogTail, PieceSource, Selection, SnapshotError, TransferPiece, TransferRequest,
@@ -114,15 +115,16 @@ impl Replicas {
         ReplicaHeights(answers.into_iter().flatten().collect())
     }
 
-    /// Returns the highest committed height on the disk of any running replica, and that replica.
-    /// Unlike [`Self::survey_replicas`], it includes the restarted ones, which serve no export yet.
+    /// Returns the highest committed height on the disk of any running replica that does not vote,
+    /// and that replica. [`Self::survey_replicas`] omits those, because they serve no export yet.
     fn find_highest_disk(&self) -> Option<(u64, NodeId)> {
         let topology = self.client.topology();
         let calls = (0..topology.partitioning.partition_count()).flat_map(|partition| {
             (0..topology.replica_count).map(move |replica| async move {
                 let node = NodeId::State { partition, replica };
                 let evidence = self.client.get_disk_evidence(node).await.ok()?;
-                Some((evidence.committed_height, node))
+                (evidence.standing() != Standing::Voting)
+                    .then_some((evidence.committed_height, node))
             })
         });
         self.runtime

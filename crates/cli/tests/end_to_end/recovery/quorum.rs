@@ -208,6 +208,9 @@ fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header(
     fixture.submit_prefix(7);
     fixture.submit_prefix(8);
     fixture.wait_for_logged_header(SURVIVORS[0], 7);
+    crate::fixture::wait_until("the replica has the last header in memory", || {
+        fixture.read_metric(SURVIVORS[0], "committed_height") == Some(8)
+    });
     fixture
         .supervisor
         .kill_node(NodeId::Coordinator(0))
