@@ -4,6 +4,7 @@ mod files;
 
 use std::{
     io::{self, Write},
+    ops::RangeInclusive,
     path::PathBuf,
     time::Duration,
 };
@@ -15,10 +16,13 @@ use kiroa_harness::{
     BlockLine, BlockRecord, LoadArguments, ShareArguments, create_progress_bar, drive_load,
     read_ahead, run_blocking, run_interruptible,
 };
-use kiroa_types::Block;
+use kiroa_types::{Block, Hash, StateVersion};
 use tokio::time::Instant;
 
-use self::files::{SkippedBlock, Source, check_new_blocks, inspect_files, list_skipped_blocks};
+use self::files::{
+    SkippedBlock, Source, check_new_blocks, check_overlaps, derive_version, inspect_files,
+    list_skipped_blocks,
+};
 
 /// Bring a cluster up to date from block files, as fast as it commits.
 ///
@@ -30,9 +34,14 @@ pub(crate) struct Arguments {
     /// The cluster directory or a client bundle.
     #[arg(long)]
     dir: PathBuf,
-    /// The block files, in any order. They may overlap.
+    /// The block files, in any order. Without --trusted-lineage, each must start at height 1, or overlap
+    /// the committed blocks or an earlier file.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
     blocks: Vec<PathBuf>,
+    /// Replay up to the block with this lineage, which `kiroa status` prints for a cluster that you
+    /// trust. Nothing is submitted unless the files lead to it.
+    #[arg(long, value_name = "HEX")]
+    trusted_lineage: Option<Hash>,
     /// Print the last result as JSON.
     #[arg(long)]
     json: bool,
@@ -43,23 +52,20 @@ pub(crate) struct Arguments {
     share: ShareArguments,
 }
 
-/// Fails unless the files continue the chain of the cluster, which is at `committed_height`.
+/// Fails unless the files continue the chain of the cluster, which is at `committed`. Returns them
+/// with the heights to submit.
 async fn check_chain(
     client: &Client,
     sources: Vec<Source>,
-    committed_height: u64,
-) -> Result<Vec<Source>> {
+    committed: StateVersion,
+    trusted_lineage: Option<Hash>,
+) -> Result<(Vec<Source>, RangeInclusive<u64>)> {
     let base_height = client.cluster().config.base.version.height;
     let (skipped_blocks, sources) = run_blocking(move || {
-        let blocks = list_skipped_blocks(&sources, base_height, committed_height)?;
+        let blocks = list_skipped_blocks(&sources, base_height, committed.height)?;
         Ok((blocks, sources))
     })
     .await?;
-    if skipped_blocks.is_empty() && committed_height > 0 {
-        tracing::warn!(
-            "no file has a height from {base_height} to {committed_height}, so nothing shows that the files continue this chain"
-        );
-    }
     for SkippedBlock { height, hash, path } in skipped_blocks {
         let expected = client.get_result(height).await?.header.block_hash;
         ensure!(
@@ -68,22 +74,37 @@ async fn check_chain(
             path.display()
         );
     }
-    run_blocking(move || check_new_blocks(&sources, committed_height).map(|()| sources)).await
+    run_blocking(move || {
+        check_new_blocks(&sources, committed.height)?;
+        let Some(trusted) = trusted_lineage else {
+            check_overlaps(&sources, committed)?;
+            return Ok((sources, committed.height + 1..=u64::MAX));
+        };
+        let StateVersion { height, lineage } = derive_version(&sources, committed, Some(trusted))?;
+        ensure!(
+            lineage == trusted,
+            "no height from {} to {height} has the trusted lineage {trusted}: the files or the cluster belong to another chain, or that lineage is of another height",
+            committed.height
+        );
+        Ok((sources, committed.height + 1..=height))
+    })
+    .await
 }
 
-/// Passes this process's share of the blocks above `committed_height` to `send_block`, which fails
-/// once they are no longer needed.
+/// Passes this process's share of the blocks of `heights` to `send_block`, which fails once they
+/// are no longer needed.
 fn read_new_blocks(
     sources: &[Source],
-    committed_height: u64,
+    heights: RangeInclusive<u64>,
     share: ShareArguments,
     progress: &ProgressBar,
     send_block: &dyn Fn(Block) -> Result<()>,
 ) -> Result<()> {
-    let (mut last_height, mut is_skipping) = (committed_height, true);
+    let (mut last_height, mut is_skipping) = (0, true);
     for source in sources {
         let start_position = progress.position();
-        let is_selected = |height| height > last_height && share.has_height(height);
+        let is_selected =
+            |height| height > last_height && heights.contains(&height) && share.has_height(height);
         source.visit_blocks(is_selected, |block, offset| {
             progress.set_position(start_position + offset);
             if std::mem::take(&mut is_skipping) {
@@ -104,20 +125,19 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let committed = client.wait_for_leader().await?.committed;
-    let committed_height = committed.version.height;
-    let sources = check_chain(&client, sources, committed_height).await?;
+    let (sources, heights) = check_chain(
+        &client,
+        sources,
+        committed.version,
+        arguments.trusted_lineage,
+    )
+    .await?;
     let style = ProgressStyle::with_template("{msg:22} {wide_bar} {bytes}/{total_bytes} {eta:>4}")?;
     let byte_count = sources.iter().map(|source| source.byte_count).sum();
     let progress = create_progress_bar("skipping blocks", byte_count).with_style(style);
     let reader_progress = progress.clone();
     let blocks = read_ahead(move |send_block| {
-        read_new_blocks(
-            &sources,
-            committed_height,
-            share,
-            &reader_progress,
-            send_block,
-        )
+        read_new_blocks(&sources, heights, share, &reader_progress, send_block)
     });
     let (started_at, mut header, mut block_count, mut transaction_count) =
         (Instant::now(), committed, 0, 0);

@@ -246,18 +246,61 @@ fn replay_names_a_gap_a_truncated_file_and_another_chain() {
     fixture.assert_height(2);
 }
 
-#[test]
-fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps() {
-    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
-    fixture.submit_prefix(3);
-    let blocks = &fixture.vector.blocks;
-    let other_blocks = Vec::from_iter(blocks.iter().map(|block| {
+fn derive_other_chain(blocks: &[Block]) -> Vec<Block> {
+    Vec::from_iter(blocks.iter().map(|block| {
         let context = BlockContext {
             fee_recipient: [7; 32],
             ..*block.context()
         };
         Block::from_batches(context, &Vec::from_iter(block.iter_batches())).unwrap()
-    }));
+    }))
+}
+
+#[test]
+fn replay_takes_a_file_without_overlap_only_up_to_a_trusted_lineage() {
+    let trusted = Fixture::start("dense", "--shards 1 --partitions 1");
+    trusted.submit_prefix(8);
+    let status = parse_lines(&run_successfully(
+        &mut trusted.create_command("status --json"),
+    ));
+    let flag = format!(
+        "--trusted-lineage {}",
+        status[0]["lineage"].as_str().unwrap()
+    );
+    drop(trusted);
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    fixture.submit_prefix(3);
+    let blocks = &fixture.vector.blocks;
+    let other_blocks = derive_other_chain(blocks);
+    let create_command = |arguments: &str, files: [&[Block]; 2]| {
+        let [first, second] = files.map(encode_block_file);
+        create_replay(&fixture, arguments, &[&first, &second])
+    };
+    for files in [
+        [&other_blocks[3..], &[]],
+        [&blocks[..3], &other_blocks[3..]],
+        [&blocks[2..5], &other_blocks[5..]],
+        [&other_blocks[3..6], &other_blocks[5..]],
+    ] {
+        assert_refused(
+            &mut create_command("", files),
+            "may belong to another chain",
+        );
+        assert_refused(&mut create_command(&flag, files), "no height from 3 to");
+        fixture.assert_height(3);
+    }
+    for _ in 0..2 {
+        run_successfully(&mut create_command(&flag, [&blocks[3..5], &blocks[5..]]));
+        fixture.assert_height(8);
+    }
+}
+
+#[test]
+fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    fixture.submit_prefix(3);
+    let blocks = &fixture.vector.blocks;
+    let other_blocks = derive_other_chain(blocks);
     let (other_chain, different_chains) = ("belongs to another chain", "different chains");
     for (files, cause) in [
         (vec![&other_blocks[..2]], other_chain),
@@ -274,7 +317,7 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
         assert_refused(&mut create_replay(&fixture, "", &files), cause);
         fixture.assert_height(3);
     }
-    let files = [&blocks[..2], &blocks[3..]].map(encode_block_file);
+    let files = [&blocks[..2], &blocks[2..]].map(encode_block_file);
     run_successfully(&mut create_replay(&fixture, "", &[&files[0], &files[1]]));
     fixture.assert_height(blocks.len());
 }

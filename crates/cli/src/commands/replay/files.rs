@@ -1,15 +1,16 @@
 //! The block files of a replay: their heights, and the checks that they form one chain.
 
 use std::{
-    cell::OnceCell,
+    cell::{Cell, OnceCell},
     collections::BTreeMap,
     fs::File,
     io::BufReader,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
-use kiroa_types::{Block, BlockReader, Hash};
+use anyhow::{Context, Result, bail, ensure};
+use kiroa_harness::create_progress_bar;
+use kiroa_types::{Block, BlockReader, Hash, StateVersion};
 
 /// A block file that is not empty.
 pub(super) struct Source {
@@ -119,6 +120,47 @@ pub(super) fn check_new_blocks(sources: &[Source], committed_height: u64) -> Res
         source.visit_blocks(|it| repeated_heights.contains_key(&it), compare_block)?;
     }
     Ok(())
+}
+
+/// Fails if a file adds blocks to a chain with which it has no height in common. A block does not
+/// name its parent, so such a file fits every chain.
+pub(super) fn check_overlaps(sources: &[Source], committed: StateVersion) -> Result<()> {
+    let mut last_height = committed.height;
+    for source in sources {
+        if last_height > 0 && source.first_height > last_height {
+            let StateVersion { height, lineage } = derive_version(sources, committed, None)?;
+            bail!(
+                "{} may belong to another chain: it starts at height {}, and overlaps neither the committed blocks nor an earlier file. Add a file with heights {last_height} and {1}, or pass --trusted-lineage with the lineage that `kiroa status` prints for a cluster that you trust. These files give the lineage {lineage} at height {height}",
+                source.path.display(),
+                source.first_height,
+            );
+        }
+        last_height = last_height.max(source.last_height);
+    }
+    Ok(())
+}
+
+/// Returns the version that the blocks above `committed` lead to: the one with `final_lineage`, or
+/// else the last. `sources` must have passed [`check_new_blocks`].
+pub(super) fn derive_version(
+    sources: &[Source],
+    committed: StateVersion,
+    final_lineage: Option<Hash>,
+) -> Result<StateVersion> {
+    let version = Cell::new(committed);
+    let is_selected =
+        |height| height > version.get().height && Some(version.get().lineage) != final_lineage;
+    let last_height = sources.iter().map(|it| it.last_height).max().unwrap_or(0);
+    let block_count = last_height.saturating_sub(committed.height);
+    let progress = create_progress_bar("hashing blocks", block_count);
+    for source in sources {
+        source.visit_blocks(is_selected, |block, _| {
+            version.set(version.get().derive_child(&block.compute_hash()));
+            progress.inc(1);
+            Ok(())
+        })?;
+    }
+    Ok(version.get())
 }
 
 /// Returns each file's highest block from `base_height` to `committed_height`. The cluster has no
