@@ -12,7 +12,7 @@ from functools import partial
 
 import grpc
 import pytest
-from support import reserve_ports, run_command
+from support import reserve_ports, run_command, wait_until
 
 import kiroa
 from kiroa._cluster import _CHANNEL_OPTIONS, ClusterDirectory
@@ -108,6 +108,18 @@ def test_client_reads_its_rotated_key_when_a_node_refuses_the_old_one(start_clus
     for step in ("rotate", "revoke --previous"):
         apply_change(cluster, "credentials", *step.split(), "admin")
     client.get_config()
+
+
+def test_unused_channel_stops_repeating_a_failed_handshake(start_cluster):
+    route = ClusterDirectory(start_cluster().directory, None).find_route("coordinator-0")
+    # The node has no certificate of this generation, as after a replacement of its key.
+    with dataclasses.replace(route, generation=7).open_channel() as channel:
+        with pytest.raises(grpc.RpcError):
+            CoordinatorStub(channel).GetStatus(GetStatusRequest())
+        states = []
+        channel.subscribe(states.append)
+        wait_until("the channel is idle", lambda: grpc.ChannelConnectivity.IDLE in states)
+        channel.unsubscribe(states.append)
 
 
 def test_client_never_adopts_a_key_with_another_certificate(dense, tmp_path, monkeypatch):

@@ -9,7 +9,7 @@ import re
 import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import grpc
 import pytest
@@ -19,9 +19,10 @@ from grpc_health.v1.health_pb2_grpc import HealthStub
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
-from support import REPOSITORY, derive_synthetic_key, run_command, wait_until
+from support import REPOSITORY, TIMEOUT_SECONDS, derive_synthetic_key, run_command, wait_until
 
 import kiroa
+from kiroa._cluster import _CHANNEL_OPTIONS
 from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 
 REPLICATED = "--coordinators 2 --replicas 3"
@@ -271,6 +272,21 @@ def test_proposal_whose_parent_lost_has_a_final_rival(start_cluster, dense):
         with pytest.raises(kiroa.ApiError) as failure:
             client.finalize_proposal(header)
         assert failure.value.fields["has_final_rival"] is expected
+
+
+def test_stream_times_out_only_while_its_coordinator_is_silent(start_cluster, dense, monkeypatch):
+    cluster = start_cluster()
+    # Without keepalives, only the client's timeout can end the stream.
+    options = [option for option in _CHANNEL_OPTIONS if option[0] != "grpc.keepalive_time_ms"]
+    monkeypatch.setattr("kiroa._cluster._CHANNEL_OPTIONS", [*options, ("grpc.http2.bdp_probe", 0)])
+    with ThreadPoolExecutor() as executor, cluster.open_client(timeout=5) as reader:
+        results = reader.stream_results(1)
+        waiting = executor.submit(next, results)
+        assert not wait([waiting], timeout=6).done
+        assert cluster.open_client().submit_block(dense.blocks[0]) == waiting.result()
+        cluster.pause_node("coordinator-0")
+        error = executor.submit(next, results).exception(TIMEOUT_SECONDS)
+        assert isinstance(error, kiroa.ClusterTimeoutError)
 
 
 def test_close_ends_a_waiting_stream(start_cluster, dense):

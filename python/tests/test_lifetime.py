@@ -68,6 +68,29 @@ def test_close_ends_a_waiting_feed_and_an_idle_submitter(start_cluster, dense):
         next(client.stream_changes(1))
 
 
+def test_ended_submitter_leaves_later_blocks_in_its_queue(start_cluster, dense):
+    cluster, blocks = start_cluster(), queue.Queue()
+    client = cluster.open_client()
+    blocks.put(dense.blocks[0])
+    closed, failed = (client.submit_blocks(iter(blocks.get, None)) for _ in range(2))
+    earlier_threads = set(threading.enumerate())
+    next(closed)
+    (reader,) = (
+        it for it in set(threading.enumerate()) - earlier_threads if "_read_input" in it.name
+    )
+    closed.close()
+    blocks.put(dense.blocks[2])
+    reader.join(TIMEOUT_SECONDS)
+    assert blocks.qsize() == 1
+    with pytest.raises(kiroa.ApiError) as failure:
+        next(failed)
+    assert failure.value.kind == "height_gap"
+    for block in [*dense.blocks[1:4], None]:
+        blocks.put(block)
+    results = cluster.open_client().submit_blocks(iter(blocks.get, None))
+    dense.assert_results(list(results), range(2, 5))
+
+
 def test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one(start_cluster, dense):
     client, blocks, is_waiting = start_cluster().open_client(), queue.Queue(), threading.Event()
     source = iter_queue(blocks, is_waiting)

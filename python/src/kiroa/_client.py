@@ -1,6 +1,5 @@
 """The client of one cluster."""
 
-import math
 import os
 import weakref
 from collections.abc import Generator, Iterable, Sequence
@@ -147,7 +146,8 @@ class Client:
 
         Nothing is submitted until the generator is iterated. Another thread reads `blocks`, up to
         `max_pending_blocks` ahead; its exception is raised after the results of the earlier blocks.
-        A block that arrives after the generator is closed goes to the next call with that iterator.
+        An ended call takes nothing from `iter(blocks.get, None)` over a `queue.Queue`. Any other
+        iterator cannot be interrupted: its late block goes to the next call with that iterator.
         """
         if max_pending_blocks < 1:
             raise ValueError(f"max_pending_blocks must be at least 1, not {max_pending_blocks}")
@@ -229,9 +229,9 @@ class Client:
         raises `ClusterTimeoutError` if no coordinator is active for `timeout`. At a height whose
         receipts are gone it raises the `ApiError` "not_retained", unless `require_receipts` is off.
         """
-        height = start_height
+        height, deadline = start_height, self._tracker.compute_deadline()
         while True:
-            leader = self._tracker.find_leader(self._tracker.compute_deadline())
+            leader = self._tracker.find_leader(self._tracker.extend_deadline(deadline))
             with (
                 self._tracker.reserve_stream(leader) as stub,
                 ExitStack() as resources,
@@ -240,7 +240,8 @@ class Client:
                 call = stub.StreamResults(proto.StreamResultsRequest(start_height=height))
                 resources.callback(call.cancel)
                 while True:
-                    with self._tracker.watch_call(leader, call, math.inf):
+                    deadline = self._tracker.compute_deadline()
+                    with self._tracker.watch_call(leader, call, deadline, is_awaiting_commit=True):
                         response = next(call, None)
                     if response is None:
                         raise InvalidResponseError(f"the stream ended before height {height}")

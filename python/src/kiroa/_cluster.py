@@ -33,6 +33,8 @@ _CHANNEL_OPTIONS = (
     # The default backoff of 1 s to 2 min would delay the return of a restarted coordinator.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 200),
+    # A channel repeats a failed handshake until it is idle, even one that has been replaced.
+    ("grpc.client_idle_timeout_ms", 10_000),
     # By default, a name whose address changed is resolved again only after 30 s.
     ("grpc.dns_min_time_between_resolutions_ms", 200),
     # Keepalives end a result stream to a host that lost power and so closed no connection.

@@ -27,6 +27,8 @@ from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 # The time between status polls of one coordinator, and between retries of a request.
 _POLL_INTERVAL_SECONDS = 0.025
 _POLL_TIMEOUT_SECONDS = 2.0
+# The time between status polls of the only coordinator, while a stream waits for a commit.
+_STREAM_POLL_INTERVAL_SECONDS = 0.25
 _MAX_BUSY_DELAY_SECONDS = 1.0
 # The leader is lost when a poll has no answer for this long, while polls of a standby are prompt.
 _SILENCE_TIMEOUT_SECONDS = 0.25
@@ -54,6 +56,14 @@ class Leader:
     stub: CoordinatorStub
     control_stub: CoordinatorStub
     """For calls that must not wait behind a block."""
+
+
+@dataclass(frozen=True)
+class _PendingCall:
+    leader: Leader
+    deadline: float
+    is_awaiting_commit: bool
+    """Whether the call may pass `deadline` while `leader` is active."""
 
 
 class RetryableError(Exception):
@@ -97,7 +107,9 @@ class LeaderTracker:
         # The time and the cause of the last request that a leader refused.
         self._refusal: tuple[float, KiroaError] | None = None
         self._waiter_count = 0
-        self._calls: dict[Cancellable, tuple[Leader, float]] = {}
+        self._calls: dict[Cancellable, _PendingCall] = {}
+        # Since when the polls of the leader have failed or shown it inactive.
+        self._inactive_since = math.inf
         self._background_call: tuple[Leader, Cancellable] | None = None
         self._is_closed = False
         self._acknowledged_height = 0
@@ -120,7 +132,7 @@ class LeaderTracker:
 
     def _is_retired(self, node: str) -> bool:
         """Returns whether `node` was removed and no call depends on it any longer."""
-        leaders = [self._leader, *(leader for leader, _ in self._calls.values())]
+        leaders = [self._leader, *(call.leader for call in self._calls.values())]
         is_used = any(leader and leader.node == node for leader in leaders)
         return not is_used and node not in self._cluster.list_coordinators()
 
@@ -140,10 +152,17 @@ class LeaderTracker:
     def compute_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
+    def extend_deadline(self, deadline: float) -> float:
+        """Returns `deadline` or, if later, the time at which the leader's inactivity times out."""
+        return max(deadline, min(self._inactive_since, time.monotonic()) + self._timeout)
+
     def _cancel_calls(self) -> None:
         """Cancels the calls that passed their deadline or went to a deposed or revoked leader."""
         now, epoch = time.monotonic(), self._leader.epoch if self._leader else 0
-        for call, (leader, deadline) in self._calls.items():
+        for call, pending in self._calls.items():
+            leader, deadline = pending.leader, pending.deadline
+            if pending.is_awaiting_commit:
+                deadline = self.extend_deadline(deadline)
             if leader.epoch < epoch or now > deadline or self._cluster.is_revoked(leader.route):
                 call.cancel()
         if self._background_call and self._background_call[0] is not self._leader:
@@ -161,24 +180,29 @@ class LeaderTracker:
         with self._condition:
             self._background_call = leader, call
 
-    def _is_poll_needed(self) -> bool:
+    def _is_poll_needed(self, answered_at: float) -> bool:
         if self._leader is None:
             return bool(self._waiter_count or self._calls)
-        return bool(self._calls) and len(self._channels) > 1
+        if len(self._channels) > 1:
+            return bool(self._calls)
+        is_due = time.monotonic() - answered_at >= _STREAM_POLL_INTERVAL_SECONDS
+        return is_due and any(call.is_awaiting_commit for call in self._calls.values())
 
     def _watch_node(self, node: str) -> None:
         prompt_since = answered_at = -math.inf
+
+        def has_work() -> bool:
+            return self._is_closed or self._is_poll_needed(answered_at)
+
         while True:
             with self._condition:
-                self._condition.wait_for(
-                    lambda: self._is_closed or self._is_poll_needed(), _POLL_INTERVAL_SECONDS
-                )
+                self._condition.wait_for(has_work, _POLL_INTERVAL_SECONDS)
                 if self._is_closed:
                     return
                 self._cancel_calls()
                 if self._calls:
                     self._follow_directory()
-                if not self._is_poll_needed():
+                if not self._is_poll_needed(answered_at):
                     self._silent_since.pop(node, None)
                     continue
                 if self._is_retired(node):
@@ -218,6 +242,12 @@ class LeaderTracker:
         else:
             del self._silent_since[node]
         with self._condition:
+            if status and status.is_active:
+                self._inactive_since = math.inf
+            elif self._leader and self._leader.node == node:
+                # A poll outlasts its timeout only if this process was suspended.
+                failed_since = max(started_at, time.monotonic() - _POLL_TIMEOUT_SECONDS)
+                self._inactive_since = min(self._inactive_since, failed_since)
             if (
                 status
                 and status.is_active
@@ -284,11 +314,13 @@ class LeaderTracker:
                 counts[channel] -= 1
 
     @contextmanager
-    def watch_call(self, leader: Leader, call: Cancellable, deadline: float) -> Iterator[None]:
+    def watch_call(
+        self, leader: Leader, call: Cancellable, deadline: float, is_awaiting_commit: bool = False
+    ) -> Iterator[None]:
         """Surrounds a wait for `call`, whose failure raises `RetryableError` or `KiroaError`."""
         self._cluster.lifetime.check_open()
         with self._condition:
-            self._calls[call] = (leader, deadline)
+            self._calls[call] = _PendingCall(leader, deadline, is_awaiting_commit)
         try:
             yield
             if self._cluster.is_revoked(leader.route):

@@ -1,21 +1,34 @@
 """The caller's iterators of blocks, which a reader thread can outlive."""
 
+import queue
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 from kiroa._block import Block
 
 # Limit on waiting for a reader that has taken a block from a shared queue to store it.
 _HANDOVER_TIMEOUT_SECONDS = 2.0
+_CallableIterator: type = type(iter(int, 0))
+
+
+def _find_queue(blocks: Iterator[Block]) -> queue.Queue[Any] | None:
+    """Returns the queue if `blocks` is an unexhausted `iter(queue.get, sentinel)`."""
+    if type(blocks) is not _CallableIterator:
+        return None
+    function = blocks.__reduce__()[1][0]
+    is_get = getattr(function, "__func__", None) is queue.Queue.get
+    return getattr(function, "__self__", None) if is_get else None
 
 
 class BlockSource:
     """An iterator that successive submitters share.
 
-    Nothing can interrupt a thread inside `next`. If its submitter stops meanwhile, the block that
-    it gets is kept for the next submitter of that iterator. If the submitter failed with a
-    retryable error, the block also fills a gap in another iterator, which may share its queue.
+    Nothing can interrupt a thread inside `next`, so the reader of a queue first waits until that
+    has an item. With any other iterator, the submitter can stop during `next`. That block is kept
+    for the next submitter of the iterator. If the submitter failed with a retryable error, the
+    block also fills a gap in another iterator, which may share its queue.
     """
 
     def __init__(self, blocks: Iterator[Block], sources: "BlockSources") -> None:
@@ -24,9 +37,26 @@ class BlockSource:
         self.has_failed = False
         """Whether its last submitter ended with a retryable error."""
 
+    def _wait_for_item(self, is_stopped: Callable[[], bool]) -> None:
+        if (items := _find_queue(self._blocks)) is not None:
+            with items.not_empty:
+                items.not_empty.wait_for(lambda: is_stopped() or items._qsize())
+                # `put` wakes only one consumer, and this one may leave the item to the others.
+                items.not_empty.notify_all()
+
+    def interrupt_reader(self) -> None:
+        """After a submitter has stopped, waits until its reader no longer uses a queue."""
+        if (items := _find_queue(self._blocks)) is not None:
+            with items.not_empty:
+                items.not_empty.notify_all()
+            # The reader blocks in `next` if a concurrent consumer has taken its item.
+            if self._lock.acquire(timeout=_HANDOVER_TIMEOUT_SECONDS):
+                self._lock.release()
+
     def iter_blocks(self, is_stopped: Callable[[], bool]) -> Iterator[Block]:
         while True:
             with self._lock:
+                self._wait_for_item(is_stopped)
                 if is_stopped():
                     return
                 try:

@@ -188,3 +188,4 @@ class Submitter:
             raise
         finally:
             self.close()
+            source.interrupt_reader()
