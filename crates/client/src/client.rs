@@ -21,7 +21,7 @@ use tonic::transport::{Channel, Endpoint};
 use crate::{
     ClientError,
     causes::Causes,
-    connection::NodeStream,
+    connection::{NodeStream, TransferMeter},
     directory::Directory,
     leader::Leader,
     sender::{Sender, SenderHandle},
@@ -90,6 +90,7 @@ struct CachedChannel {
     channel: Channel,
     address: NodeAddress,
     generation: u32,
+    meter: Arc<TransferMeter>,
 }
 
 pub(crate) struct Shared {
@@ -204,6 +205,17 @@ impl Client {
         }
     }
 
+    /// Returns the bytes of uploads that TCP has delivered to each shard since the last call.
+    pub(crate) fn take_delivered_bytes(&self) -> BTreeMap<u16, u64> {
+        let mut byte_counts = BTreeMap::new();
+        for (key, cached) in self.shared.channels.lock().iter() {
+            if let (NodeId::Shard(shard), Connection::Bulk(_)) = *key {
+                *byte_counts.entry(shard).or_default() += cached.meter.take_delivered_bytes();
+            }
+        }
+        byte_counts
+    }
+
     pub(crate) fn connect_node(
         &self,
         node: NodeId,
@@ -218,11 +230,13 @@ impl Client {
         {
             return Ok(cached.channel.clone());
         }
-        let channel = create_channel(node, connection, &self.shared);
+        let meter = Arc::<TransferMeter>::default();
+        let channel = create_channel(node, connection, &self.shared, meter.clone());
         let cached = CachedChannel {
             channel: channel.clone(),
             address: address.clone(),
             generation,
+            meter,
         };
         channels.insert((node, connection), cached);
         Ok(channel)
@@ -230,7 +244,12 @@ impl Client {
 }
 
 /// Each connection of the channel uses the address and the credentials of that moment.
-fn create_channel(node: NodeId, connection: Connection, shared: &Shared) -> Channel {
+fn create_channel(
+    node: NodeId,
+    connection: Connection,
+    shared: &Shared,
+    meter: Arc<TransferMeter>,
+) -> Channel {
     let (directory, is_warm) = (
         shared.directory.clone(),
         matches!(connection, Connection::Bulk(_)),
@@ -242,7 +261,7 @@ fn create_channel(node: NodeId, connection: Connection, shared: &Shared) -> Chan
         false => PING_TIMEOUT,
     };
     let connect = move |_| {
-        let stream = NodeStream::connect(node, directory.clone(), is_warm);
+        let stream = NodeStream::connect(node, directory.clone(), is_warm, meter.clone());
         async move { stream.await.map(TokioIo::new) }
     };
     // The connector chooses the address and performs TLS, so the URI only fills the headers.

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    os::fd::{AsRawFd, RawFd},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -11,6 +12,7 @@ use std::{
 use kiroa_api::HTTP2_FRAME_BYTES;
 use kiroa_config::{HTTP2_ALPN, Holder, get_server_name};
 use kiroa_types::NodeId;
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -29,7 +31,25 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Ciphertext that rustls accumulates for one `writev`: a whole HTTP/2 frame.
 const WRITE_BUFFER_BYTES: usize = 2 * HTTP2_FRAME_BYTES as usize;
 
+/// Counts the bytes that TCP delivers on the current connection of one channel.
+#[derive(Default)]
+pub(crate) struct TransferMeter {
+    /// The open socket, and its acknowledged bytes at the last reading.
+    socket: Mutex<Option<(RawFd, u64)>>,
+}
+
+impl TransferMeter {
+    /// Returns the bytes that the peer has acknowledged since the last call.
+    pub(crate) fn take_delivered_bytes(&self) -> u64 {
+        self.socket.lock().as_mut().map_or(0, |(socket, previous)| {
+            let byte_count = kiroa_config::count_acknowledged_bytes(*socket).unwrap_or(*previous);
+            byte_count.saturating_sub(std::mem::replace(previous, byte_count))
+        })
+    }
+}
+
 pub(crate) struct NodeStream {
+    meter: Arc<TransferMeter>,
     stream: TlsStream<TcpStream>,
     directory: Arc<Directory>,
     /// The holder of the certificate that the client presented.
@@ -46,6 +66,7 @@ impl NodeStream {
         node: NodeId,
         directory: Arc<Directory>,
         is_bulk: bool,
+        meter: Arc<TransferMeter>,
     ) -> io::Result<Self> {
         let revision = directory.reload_revision();
         let address = revision.get_address(node).map_err(io::Error::other)?;
@@ -68,7 +89,9 @@ impl NodeStream {
             let mut stream = (result.map_err(io::Error::from).flatten())
                 .inspect_err(|_| dialer.demote_address(socket_address))?;
             (stream.get_mut().1).set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+            *meter.socket.lock() = Some((stream.as_raw_fd(), 0));
             let mut stream = Self {
+                meter,
                 stream,
                 directory,
                 holder: revision.credentials.holder().clone(),
@@ -97,6 +120,12 @@ impl NodeStream {
         }
         self.verified_revision = Some(revision);
         Ok(())
+    }
+}
+
+impl Drop for NodeStream {
+    fn drop(&mut self) {
+        (self.meter.socket.lock()).take_if(|(socket, _)| *socket == self.stream.as_raw_fd());
     }
 }
 

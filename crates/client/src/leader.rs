@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Time between status polls of one coordinator, and between retries of a request.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Bound on the time between retries of a request that the coordinator refuses as `Busy`.
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 /// A coordinator is lost when a poll has no answer for this much time in which the client's own

@@ -2,6 +2,7 @@
 //! (journal/run-uploads.md).
 
 mod placement;
+mod requests;
 mod tracker;
 mod upload;
 
@@ -15,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use kiroa_api::proto;
-use kiroa_protocol::api::{BlockContent, ManifestRun, Placement, RunRequest};
+use kiroa_protocol::api::{ApiError, BlockContent, ManifestRun, Placement};
 use kiroa_types::{Block, Hash, Run};
 use parking_lot::Mutex;
 use tokio::{
@@ -51,32 +52,35 @@ fn get_key(block: &Block) -> BlockKey {
     (block.context().height, block.as_bytes().as_ptr().addr())
 }
 
+/// A run on its way to a shard, directly or through the coordinator.
+struct OpenUpload {
+    height: u64,
+    /// Whether the coordinator asked for it.
+    is_requested: bool,
+    /// See [`tracker::Upload::is_on_time`].
+    is_on_time: bool,
+}
+
 struct State {
     /// The last one that any coordinator sent.
     placement: Option<Placement>,
     tracker: UploadTracker,
     blocks: BTreeMap<BlockKey, HeldBlock>,
-    /// The shard and the digest of each open upload, direct or relayed.
-    open_uploads: BTreeSet<(u16, Hash)>,
+    /// By shard and digest.
+    open_uploads: BTreeMap<(u16, Hash), OpenUpload>,
     /// The digests of the runs that are being sent to the coordinator.
     relayed_digests: BTreeSet<Hash>,
 }
 
 impl State {
-    /// Returns `None` while the run is on its way to that shard, so a slow link carries it once.
-    fn find_requested_run(&self, request: &RunRequest) -> Option<Run> {
-        let RunRequest {
-            height,
-            digest,
-            shard,
-            ..
-        } = request;
-        if self.open_uploads.contains(&(*shard, *digest)) {
-            return None;
+    fn new(seed: u8) -> Self {
+        Self {
+            placement: None,
+            tracker: UploadTracker::new(seed),
+            blocks: BTreeMap::new(),
+            open_uploads: BTreeMap::new(),
+            relayed_digests: BTreeSet::new(),
         }
-        (self.blocks.range((*height, 0)..=(*height, usize::MAX)))
-            .flat_map(|(_, block)| block.manifest.iter().zip(&block.runs))
-            .find_map(|(entry, run)| (entry.descriptor.digest() == *digest).then(|| run.clone()))
     }
 
     /// Above [`MAX_HELD_BYTES`], evicts the oldest block of the height with the most bytes, which
@@ -123,17 +127,10 @@ impl Drop for SenderHandle {
 
 impl SenderHandle {
     pub(crate) fn start(client: Client) -> Self {
-        let state = State {
-            placement: None,
-            tracker: UploadTracker::new(rand::random()),
-            blocks: BTreeMap::new(),
-            open_uploads: BTreeSet::new(),
-            relayed_digests: BTreeSet::new(),
-        };
         let sender = Arc::new(Sender {
             client,
             origin: Instant::now(),
-            state: Mutex::new(state),
+            state: Mutex::new(State::new(rand::random())),
             deadlines_changed: Notify::new(),
             progress: Notify::new(),
         });
@@ -160,6 +157,11 @@ impl Sender {
     /// Waits until few enough bytes are unacknowledged that another block would not only queue.
     pub(crate) async fn wait_for_capacity(&self) {
         self.wait_until(|state| state.tracker.has_capacity()).await
+    }
+
+    /// Returns whether a run of `height` or below is on its way to a shard.
+    fn is_uploading(&self, height: u64) -> bool {
+        (self.state.lock().open_uploads.values()).any(|upload| upload.height <= height)
     }
 
     /// Drops the blocks up to `committed_height`.
@@ -203,6 +205,7 @@ impl Sender {
         let digests = manifest.iter().map(|entry| entry.descriptor.digest());
         self.start_uploads(
             block.context().height,
+            false,
             shards.into_iter().zip(digests).zip(runs),
         );
         Some(manifest)
@@ -242,6 +245,13 @@ impl Client {
         }
     }
 
+    /// Returns whether `cause` only reports a run that this client is still uploading. The whole
+    /// block would use the same link and arrive later.
+    pub(crate) fn is_run_in_transit(&self, cause: &ClientError) -> bool {
+        matches!(*cause, ClientError::Api(ApiError::RunUnavailable { height, .. })
+            if self.start_sender().is_some_and(|sender| sender.is_uploading(height)))
+    }
+
     /// Returns the form in which `submission` goes to the coordinator, after starting any uploads.
     pub(crate) async fn prepare_block(&self, submission: &Submission) -> proto::Block {
         let (block, sender) = (&submission.block, self.start_sender());
@@ -268,13 +278,7 @@ mod tests {
 
     #[test]
     fn abandoned_proposals_are_evicted_before_later_blocks() {
-        let mut state = State {
-            placement: None,
-            tracker: UploadTracker::new(0),
-            blocks: BTreeMap::new(),
-            open_uploads: BTreeSet::new(),
-            relayed_digests: BTreeSet::new(),
-        };
+        let mut state = State::new(0);
         let (bytes, start) = (Bytes::from(vec![0; MAX_HELD_BYTES / 16]), Instant::now());
         let heights = [1].into_iter().chain([2; 20]).chain([3]);
         for (index, height) in heights.enumerate() {

@@ -1,12 +1,15 @@
 //! Execution of proposals before they are final.
 
-use kiroa_api::proto;
+use futures::FutureExt;
+use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_types::{Block, Hash, StateVersion};
-use tonic::Response;
+use tokio::time::{sleep, timeout};
+use tonic::{Response, transport::Channel};
 
 use crate::{
     Client, ClientError, Submission,
+    leader::POLL_INTERVAL,
     preload::{needs_whole_block, switch_to_whole},
     queries::parse_result,
 };
@@ -39,7 +42,7 @@ impl Client {
                 block: Some(content.clone()),
                 parent_lineage: parent_lineage.map(|lineage| lineage.0.to_vec().into()),
             };
-            let call = self.call_leader(|mut coordinator| async move {
+            let call = |mut coordinator: CoordinatorClient<Channel>| async move {
                 match coordinator.speculate(request.clone()).await {
                     Ok(response) => Ok(response.map(Ok)),
                     Err(status) => match kiroa_api::decode_status(&status) {
@@ -47,13 +50,31 @@ impl Client {
                         _ => Err(status),
                     },
                 }
-            });
-            match call.await.flatten() {
+            };
+            let speculate = || self.call_leader(call).map(Result::flatten);
+            match self.repeat_during_uploads(speculate).await {
                 Err(cause)
                     if needs_whole_block(&cause) && switch_to_whole(&mut content, &submission) => {}
                 response => return parse_result(response?, submission.get_height()),
             }
         }
+    }
+
+    /// Repeats `call`, until the timeout, while it lacks only runs that this client is uploading.
+    async fn repeat_during_uploads<T, F>(&self, call: impl Fn() -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let attempts = async {
+            loop {
+                match call().await {
+                    Err(cause) if self.is_run_in_transit(&cause) => sleep(POLL_INTERVAL).await,
+                    result => return result,
+                }
+            }
+        };
+        (timeout(self.shared.options.timeout, attempts).await)
+            .unwrap_or_else(|_| Err(self.create_timeout_error()))
     }
 
     /// Commits the proposal that produces `version`, with its speculative ancestors. If a failover
@@ -117,7 +138,8 @@ impl Client {
         version: StateVersion,
         submission: impl Into<Submission>,
     ) -> Result<FinalizedBlock, ClientError> {
-        let (result, is_submitted) = match self.finalize_version(version).await {
+        let finalize = || self.finalize_version(version);
+        let (result, is_submitted) = match self.repeat_during_uploads(finalize).await {
             Err(ClientError::Api(
                 cause @ (ApiError::UnknownVersion { .. }
                 | ApiError::BatchUnavailable { .. }

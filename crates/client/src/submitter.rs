@@ -166,6 +166,7 @@ impl Submitter {
             let is_affected = |block: &&mut PendingBlock| match cause {
                 ClientError::Api(ApiError::RunUnavailable { height, .. }) => {
                     block.submission.get_height() == height
+                        && !self.client.is_run_in_transit(&cause)
                 }
                 _ => needs_whole_block(&cause) && block.submission.references.is_some(),
             };

@@ -31,7 +31,9 @@ pub use identity::{ClientRole, Identity, SHARED_SERVER_NAME};
 pub use placement::{DEFAULT_BASE_PORT, Hosts};
 pub use ports::PortReservation;
 pub use revocations::RevocationsIntegrity;
-pub use socket::{count_out_of_order_packets, shorten_retransmission_timeout};
+pub use socket::{
+    count_acknowledged_bytes, count_out_of_order_packets, shorten_retransmission_timeout,
+};
 pub use tls::{Credentials, HTTP2_ALPN, get_server_name};
 pub use tuning::Tuning;
 pub use watcher::{DirectoryChange, DirectoryWatcher, RELOAD_INTERVAL};

@@ -32,6 +32,15 @@ pub fn shorten_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<()> {
 /// Returns the number of packets that `socket` has received ahead of a missing one. It is 0 before
 /// Linux 5.4, and wraps around.
 pub fn count_out_of_order_packets(socket: RawFd) -> io::Result<u32> {
+    Ok(read_tcp_information(socket)?.tcpi_rcv_ooopack)
+}
+
+/// Returns the number of bytes that the peer of `socket` has acknowledged.
+pub fn count_acknowledged_bytes(socket: RawFd) -> io::Result<u64> {
+    Ok(read_tcp_information(socket)?.tcpi_bytes_acked)
+}
+
+fn read_tcp_information(socket: RawFd) -> io::Result<libc::tcp_info> {
     // SAFETY: `tcp_info` consists of integers.
     let mut information: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut byte_count = size_of_val(&information) as libc::socklen_t;
@@ -46,6 +55,6 @@ pub fn count_out_of_order_packets(socket: RawFd) -> io::Result<u32> {
         )
     };
     (result == 0)
-        .then_some(information.tcpi_rcv_ooopack)
+        .then_some(information)
         .ok_or_else(io::Error::last_os_error)
 }

@@ -16,11 +16,17 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Time between two checks for a due probe.
 const PROBE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Time between two readings of the bytes that TCP has delivered.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Sender {
     /// Runs until the client is dropped.
     pub(super) async fn follow_placement(self: Arc<Self>) {
-        tokio::join!(self.follow_leaders(), self.probe_shards());
+        tokio::join!(
+            self.follow_leaders(),
+            self.probe_shards(),
+            self.sample_transfers()
+        );
     }
 
     /// Only requests search for a leader, so an idle client never causes an election.
@@ -69,20 +75,27 @@ impl Sender {
         placement: Placement,
         served: &BTreeSet<(u64, u64)>,
     ) -> BTreeSet<(u64, u64)> {
-        let requests = &placement.requested_runs;
+        let (requests, mut state) = (&placement.requested_runs, self.state.lock());
         for request in requests {
             let is_new = !served.contains(&(placement.epoch, request.id));
-            let run = self.state.lock().find_requested_run(request);
-            if let Some(run) = run.filter(|_| is_new) {
-                self.start_uploads(request.height, [((request.shard, request.digest), run)]);
+            if is_new && state.find_requested_run(request).is_some() {
+                tokio::spawn(self.clone().serve_request(*request));
             }
         }
         let served = requests.iter().map(|it| (placement.epoch, it.id)).collect();
-        let mut state = self.state.lock();
         state.tracker.update_shards(&placement.weights);
         state.placement = Some(placement);
         self.progress.notify_waiters();
         served
+    }
+
+    async fn sample_transfers(&self) {
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let byte_counts = self.client.take_delivered_bytes();
+            (self.state.lock().tracker).record_sample(self.origin.elapsed(), byte_counts);
+            self.deadlines_changed.notify_waiters();
+        }
     }
 
     async fn probe_shards(self: &Arc<Self>) {

@@ -2,6 +2,7 @@
 //!
 //! The evidence against an upload is that others which started no earlier are acknowledged, as in
 //! TCP's RACK (RFC 8985). When all uploads are slow, no shard is avoided until one times out.
+//! An upload that gets its share of the client's link is never late: a copy would only compete with it.
 
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,10 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(250);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(4);
+/// A shard that receives less than its share of the client's link, divided by this, is itself slow.
+const MIN_SHARE_RATIO: u64 = 8;
+/// Pings alone deliver fewer bytes than this between two samples.
+const MIN_SAMPLE_BYTES: u64 = 1 << 10;
 
 /// What this client knows about its link to a shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,6 +58,19 @@ struct Link {
     was_late: bool,
     open_count: usize,
     last_connection_index: u8,
+    /// The end of the last sample in which the shard received bytes.
+    delivered_at: Timestamp,
+}
+
+/// The bytes that TCP delivered during one interval.
+#[derive(Default)]
+struct TransferSample {
+    started_at: Timestamp,
+    ended_at: Timestamp,
+    byte_counts: BTreeMap<u16, u64>,
+    total_bytes: u64,
+    /// The number of shards that received bytes or have an open upload.
+    busy_count: u64,
 }
 
 /// One run on its way to a shard.
@@ -68,6 +86,10 @@ pub(super) struct Upload {
     load: f64,
     /// The age at which it became late, and the age at which the others had been acknowledged.
     lateness: Option<(Duration, Duration)>,
+    /// The most bytes that the client's link has delivered in one sample since the start.
+    peak_bytes: u64,
+    /// Until this time, its last progress excludes a repeat or a relay.
+    advancing_until: Timestamp,
 }
 
 impl Upload {
@@ -87,6 +109,11 @@ impl Upload {
     /// Returns `false` if the shard is avoided, so that the run goes through the coordinator.
     pub(super) fn is_direct(&self) -> bool {
         self.is_direct
+    }
+
+    /// Returns whether another copy of the run is unlikely to arrive sooner.
+    pub(super) fn is_on_time(&self, now: Timestamp) -> bool {
+        self.is_direct && (self.lateness.is_none() || now < self.advancing_until)
     }
 }
 
@@ -127,6 +154,7 @@ pub(super) struct UploadTracker {
     /// The latest start of any acknowledged upload.
     acknowledged_start: Option<Timestamp>,
     repeat_credit: isize,
+    sample: TransferSample,
 }
 
 impl UploadTracker {
@@ -145,6 +173,7 @@ impl UploadTracker {
             last_acknowledged_at: Timestamp::ZERO,
             acknowledged_start: None,
             repeat_credit: MAX_REPEAT_CREDIT,
+            sample: TransferSample::default(),
         }
     }
 
@@ -241,9 +270,50 @@ impl UploadTracker {
                 started_at: now,
                 load,
                 lateness: None,
+                peak_bytes: 0,
+                advancing_until: Timestamp::ZERO,
             }
         };
         sizes.iter().map(start_upload).collect()
+    }
+
+    /// Records the bytes that TCP has delivered to each shard since the last call.
+    pub(super) fn record_sample(&mut self, now: Timestamp, mut byte_counts: BTreeMap<u16, u64>) {
+        byte_counts.retain(|_, byte_count| *byte_count >= MIN_SAMPLE_BYTES);
+        for &shard in byte_counts.keys() {
+            self.links.entry(shard).or_default().delivered_at = now;
+        }
+        let busy_links = (self.links.iter())
+            .filter(|(shard, link)| link.open_count > 0 || byte_counts.contains_key(shard));
+        self.sample = TransferSample {
+            started_at: self.sample.ended_at,
+            ended_at: now,
+            total_bytes: byte_counts.values().sum(),
+            busy_count: busy_links.count() as u64,
+            byte_counts,
+        };
+    }
+
+    pub(super) fn get_delivery_time(&self, shard: u16) -> Timestamp {
+        self.links
+            .get(&shard)
+            .map_or(Timestamp::ZERO, |link| link.delivered_at)
+    }
+
+    /// Extends the deadline of `upload` if its shard got its share of the last sample.
+    pub(super) fn apply_sample(&self, upload: &mut Upload) {
+        let sample = &self.sample;
+        if sample.started_at < upload.started_at {
+            return;
+        }
+        upload.peak_bytes = upload.peak_bytes.max(sample.total_bytes);
+        if let Some(byte_count) = sample.byte_counts.get(&upload.shard)
+            && byte_count * sample.busy_count * MIN_SHARE_RATIO >= upload.peak_bytes
+        {
+            // On a congested link, TCP's backoff can pause one connection for seconds.
+            let age = sample.ended_at - upload.started_at;
+            upload.advancing_until = sample.ended_at + MIN_TIMEOUT.max(age);
+        }
     }
 
     /// Returns the age that `upload` had at the last acknowledgement, if that is evidence.
@@ -265,7 +335,7 @@ impl UploadTracker {
     }
 
     fn is_hedge_due(&self, upload: &Upload) -> bool {
-        (!upload.is_hedged && upload.lateness.is_none())
+        (!upload.is_hedged && upload.lateness.is_none() && upload.advancing_until.is_zero())
             && upload.started_at < self.hedging_until
             && self.open_count <= self.hedge_count
     }
@@ -284,9 +354,9 @@ impl UploadTracker {
             (None, None) if is_tail => expected * 2,
             (Some((age, _)), Some(_)) if self.may_avoid_shard() => age * 2 + MIN_LAG,
             (Some(_), Some(_)) => timeout,
-            (_, None) => return upload.started_at.max(self.last_acknowledged_at) + timeout,
+            (_, None) => self.last_acknowledged_at.saturating_sub(upload.started_at) + timeout,
         };
-        upload.started_at + age
+        upload.advancing_until.max(upload.started_at + age)
     }
 
     pub(super) fn escalate_upload(&mut self, now: Timestamp, upload: &mut Upload) -> Escalation {

@@ -1,21 +1,26 @@
 //! The calls that carry a run: directly, again on the other connection, and through the coordinator.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{OptionFuture, try_join},
+    stream::FuturesUnordered,
+};
 use kiroa_api::proto;
 use kiroa_protocol::BlockRun;
 use kiroa_types::{Hash, NodeId, Run, encode_batch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    Sender,
+    OpenUpload, Sender,
     tracker::{Escalation, Probe, Upload},
 };
 use crate::{ClientError, client::Connection, nodes::call_node, request_body::upload_run};
 
 /// Large enough to open the congestion window, and to take 20 ms at 50 Mbit/s.
 const PROBE_BYTES: usize = 128 << 10;
+/// A probe fails after this long without progress.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Sender {
@@ -23,6 +28,7 @@ impl Sender {
     pub(super) fn start_uploads(
         self: &Arc<Self>,
         height: u64,
+        is_requested: bool,
         uploads: impl IntoIterator<Item = ((u16, Hash), Run)>,
     ) {
         let uploads = Vec::from_iter(uploads);
@@ -32,9 +38,14 @@ impl Sender {
         .collect();
         let started = {
             let mut state = self.state.lock();
-            state
-                .open_uploads
-                .extend(uploads.iter().map(|(key, _)| *key));
+            for (key, _) in &uploads {
+                let upload = OpenUpload {
+                    height,
+                    is_requested,
+                    is_on_time: true,
+                };
+                state.open_uploads.insert(*key, upload);
+            }
             state.tracker.start_uploads(self.origin.elapsed(), &sizes)
         };
         for (upload, ((_, digest), run)) in started.into_iter().zip(uploads) {
@@ -51,9 +62,8 @@ impl Sender {
         shard: u16,
         connection_index: u8,
         request: &proto::UploadRunRequest,
-        timeout: Duration,
     ) -> Result<(), ClientError> {
-        let node = NodeId::Shard(shard);
+        let (node, timeout) = (NodeId::Shard(shard), self.client.shared.options.timeout);
         let channel = (self.client).connect_node(node, Connection::Bulk(connection_index))?;
         (call_node(node, timeout, upload_run(channel, request.clone())).await).map(drop)
     }
@@ -93,12 +103,14 @@ impl Sender {
         if self.client.is_remote(NodeId::Shard(upload.shard())) {
             request.compress_content();
         }
-        let is_acknowledged = upload.is_direct() && self.try_directly(&mut upload, &request).await;
+        let is_acknowledged =
+            upload.is_direct() && self.try_directly(&mut upload, digest, &request).await;
         let (shard, byte_count, now) = (upload.shard(), upload.byte_count(), self.origin.elapsed());
         if (self.state.lock().tracker).finish_upload(now, upload, is_acknowledged) {
             self.deadlines_changed.notify_waiters();
         }
         if !is_acknowledged {
+            self.set_on_time((shard, digest), false);
             self.progress.notify_waiters();
             self.relay_run(shard, (height, digest), request).await;
             self.state.lock().tracker.finish_relay(byte_count);
@@ -129,20 +141,32 @@ impl Sender {
         self.state.lock().relayed_digests.remove(&digest);
     }
 
+    fn set_on_time(&self, key: (u16, Hash), is_on_time: bool) {
+        if let Some(upload) = self.state.lock().open_uploads.get_mut(&key)
+            && std::mem::replace(&mut upload.is_on_time, is_on_time) != is_on_time
+        {
+            self.progress.notify_waiters();
+        }
+    }
+
     /// Returns whether the shard acknowledged the run before the tracker gave up on it.
-    async fn try_directly(&self, upload: &mut Upload, request: &proto::UploadRunRequest) -> bool {
-        let (shard, timeout) = (upload.shard(), self.client.shared.options.timeout);
-        let first_index = upload.connection_index();
-        let send = async |index| {
-            (
-                index,
-                self.send_directly(shard, index, request, timeout).await,
-            )
-        };
+    async fn try_directly(
+        &self,
+        upload: &mut Upload,
+        digest: Hash,
+        request: &proto::UploadRunRequest,
+    ) -> bool {
+        let (shard, first_index) = (upload.shard(), upload.connection_index());
+        let send = async |index| (index, self.send_directly(shard, index, request).await);
         let mut calls = FuturesUnordered::from_iter([send(first_index)]);
         loop {
             let deadlines_changed = self.deadlines_changed.notified();
-            let deadline = self.state.lock().tracker.compute_deadline(upload);
+            let deadline = {
+                let tracker = &self.state.lock().tracker;
+                tracker.apply_sample(upload);
+                tracker.compute_deadline(upload)
+            };
+            self.set_on_time((shard, digest), upload.is_on_time(self.origin.elapsed()));
             tokio::select! {
                 biased;
                 Some((index, result)) = calls.next() => {
@@ -156,6 +180,7 @@ impl Sender {
             }
             let now = self.origin.elapsed();
             let escalation = self.state.lock().tracker.escalate_upload(now, upload);
+            tracing::debug!(shard, ?escalation, "an upload reached its deadline");
             match escalation {
                 Escalation::Wait => {}
                 Escalation::Repeat => calls.push(send(first_index ^ 1)),
@@ -169,8 +194,20 @@ impl Sender {
     async fn measure_link(&self, shard: u16) -> Option<Duration> {
         let run = Run::from_batch(encode_batch(&[vec![0; PROBE_BYTES]]).into()).ok()?;
         let (request, start) = (BlockRun { height: 0, run }.into(), Instant::now());
-        let send = |index| self.send_directly(shard, index, &request, PROBE_TIMEOUT);
-        let result = tokio::try_join!(send(0), send(1));
+        let send = |index| self.send_directly(shard, index, &request);
+        let mut calls = pin!(try_join(send(0), send(1)));
+        let mut deadline = start + PROBE_TIMEOUT;
+        let result = loop {
+            if let Ok(result) = timeout_at(deadline, &mut calls).await {
+                break result;
+            }
+            deadline =
+                self.origin + self.state.lock().tracker.get_delivery_time(shard) + PROBE_TIMEOUT;
+            if deadline <= Instant::now() {
+                tracing::debug!(shard, "a probe timed out");
+                return None;
+            }
+        };
         (result.inspect_err(|cause| tracing::debug!(%cause, "a probe failed"))).ok()?;
         Some(start.elapsed())
     }

@@ -182,3 +182,26 @@ fn relayed_runs_stay_in_the_window() {
     tracker.finish_relay(WINDOW_BYTES);
     assert!(tracker.has_capacity());
 }
+
+/// Delivers the bytes of `count_bytes(shard)` every 200 ms for 10 s, and returns the shards whose
+/// uploads reach their deadline.
+fn list_overdue_shards(count_bytes: fn(u16) -> u64) -> Vec<u16> {
+    let mut tracker = create_tracker(SHARD_COUNT);
+    let mut uploads = start_block(&mut tracker, millis(0));
+    let mut overdue = Vec::new();
+    for now in (200..=10_000).step_by(200).map(millis) {
+        let shards = uploads.iter().map(Upload::shard);
+        tracker.record_sample(now, shards.map(|it| (it, count_bytes(it))).collect());
+        uploads.iter_mut().for_each(|it| tracker.apply_sample(it));
+        overdue.extend(uploads.extract_if(.., |it| tracker.compute_deadline(it) <= now));
+    }
+    overdue.iter().map(Upload::shard).collect()
+}
+
+#[test]
+fn upload_that_gets_its_share_of_a_slow_link_is_neither_repeated_nor_relayed() {
+    assert!(list_overdue_shards(|_| 4_000).is_empty());
+    let count_bytes = |shard| if shard == 3 { 2_000 } else { 40_000 };
+    assert_eq!(list_overdue_shards(count_bytes), [3]);
+    assert_eq!(list_overdue_shards(|_| 100).len(), usize::from(SHARD_COUNT));
+}
