@@ -7,7 +7,7 @@
   first one won.
 - **Fix.** Before it submits anything, it compares each file's highest committed block with the cluster's
   header, and compares the hashes of every new height that two files have. Blocks name no parent, so files
-  without any height that the cluster has a header for cannot be checked; the command says so.
+  without any height that the cluster has a header for need [a trusted lineage](k26-replay-without-overlap.md).
 - **Tests.** `replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps`.
 - **Cost.** It seeks through every file before the first block, and every feeder reads the overlaps. A gap or
   a truncated file now fails before any block commits.

@@ -6,4 +6,12 @@
 - **Fix.** Connections for blocks end when TCP gets no acknowledgement for 5 s; a ping closes them only after a quarter of the timeout of an operation. Relayed runs stay in the window until their call ends, their block commits or the leader changes, and only one copy of a run is relayed at a time.
 - **Tests.** `late_ping_response_does_not_close_the_connection_of_a_block`, `relayed_runs_stay_in_the_window`.
 - **Cost.** If a proxy acknowledges the bytes of one such connection but stops forwarding them, the client replaces it after its timeout (60 s), not after 5 s. Failover depends on status polls and is unchanged.
-- **Remains.** Direct uploads, their relays and probes still share a slow link equally, so the client sends 1.7 to 2.7 times the bytes of the blocks (1.3 with `--through-coordinator`), and a commit can take most of the 60 s timeout. At 7 Mbit/s on an overloaded host, five of seven runs passed; one timed out with a stalled log write as its last cause, and one was stopped after 220 s. Relaying the lowest height first was not tried.
+
+## Copies of uploads that were advancing
+
+- **Symptom.** The client still sent a block up to 3.3 times, and could commit nothing for 60 s.
+- **Cause.** Its only evidence of progress was a complete run. After 1 s without one it relayed every run, and after 4 s it replaced a probe, while the cancelled bytes still used the link. It served each request for a backup at once, and answered `run_unavailable` with the whole block.
+- **Fix.** It reads TCP's acknowledged bytes every 200 ms. An upload whose shard gets an eighth of its share of the link is not late, and a probe lasts while bytes arrive. A requested run waits for the timely uploads up to its height. `run_unavailable` for a run in transit repeats only the manifest.
+- **Tests.** `upload_that_gets_its_share_of_a_slow_link_is_neither_repeated_nor_relayed`, `requested_run_waits_only_for_timely_uploads_that_its_block_needs`. At 7 Mbit/s, three runs committed 67 MiB of blocks in 93 to 102 s and sent 77 to 84 MiB; `--through-coordinator` took 82 s and 68 MiB.
+- **Cost.** If a shard fails during an upload that has advanced for over 200 ms, the client waits for that upload's age, and at least 1 s.
+- **Remains.** The first slow blocks are partly sent twice, 1.4 times the bytes over 10 blocks. The coordinator requests those runs for other shards; by reading, it suspects the shard whose run arrives last, and a retry moves that shard's runs. Not blaming such a shard was not tried: that rule also handles a shard that the sender cannot reach.

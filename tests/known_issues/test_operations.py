@@ -4,7 +4,6 @@ import queue
 import re
 import resource
 import shutil
-import subprocess
 import time
 
 import grpc
@@ -106,23 +105,12 @@ def test_node_does_not_start_on_another_host_than_its_own(create_cluster):
     assert cluster.processes["state-0-0"].wait(RECOVERY_SECONDS) != 0
 
 
-def test_replay_refuses_a_file_of_another_chain_at_the_next_height(
-    create_cluster, vector, tmp_path
-):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    cluster.open_client().submit_block(kiroa.Block(1, bytes(32), []))
-    kiroa.write_block_file(tmp_path / "blocks.bin", vector.blocks[1:])
-    with pytest.raises(subprocess.CalledProcessError):
-        run_command("replay", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
-
-
-def test_ended_submitter_takes_no_block_from_its_source(create_cluster, vector):
+def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector):
     cluster = create_cluster("--shards 1 --partitions 1")
     cluster.start_all_nodes()
     client, source = cluster.open_client(3), queue.Queue()
     source.put(vector.blocks[0])
-    results = client.submit_blocks(iter(source.get, None))
+    results = client.submit_blocks(block for block in iter(source.get, None))
     next(results)
     results.close()
     source.put(vector.blocks[1])

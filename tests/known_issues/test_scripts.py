@@ -15,7 +15,7 @@ from processes import run_process_group
 SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
 SETUP_ERROR_STATUS = 2
 COMMANDS = [
-    "clients/rust_client_never_commits_on_slow_link.py",
+    "clients/rust_client_repeats_runs_on_slow_link.py",
     "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
     "history/feeders_are_slow_at_descriptor_limit.py",
     "history/host_shutdown_with_two_partitions_needs_operator.py",

@@ -1,4 +1,4 @@
-"""`kiroa submit` commits over a slow, lossless link, as whole blocks do. Trigger: the
+"""`kiroa submit` sends no more bytes on a slow link than whole blocks need. Trigger: the
 client's link becomes slow after the first block, and needs several seconds for each further one.
  The control adds `--through-coordinator`.
 It runs in its own user and network namespaces, and needs `unshare`, `nsenter`, `ip` and `tc`.
@@ -19,7 +19,7 @@ from local_cluster import IS_CONTROL, KIROA, Cluster, run_kiroa, run_script
 
 RATE = os.environ.get("RATE", "7mbit")
 TRANSACTION_COUNT = os.environ.get("TRANSACTIONS", "20000")
-BLOCK_COUNT = int(os.environ.get("BLOCKS", "20"))
+BLOCK_COUNT = int(os.environ.get("BLOCKS", "10"))
 TIMEOUT = os.environ.get("TIMEOUT", "60s")
 
 
@@ -87,7 +87,8 @@ def submit_blocks(namespace_pid, directory):
         status = run_kiroa("status", "--dir", cluster.directory, "--json", check=False).stdout
     if os.environ.get("VERBOSE"):
         print(result.stdout, result.stderr)
-    return result.returncode != 0, (
+    is_repeated = sent_bytes > 1.1 * Path(blocks).stat().st_size
+    return result.returncode != 0 or is_repeated, (
         f"at {RATE}, submit exited with {result.returncode} after {seconds:.0f} s and "
         f"{len(result.stdout.splitlines())} of {BLOCK_COUNT} blocks; it sent {sent_bytes >> 20} MiB of a "
         f"{Path(blocks).stat().st_size >> 20} MiB file; problem {json.loads(status)['problem']}; "
