@@ -10,7 +10,7 @@ use kiroa_protocol::{
 };
 use kiroa_trie::{Proof, ProofLeaf};
 use kiroa_types::{
-    Block, BlockContext, Hash, Header, Run, RunDescriptor, StateVersion, SubtreeRoot,
+    Block, BlockContext, Hash, Header, NodeId, Run, RunDescriptor, StateVersion, SubtreeRoot,
     limits::{MAX_QUERY_KEYS, MAX_SLICES},
 };
 
@@ -48,6 +48,13 @@ fn parse_hashes(field: &str, hashes: &[Bytes]) -> Result<Vec<Hash>, ApiError> {
 fn parse_shard(index: u32) -> Result<u16, ApiError> {
     u16::try_from(index)
         .map_err(|_| ApiError::InvalidRequest(format!("shard index {index} is out of range")))
+}
+
+fn parse_nodes(names: &[String]) -> Result<Vec<NodeId>, ApiError> {
+    (names
+        .iter()
+        .map(|name| name.parse().map_err(describe_invalid)))
+    .collect()
 }
 
 fn check_count(field: &str, count: usize, limit: usize) -> Result<(), ApiError> {
@@ -381,6 +388,7 @@ define_conversions!(
         problem: status.problem.as_ref().map(Into::into),
         usable_shards: status.usable_shards.into_iter().map(Into::into).collect(),
         replicas: status.replicas.into_iter().map(Into::into).collect(),
+        awaited_nodes: status.awaited_nodes.iter().map(NodeId::to_string).collect(),
     },
     |message| Self {
         is_active: message.is_active,
@@ -390,6 +398,7 @@ define_conversions!(
         usable_shards: (message.usable_shards.into_iter().map(parse_shard))
             .collect::<Result<_, _>>()?,
         replicas: parse_all(message.replicas)?,
+        awaited_nodes: parse_nodes(&message.awaited_nodes)?,
     }
 );
 
@@ -412,6 +421,9 @@ define_request!(proto::ForwardRunRequest, |message| Self::ForwardRun {
 });
 define_request!(proto::TakeOverRequest, |message| Self::TakeOver {
     epoch: message.epoch
+});
+define_request!(proto::ReportStoppedRequest, |message| Self::ReportStopped {
+    nodes: parse_nodes(&message.nodes)?
 });
 define_request!(proto::FinalizeRequest, |message| Self::Finalize {
     version: parse_required("version", message.version)?,
@@ -457,6 +469,7 @@ define_response!(proto::ClusterStatus, Response::Status(status) => status.into()
 define_response!(proto::Placement, Response::Placement(placement) => placement.into());
 define_response!(proto::ForwardRunResponse, Response::Accepted => Self {});
 define_response!(proto::TakeOverResponse, Response::Accepted => Self {});
+define_response!(proto::ReportStoppedResponse, Response::Accepted => Self {});
 define_response!(proto::AbandonResponse, Response::Abandoned(count) => Self {
     abandoned_count: count as u64,
 });

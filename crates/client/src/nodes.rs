@@ -71,6 +71,15 @@ impl Client {
         best.unwrap_or(Err(ApiError::NotActive.into()))
     }
 
+    /// Ends the wait of coordinator `index` for those of [`ClusterStatus::awaited_nodes`] that are
+    /// in `nodes`. If one of them still runs, committed blocks can be lost.
+    pub async fn report_stopped(&self, index: u16, nodes: &[NodeId]) -> Result<(), ClientError> {
+        let mut coordinator = self.connect_coordinator(index, Connection::Control)?;
+        let nodes = nodes.iter().map(NodeId::to_string).collect();
+        let call = coordinator.report_stopped(proto::ReportStoppedRequest { nodes });
+        (call_node(NodeId::Coordinator(index), CALL_TIMEOUT, call).await).map(drop)
+    }
+
     /// Returns the metrics and resource usage of `node`, and its trace events from `trace_index`.
     pub async fn get_diagnostics(
         &self,

@@ -226,7 +226,8 @@ impl Coordinator {
                 let report = Message::HeightReport {
                     id,
                     epoch: self.election.epoch(),
-                    committed_height: self.get_committed_height(),
+                    revision: 0,
+                    committed: self.commits.history().committed().version,
                 };
                 outbox.send_message(from, report)
             }
@@ -235,11 +236,19 @@ impl Coordinator {
                 Message::HeightReport {
                     id,
                     epoch,
-                    committed_height,
+                    revision,
+                    committed,
                 },
             ) if self.heartbeats.is_issued(id) => {
+                let is_revision_unknown = matches!(from, NodeId::Shard(shard)
+                    if revision > self.pipeline.create_shard_live_attempts(shard).revision);
                 let (election, context) = &mut self.borrow_election();
-                election.observe_height(context, (from, id.sequence), epoch, committed_height)
+                election.observe_height(
+                    context,
+                    (from, id.sequence),
+                    (epoch, is_revision_unknown),
+                    committed,
+                )
             }
             (_, Message::QueryReply { id, answer }) if self.heartbeats.is_issued(id) => {
                 let (requests, context) = &mut self.borrow_requests(None, outbox);
@@ -254,6 +263,10 @@ impl Coordinator {
         match request {
             Request::GetStatus => {
                 outbox.send_response(id, Ok(Response::Status(self.describe_cluster())))
+            }
+            Request::ReportStopped { nodes } => {
+                self.election.record_stopped_nodes(nodes);
+                outbox.send_response(id, Ok(Response::Accepted))
             }
             Request::TakeOver { epoch } => {
                 self.election.record_client_report(self.now, epoch);
@@ -294,7 +307,7 @@ impl Coordinator {
             self.requests.end_epoch();
             self.pipeline.start_epoch(self.election.epoch());
             self.pipeline
-                .publish_live_attempts(self.get_committed_height());
+                .publish_live_attempts(self.commits.history().committed().version);
             self.next_shard_heartbeat = self.now;
         }
     }

@@ -61,6 +61,11 @@ impl Replica {
             .filter(|status| status.heartbeat.sequence >= sequence)
     }
 
+    /// As [`Self::get_status_since`], if the replica has promised no epoch above `epoch`.
+    pub(crate) fn get_confirmation(&self, epoch: u64, sequence: u64) -> Option<&ReplicaStatus> {
+        (self.get_status_since(sequence)).filter(|status| status.promised_epoch <= epoch)
+    }
+
     /// Returns the status if the replica is responsive.
     pub(crate) fn get_recent_status(&self, now: Timestamp) -> Option<&ReplicaStatus> {
         self.get_status_since(to_sequence(now.saturating_sub(RESPONSE_WINDOW)))
@@ -70,7 +75,9 @@ impl Replica {
     /// Returns the status if its reports count towards a commit in `epoch`.
     pub(crate) fn get_voting_status(&self, epoch: u64) -> Option<&ReplicaStatus> {
         self.status().filter(|status| {
-            status.voting_status == VotingStatus::Voting && status.log_epoch == epoch
+            status.voting_status == VotingStatus::Voting
+                && status.log_epoch == epoch
+                && !status.is_vote_assumed
         })
     }
 
@@ -286,9 +293,7 @@ impl Replicas {
     pub(crate) fn confirms_epoch(&self, epoch: u64, sequence: u64) -> bool {
         self.iter_partitions().any(|partition| {
             self.has_quorum(partition, |replica| {
-                replica
-                    .get_status_since(sequence)
-                    .filter(|status| status.promised_epoch <= epoch)
+                replica.get_confirmation(epoch, sequence)
             })
         })
     }

@@ -13,7 +13,7 @@ pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_millis(20);
 /// A node that has answered nothing for this long is unresponsive, and an adoption or a planning
 /// job that has not advanced for this long is stuck.
 pub(crate) const RESPONSE_WINDOW: Duration = Duration::from_secs(1);
-/// An election on trusted or empty replicas waits this long for the heights that other nodes know.
+/// A quorum of restarted replicas waits this long for the versions that other coordinators know.
 pub(crate) const HEIGHT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Pending blocks without progress for this long make the status fail.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -19,6 +19,7 @@ mod process_metrics;
 mod reload;
 mod settings;
 mod signals;
+mod stopped_peers;
 mod supervisor;
 mod telemetry;
 
@@ -28,4 +29,5 @@ pub use error::{NodeError, STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE};
 pub use kiroa_transport::{Faults, Stall};
 pub use log_writer::LogWriter;
 pub use node::{Node, NodeOptions, run_node};
+pub use stopped_peers::is_node_stopped;
 pub use supervisor::{Supervisor, SupervisorOptions};

@@ -34,6 +34,7 @@ use crate::{
     reload::Reloader,
     settings::Settings,
     signals::stop_on_signal,
+    stopped_peers::{report_stopped_nodes, trust_beside_stopped_peers},
     supervisor::{bind_to_supervisor, restore_process_name},
     telemetry::Telemetry,
 };
@@ -287,7 +288,14 @@ impl Node {
                         settings.coordinator,
                     ),
                 )
-                .map(drop),
+                .map(|driver| {
+                    drop(
+                        started
+                            .api_runtime
+                            .handle
+                            .spawn(report_stopped_nodes(driver)),
+                    )
+                }),
             NodeId::Shard(index) => {
                 let backend = settings
                     .signatures
@@ -315,7 +323,13 @@ impl Node {
                 };
                 let driver = started
                     .start_machine(launch, Replica::new(topology, incarnation, disk, options));
-                driver.map(|driver| started.replica = Some(driver))
+                driver.map(|driver| {
+                    if options.is_disk_trusted {
+                        let task = trust_beside_stopped_peers(driver.clone(), partition);
+                        started.api_runtime.handle.spawn(task);
+                    }
+                    started.replica = Some(driver)
+                })
             }
         }?;
         tracing::debug!(?threads, "threads started");

@@ -71,6 +71,12 @@ pub enum Request {
         /// The epoch of that leader.
         epoch: u64,
     },
+    /// Ends the current wait for those of [`ClusterStatus::awaited_nodes`] that are in `nodes`.
+    /// Answered at once by [`Response::Accepted`].
+    ReportStopped {
+        /// Shards and coordinators that do not run, and therefore know no committed block.
+        nodes: Vec<NodeId>,
+    },
     /// Answered by [`Response::Status`], also on a standby.
     GetStatus,
     /// Answered by [`Response::Result`].
@@ -185,6 +191,8 @@ pub struct ClusterStatus {
     pub usable_shards: Vec<u16>,
     /// Every replica.
     pub replicas: Vec<ReplicaSummary>,
+    /// The shards and coordinators whose committed version an election or admission waits for.
+    pub awaited_nodes: Vec<NodeId>,
 }
 
 impl ClusterStatus {

@@ -72,7 +72,8 @@ pub enum Message {
     Run(BlockRun),
     /// Coordinator to shard, from there to the replicas, and back the same way.
     PathProbe(crate::PathProbe),
-    /// Coordinator to shard or coordinator, in an election without a verified majority.
+    /// Coordinator to shard or coordinator, in each epoch and before an admission without a
+    /// verified majority.
     HeightRequest(HeartbeatId),
     /// Answers a [`Message::HeightRequest`].
     HeightReport {
@@ -80,8 +81,10 @@ pub enum Message {
         id: HeartbeatId,
         /// The highest epoch that the sender has seen.
         epoch: u64,
-        /// The highest height that the sender knows to be committed.
-        committed_height: u64,
+        /// The [`LiveAttempts::revision`] that a shard has of that epoch.
+        revision: u64,
+        /// The last version that the sender knows to be committed.
+        committed: StateVersion,
     },
 }
 
@@ -134,6 +137,8 @@ pub struct LiveAttempts {
     pub revision: u64,
     /// The commit watermark.
     pub committed_height: u64,
+    /// The lineage of the version at `committed_height`.
+    pub committed_lineage: Hash,
     /// Every attempt of this epoch with a lower sequence is in `attempts` or `unlisted`, or is retired.
     pub next_sequence: u64,
     /// At most one attempt for each session, parents before children.
@@ -141,6 +146,16 @@ pub struct LiveAttempts {
     /// The ascending sequences of further live attempts, in which the receiving shard has no part
     /// yet. Their messages count as early.
     pub unlisted: Vec<u64>,
+}
+
+impl LiveAttempts {
+    /// Returns the version at the commit watermark.
+    pub fn get_committed_version(&self) -> StateVersion {
+        StateVersion {
+            height: self.committed_height,
+            lineage: self.committed_lineage,
+        }
+    }
 }
 
 /// An attempt that is neither retired nor committed.
@@ -296,7 +311,8 @@ pub struct ReplicaStatus {
     pub sequence: u64,
     /// Whether the replica counts in a majority.
     pub voting_status: VotingStatus,
-    /// Whether the operator has trusted its disk, and it has not reached a leader's watermark since.
+    /// Whether the operator has trusted its disk or its state is a peer's copy, and it has not
+    /// reached the watermark of a leader that admits it. Such a vote counts in no commit.
     pub is_vote_assumed: bool,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,

@@ -28,5 +28,7 @@ pub enum ShutdownStep {
     Erased {
         /// Whether it held the presented token until this incarnation presented it.
         was_held: bool,
+        /// The lowest valid generation of the recipient's credentials, as the peer has stored it.
+        min_generation: u32,
     },
 }

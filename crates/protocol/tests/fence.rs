@@ -44,6 +44,7 @@ fn create_live_attempts(revision: u64, Tag { session, attempt }: Tag) -> LiveAtt
         revision,
         committed_height: session.height - 1,
         unlisted: Vec::new(),
+        committed_lineage: Default::default(),
         next_sequence: attempt.sequence + 1,
         attempts: vec![live],
     }

@@ -113,7 +113,8 @@ impl Shard {
                 let report = Message::HeightReport {
                     id,
                     epoch: live_attempts.epoch,
-                    committed_height: live_attempts.committed_height,
+                    revision: live_attempts.revision,
+                    committed: live_attempts.get_committed_version(),
                 };
                 outbox.send_message(from, report);
             }
@@ -441,6 +442,11 @@ impl Machine for Shard {
 
     fn collect_metrics(&self, metrics: &mut Metrics) {
         self.fence.collect_metrics(metrics);
+        metrics.add_gauge(
+            "announced_lineage",
+            "The first 48 bits of the lineage at the announced height.",
+            (self.fence.live_attempts().get_committed_version()).get_lineage_prefix(),
+        );
         metrics.add_gauge(
             "announced_height",
             "The committed height in the last heartbeat that the shard accepted.",

@@ -38,6 +38,9 @@ use crate::{
 /// More events at one instant indicate a timeout that never advances.
 const MAX_EVENTS_PER_INSTANT: u64 = 200_000;
 
+/// The identifier of the requests that a node sends to its own machine.
+const LOCAL_REQUEST_ID: RequestId = RequestId::MAX;
+
 /// An input for one node.
 enum NodeInput {
     Frame {
@@ -96,6 +99,10 @@ struct Node {
     revision: RevisionState,
     /// When a replica that is stopping cleanly starts again.
     stopped_until: Timestamp,
+    /// Whether the host kept running when the last process ended, so that it refuses connections.
+    is_host_running: bool,
+    /// When a coordinator next probes the ports of other nodes.
+    next_port_probe_at: Timestamp,
     /// The process's clock minus the simulator's.
     clock_offset: Duration,
     timer_at: Option<Timestamp>,
@@ -425,6 +432,7 @@ impl<'a> World<'a> {
             NodeInput::Timer(time) if node.timer_at == Some(time) => {
                 node.timer_at = None;
                 process.handle_timeout(local_time);
+                self.report_stopped_nodes(index, local_time);
             }
             NodeInput::Timer(_) => return Ok(()),
             NodeInput::Job(class, job) => return self.start_job(index, class, job),

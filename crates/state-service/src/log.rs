@@ -168,7 +168,11 @@ impl Log {
                 batch.blocks.push(chain.push_logged(version));
                 versions.push(version);
             }
+            // A `log_epoch` of 0 shows across restarts that a peer's copy has not caught up yet.
+            let may_align = self.aligned_epoch > 0
+                || (leader.admission_height).is_some_and(|it| it <= chain.get_watermark().height);
             if !is_aligned
+                && may_align
                 && chain.is_logged(leader.start)
                 && !chain.is_unconfirmed(leader.start)
                 && (epochs.adopted_builds().iter()).all(|adopted| chain.has_build(adopted))

@@ -9,6 +9,7 @@ use kiroa_protocol::RECENT_HEADER_COUNT;
 pub struct ReplicaOptions {
     /// Whether a replica with state starts as voting, without a coordinator's admission. It lets
     /// a majority elect a coordinator after a full restart in which some replicas never return.
+    /// The vote waits until the evidence names no token holder and no uninformed peer.
     /// It is off because an old copy of a disk would then vote and could lose committed blocks.
     pub is_disk_trusted: bool,
     /// Number of versions below the watermark that stay available for queries.

@@ -33,7 +33,7 @@ pub enum ReplicaRequest {
     Stop,
     /// Answered by [`ReplicaResponse::Evidence`], in any voting status.
     GetEvidence,
-    /// As [`ReplicaOptions::is_disk_trusted`](crate::ReplicaOptions::is_disk_trusted). Answered by
+    /// Lets the disk vote without an admission, whatever its peers hold. Answered by
     /// [`ReplicaResponse::Done`], or refused unless the evidence has [`DiskEvidence::has_initial_disk`].
     TrustDisk {
         /// The incarnation whose evidence the operator has seen.
@@ -54,6 +54,12 @@ pub struct DiskEvidence {
     pub token_holders: Vec<u16>,
     /// The lowest valid generation of each replica of the partition, by index.
     pub min_generations: Vec<u32>,
+    /// Indexes of the peers that have not confirmed the last move or revocation of this replica.
+    pub uninformed_peers: Vec<u16>,
+    /// Whether its state is a peer's copy that has not caught up with a leader, in any incarnation.
+    pub is_incomplete_copy: bool,
+    /// The recent committed versions and the logged ones above them, in height order.
+    pub versions: Vec<StateVersion>,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,
     /// The epoch with which the log is aligned.

@@ -4,8 +4,8 @@ mod actions;
 
 use kiroa_protocol::{
     Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
-    ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp, VotingStatus,
-    get_epoch_owner,
+    RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp,
+    VotingStatus, get_epoch_owner,
 };
 use kiroa_storage::StorageError;
 use kiroa_types::{NodeId, Topology};
@@ -59,6 +59,8 @@ pub struct Replica {
     incarnation: u64,
     slot: StateSlot,
     partition: u16,
+    /// The height with which the cluster was initialized.
+    base_height: u64,
     generations: ReplicaGenerations,
     epochs: Epochs,
     promisees: Promisees,
@@ -87,6 +89,7 @@ impl Replica {
             topology,
             incarnation,
             partition: disk.identity.partition,
+            base_height: disk.identity.base.version.height,
             generations: ReplicaGenerations::default(),
             epochs: Epochs::default(),
             promisees: Promisees::default(),
@@ -204,12 +207,20 @@ impl Replica {
 
     fn collect_evidence(&self, now: Timestamp) -> DiskEvidence {
         let state = self.slot.get_loaded();
+        let list_versions = |state: &LoadedState| {
+            let headers = state.chain().headers().iter_recent(RECENT_HEADER_COUNT);
+            let committed = headers.map(|entry| entry.header.version);
+            committed.chain(state.chain().iter_logged()).collect()
+        };
         DiskEvidence {
             incarnation: self.incarnation,
             voting_status: self.get_voting_status(),
             has_initial_disk: self.restart.has_initial_disk(),
             token_holders: self.restart.list_unerased_holders(),
             min_generations: self.generations.minimums.clone(),
+            uninformed_peers: self.restart.list_uninformed_peers(),
+            is_incomplete_copy: self.restart.is_incomplete_copy(),
+            versions: state.map_or_else(Vec::new, list_versions),
             promised_epoch: self.epochs.durable_promise(),
             log_epoch: state.map_or(0, |state| state.log().durable_epoch()),
             committed_height: state.map_or(0, |state| state.chain().get_watermark().height),
@@ -452,9 +463,12 @@ impl Replica {
             (self.intake.attempts(), self.intake.estimate_pending_bytes());
         let missing = state.advance(deadlines, &mut self.epochs, attempts, pending_bytes)?;
         let promise = self.epochs.promise();
-        if let Some(leader) = self.epochs.leader() {
-            (self.restart).record_heights(state.chain().durable_height(), leader.committed.height);
+        if let Some(height) = self.epochs.leader().and_then(|it| it.admission_height) {
+            (self.restart).record_heights(state.chain().durable_height(), height);
         }
+        let has_commits = state.chain().get_watermark().height > self.base_height;
+        (self.restart).set_incomplete_copy(has_commits && state.log().durable_epoch() == 0);
+        self.restart.grant_requested_trust();
         if self.restart.is_disk_current() {
             state.resume_voting();
         } else if self.restart.are_tokens_erased(promise) {

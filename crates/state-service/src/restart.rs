@@ -1,6 +1,6 @@
 //! What lets a replica vote without an admission: a confirmed clean stop, or the operator's trust.
 
-use std::{cmp::Ordering, sync::Arc, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 
 use kiroa_protocol::{Generations, RequestId, ShutdownMessage, ShutdownStep, Timestamp};
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
@@ -50,8 +50,9 @@ struct PendingStop {
 
 pub(crate) struct Restart {
     node: NodeId,
-    /// The lowest valid generation of this replica's credentials.
-    min_generation: u32,
+    generations: Generations,
+    /// The lowest valid generation of this replica's credentials, as each peer has reported it.
+    reported_generations: BTreeMap<u16, u32>,
     partition: u16,
     /// The indexes of the partition's other replicas.
     peers: Vec<u16>,
@@ -59,8 +60,12 @@ pub(crate) struct Restart {
     /// With this many holders, every quorum without this replica includes one.
     min_holder_count: usize,
     origin: Origin,
+    /// See [`crate::DiskEvidence::is_incomplete_copy`].
+    is_incomplete_copy: bool,
+    /// See [`crate::ReplicaOptions::is_disk_trusted`].
+    is_trust_requested: bool,
     is_trusted: bool,
-    /// Whether this incarnation has durably held the watermark of a leader.
+    /// Whether this incarnation has durably held the watermark of a leader that admitted it.
     has_reached_leader: bool,
     held: HeldTokens,
     redemption: Redemption,
@@ -77,17 +82,20 @@ impl Restart {
         identity: &Identity,
         topology: &Topology,
         incarnation: u64,
-        is_trusted: bool,
+        is_trust_requested: bool,
     ) -> Self {
         Self {
             node: identity.get_node(),
-            min_generation: 0,
+            generations: Generations::default(),
+            reported_generations: BTreeMap::new(),
             partition: identity.partition,
             peers: Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica)),
             incarnation,
             min_holder_count: topology.majority() - 1,
             origin: Origin::NotLoaded,
-            is_trusted,
+            is_incomplete_copy: false,
+            is_trust_requested,
+            is_trusted: false,
             has_reached_leader: false,
             held: HeldTokens::new(incarnation),
             redemption: Redemption::default(),
@@ -114,11 +122,31 @@ impl Restart {
 
     /// Returns [`kiroa_protocol::ReplicaStatus::is_vote_assumed`].
     pub(crate) fn is_vote_assumed(&self) -> bool {
-        self.is_trusted && !self.has_reached_leader
+        (self.is_trusted || self.origin == Origin::Peer) && !self.has_reached_leader
     }
 
-    pub(crate) fn record_heights(&mut self, durable_height: u64, leader_height: u64) {
-        self.has_reached_leader |= durable_height >= leader_height;
+    pub(crate) fn record_heights(&mut self, durable_height: u64, admission_height: u64) {
+        self.has_reached_leader |= durable_height >= admission_height;
+    }
+
+    pub(crate) fn is_incomplete_copy(&self) -> bool {
+        self.is_incomplete_copy
+    }
+
+    /// Grants the trust that the start requested, once no peer can let another disk or process of
+    /// this replica vote.
+    pub(crate) fn grant_requested_trust(&mut self) {
+        self.is_trusted |= self.is_trust_requested
+            && !self.is_incomplete_copy
+            && self.list_unerased_holders().is_empty()
+            && self.list_uninformed_peers().is_empty();
+    }
+
+    /// Returns the peers that may still accept a process from before this replica's last move.
+    pub(crate) fn list_uninformed_peers(&self) -> Vec<u16> {
+        let minimum = self.generations.get_minimum(self.node);
+        let get_reported = |peer: &u16| self.reported_generations.get(peer).copied().unwrap_or(0);
+        Vec::from_iter((self.peers.iter().copied()).filter(|peer| get_reported(peer) < minimum))
     }
 
     /// Returns the peers that may still hold a token of the disk with which the node started.
@@ -138,13 +166,13 @@ impl Restart {
     }
 
     pub(crate) fn set_generations(&mut self, generations: &Generations) {
-        self.min_generation = generations.get_minimum(self.node);
+        self.generations = generations.clone();
     }
 
     /// Converts `tokens` to or from their stored form, which is valid only until the next move. A
     /// moved replica must be admitted, even if it has a copy of the old process's disk (P3).
     fn mask_tokens(&self, tokens: &[ShutdownToken]) -> Vec<ShutdownToken> {
-        let mask = u128::from(self.min_generation);
+        let mask = u128::from(self.generations.get_minimum(self.node));
         Vec::from_iter(tokens.iter().map(|&(holder, token)| (holder, token ^ mask)))
     }
 
@@ -160,6 +188,11 @@ impl Restart {
             }
             _ => self.origin = Origin::Peer,
         }
+    }
+
+    /// Records whether the state is a peer's copy that has not caught up with a leader.
+    pub(crate) fn set_incomplete_copy(&mut self, is_incomplete_copy: bool) {
+        self.is_incomplete_copy = is_incomplete_copy;
     }
 
     /// Records the operator's trust, and returns whether it applies to `incarnation`.
@@ -219,22 +252,33 @@ impl Restart {
                     peer,
                     message,
                     voting_epoch.filter(|_| !self.is_stopping),
+                    self.generations.get_minimum(self.get_peer_node(peer)),
                 );
                 answer.inspect(|&answer| self.send_message(peer, answer));
             }
             _ if message.incarnation != self.incarnation => {}
             (ShutdownStep::Issue(token), Some(request)) => request.record_token(peer, token),
             (ShutdownStep::Issue(_), None) => {}
-            (ShutdownStep::Erased { was_held }, _) => self.redemption.record_answer(peer, was_held),
+            (
+                ShutdownStep::Erased {
+                    was_held,
+                    min_generation,
+                },
+                _,
+            ) => {
+                self.redemption.record_answer(peer, was_held);
+                self.reported_generations.insert(peer, min_generation);
+            }
         }
     }
 
-    fn send_message(&mut self, replica: u16, message: ShutdownMessage) {
+    fn get_peer_node(&self, replica: u16) -> NodeId {
         let partition = self.partition;
-        self.actions.push(RestartAction::Send(
-            NodeId::State { partition, replica },
-            message,
-        ));
+        NodeId::State { partition, replica }
+    }
+
+    fn send_message(&mut self, peer: u16, message: ShutdownMessage) {
+        (self.actions).push(RestartAction::Send(self.get_peer_node(peer), message));
     }
 
     fn send_requests(&mut self, requests: impl IntoIterator<Item = (u16, ShutdownStep)>) {
@@ -246,6 +290,7 @@ impl Restart {
 
     /// Asks the holders of the stored tokens to erase them. If the leader of `unverified_epoch`,
     /// which is the promise of a replica that does not vote, names any holder, asks every peer.
+    /// The answers also show which peers have this replica's last revocation.
     pub(crate) fn erase_tokens(
         &mut self,
         deadlines: &mut Deadlines,
@@ -253,7 +298,10 @@ impl Restart {
     ) {
         let has_holders = unverified_epoch.is_some_and(|epoch| !self.get_holders(epoch).is_empty());
         let peers = if has_holders { &self.peers[..] } else { &[] };
-        let requests = self.redemption.poll_requests(deadlines, peers);
+        let uninformed_peers = self.list_uninformed_peers();
+        let requests = self
+            .redemption
+            .poll_requests(deadlines, peers, &uninformed_peers);
         self.send_requests(requests);
     }
 

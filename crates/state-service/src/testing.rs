@@ -69,6 +69,7 @@ pub(crate) fn create_live_attempts(heights: Range<u64>) -> LiveAttempts {
         revision: heights.end,
         committed_height: heights.start - 1,
         unlisted: Vec::new(),
+        committed_lineage: Default::default(),
         next_sequence: heights.end,
         attempts: heights.map(create_live_attempt).collect(),
     }

@@ -52,6 +52,7 @@ impl HeldTokens {
         peer: u16,
         message: ShutdownMessage,
         voting_epoch: Option<u64>,
+        min_generation: u32,
     ) -> Option<ShutdownMessage> {
         let incarnation = message.incarnation;
         let step = match (message.step, self.by_peer.get(&peer).copied()) {
@@ -84,6 +85,7 @@ impl HeldTokens {
                     .extend(confirmed.map(|token| (peer, PeerToken::Redeemed(incarnation, token))));
                 ShutdownStep::Erased {
                     was_held: confirmed.is_some(),
+                    min_generation,
                 }
             }
             _ => return None,
@@ -133,17 +135,20 @@ impl Redemption {
             .all(|holder| self.answers.contains_key(holder))
     }
 
-    /// Returns the due requests to the holders of the stored tokens and to `other_holders`.
+    /// Returns the due requests to the holders of the stored tokens and to `other_holders`, unless
+    /// they have answered, and to `uninformed_peers`.
     pub(crate) fn poll_requests(
         &mut self,
         deadlines: &mut Deadlines,
         other_holders: &[u16],
+        uninformed_peers: &[u16],
     ) -> BTreeMap<u16, ShutdownStep> {
         let holders = self
             .stored
             .keys()
             .chain(other_holders)
-            .filter(|holder| !self.answers.contains_key(holder));
+            .filter(|holder| !self.answers.contains_key(holder))
+            .chain(uninformed_peers);
         let requests = holders.map(|&holder| {
             (
                 holder,
@@ -228,7 +233,7 @@ mod tests {
         incarnation: u64,
         step: ShutdownStep,
     ) -> Option<ShutdownStep> {
-        let answer = held.answer_peer(0, ShutdownMessage { incarnation, step }, Some(EPOCH));
+        let answer = held.answer_peer(0, ShutdownMessage { incarnation, step }, Some(EPOCH), 0);
         answer.map(|answer| answer.step)
     }
 
@@ -241,7 +246,10 @@ mod tests {
 
     fn present_token(held: &mut HeldTokens, incarnation: u64, token: Option<u128>) -> bool {
         send_step(held, incarnation, ShutdownStep::Erase(token))
-            == Some(ShutdownStep::Erased { was_held: true })
+            == Some(ShutdownStep::Erased {
+                was_held: true,
+                min_generation: 0,
+            })
     }
 
     #[test]

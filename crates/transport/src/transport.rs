@@ -251,6 +251,12 @@ impl Transport {
         peers.copied().collect()
     }
 
+    /// Returns the current address of `peer`.
+    pub fn get_peer_address(&self, peer: NodeId) -> Option<NodeAddress> {
+        let slots = self.slots.read();
+        find_slot(&slots, peer, Connection::Control).map(|index| slots[index].address.clone())
+    }
+
     /// Returns whether `node` is one of the cluster's nodes.
     pub fn is_member(&self, node: NodeId) -> bool {
         self.members.read().contains(&node)

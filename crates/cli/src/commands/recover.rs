@@ -1,6 +1,8 @@
 //! `kiroa recover`.
 
+mod outcome;
 mod silent_peers;
+mod witnesses;
 
 use std::{
     io::{self, BufRead, Write},
@@ -12,6 +14,11 @@ use futures::future::join_all;
 use kiroa_api::proto::{DiskEvidence, Standing};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_types::NodeId;
+
+use self::{
+    outcome::{Outcome, REFUSAL_ADVICE, wait_for_outcome},
+    witnesses::{Witness, collect_witnesses},
+};
 
 /// Let restarted replicas vote when their partition cannot verify them
 ///
@@ -28,7 +35,7 @@ pub(crate) struct Arguments {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
-    /// Trust the disks even if committed blocks are missing from them, or a silent peer may still run
+    /// Trust the disks even if committed blocks are missing from them, or a silent node may still run
     #[arg(long)]
     accept_data_loss: bool,
 }
@@ -73,7 +80,7 @@ fn write_evidence(output: &mut impl Write, replicas: &[Replica]) -> io::Result<(
             Standing::Unverified | Standing::Voting => {
                 let origin = if evidence.is_log_stalled {
                     "  a log write does not finish"
-                } else if evidence.has_initial_disk {
+                } else if evidence.has_initial_disk && !evidence.is_incomplete_copy {
                     ""
                 } else {
                     "  copied from a peer"
@@ -119,10 +126,24 @@ fn describe_risk(
     )
 }
 
-fn ask_for_confirmation(names: &str) -> Result<()> {
-    eprint!(
-        "Trust the disks of {names}? Type yes if none of them is a restored copy and the unreachable replicas are stopped: "
+/// Fails unless the flags of `arguments` accept `objections`, and the user confirms `question`.
+fn ask_for_confirmation(
+    arguments: &Arguments,
+    objections: &[String],
+    question: &str,
+) -> Result<()> {
+    ensure!(
+        objections.is_empty() || arguments.accept_data_loss,
+        "nothing was changed: {}; start the missing nodes with their disks, or pass --accept-data-loss",
+        objections.join("; ")
     );
+    for objection in objections {
+        writeln!(io::stdout(), "warning: {objection}")?;
+    }
+    if arguments.yes {
+        return Ok(());
+    }
+    eprint!("{question}: ");
     let mut answer = String::new();
     io::Read::take(io::stdin().lock(), 64).read_line(&mut answer)?;
     ensure!(
@@ -132,24 +153,40 @@ fn ask_for_confirmation(names: &str) -> Result<()> {
     Ok(())
 }
 
-/// Returns the highest height that a coordinator or shard knows to be committed, with that node.
-async fn find_known_height(client: &Client) -> Option<(u64, NodeId)> {
-    let get_height = async |node| {
-        let height = match node {
-            NodeId::Coordinator(index) => {
-                let status = client.get_coordinator_status(index).await.ok()?;
-                status.committed.version.height
+fn describe_silence(node: &NodeId) -> String {
+    format!("{node} is not known to be stopped, and may know later blocks")
+}
+
+/// Handles a cluster in which no disk needs to be trusted. Fails unless a coordinator uses its quorums.
+async fn finish_without_trust(
+    client: &Client,
+    arguments: &Arguments,
+    silent_nodes: &[NodeId],
+) -> Result<()> {
+    let mut is_silence_accepted = false;
+    loop {
+        match wait_for_outcome(client, silent_nodes, is_silence_accepted).await {
+            Outcome::Accepted => {
+                return Ok(writeln!(
+                    io::stdout(),
+                    "every partition has a quorum, so no disk needs to be trusted"
+                )?);
             }
-            NodeId::Shard(_) => {
-                let diagnostics = client.get_diagnostics(node, None).await.ok()?;
-                diagnostics.sum_values("announced_height")
+            Outcome::Waiting => {
+                let objections = Vec::from_iter(silent_nodes.iter().map(describe_silence));
+                let question =
+                    "Continue without those nodes? Type yes if no replica has a restored copy";
+                ask_for_confirmation(arguments, &objections, question)?;
+                is_silence_accepted = true;
             }
-            NodeId::State { .. } => return None,
-        };
-        Some((height, node))
-    };
-    let heights = join_all(client.get_config().list_nodes().into_iter().map(get_height)).await;
-    heights.into_iter().flatten().max()
+            Outcome::Refused(problem) => bail!(
+                "the cluster refuses blocks, and no flag of this command changes that: {problem}; {REFUSAL_ADVICE}"
+            ),
+            Outcome::Undecided(cause) => {
+                bail!("no disk needs to be trusted, but the cluster takes no blocks: {cause}")
+            }
+        }
+    }
 }
 
 #[tokio::main]
@@ -164,9 +201,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("--exclude names {node}, which is not a state node of this cluster");
     }
-    let (answers, known_height) = tokio::join!(
+    let (answers, (mut witnesses, silent_nodes)) = tokio::join!(
         join_all(nodes.iter().map(|&node| client.get_disk_evidence(node))),
-        find_known_height(&client)
+        collect_witnesses(&client)
     );
     let is_any_answered = answers.iter().any(Result::is_ok);
     let mut replicas = Vec::<Replica>::new();
@@ -194,11 +231,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("{node} is still loading its disk; run this command again when it has finished");
     }
-    let (committed_height, witness) = (replicas.iter())
-        .map(|(node, evidence)| (evidence.committed_height, *node))
-        .chain(known_height)
-        .max()
-        .context("the cluster has no replica")?;
+    witnesses.extend((replicas.iter()).filter_map(|(node, it)| Witness::from_evidence(*node, it)));
+    let committed_height = witnesses.iter().max().map_or(0, |it| it.height);
     let (majority, partitions) = (
         topology.majority(),
         replicas.chunks(topology.replica_count.into()),
@@ -207,10 +241,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         .clone()
         .all(|partition| has_quorum(partition, majority))
     {
-        return Ok(writeln!(
-            output,
-            "every partition has a quorum, so no disk needs to be trusted"
-        )?);
+        return finish_without_trust(&client, &arguments, &silent_nodes).await;
     }
 
     let is_trustable = |(node, evidence): &&Replica| {
@@ -236,9 +267,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
                 "{risk}; start its replicas, or restore a backup"
             );
             writeln!(output, "{risk}")?;
-            if (survivors.iter()).all(|(_, evidence)| evidence.durable_height < committed_height) {
+            let is_lost =
+                |witness: &&Witness| !survivors.iter().any(|it| witness.is_held_by(&it.1));
+            if let Some(Witness { node, height, .. }) = witnesses.iter().filter(is_lost).max() {
                 objections.push(format!(
-                    "{witness} knows that height {committed_height} is committed, but no trusted disk of partition {index} has it"
+                    "{node} knows that height {height} is committed, but no trusted disk of partition {index} has that block"
                 ));
             }
         } else if !needs_export {
@@ -248,25 +281,25 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             |replica: &&Replica| needs_export || replica.1.standing() == Standing::Unverified;
         for replica in partition.iter().filter(is_trustable).filter(is_needed) {
             objections.extend(silent_peers::list_objections(&client, replica, partition).await);
+            if replica.1.is_incomplete_copy {
+                objections.push(format!(
+                    "{} has a peer's copy that had not caught up",
+                    replica.0
+                ));
+            }
             trusted.push(replica);
         }
     }
-    ensure!(
-        objections.is_empty() || arguments.accept_data_loss,
-        "nothing was changed: {}; start the missing replicas with their disks, or pass --accept-data-loss",
-        objections.join("; ")
-    );
-    for objection in objections {
-        writeln!(output, "warning: {objection}")?;
-    }
+    objections.extend(silent_nodes.iter().map(describe_silence));
     let names = trusted
         .iter()
         .map(|(node, _)| node.to_string())
         .collect::<Vec<_>>()
         .join(", ");
-    if !arguments.yes {
-        ask_for_confirmation(&names)?;
-    }
+    let question = format!(
+        "Trust the disks of {names}? Type yes if none of them is a restored copy and the unreachable replicas are stopped"
+    );
+    ask_for_confirmation(&arguments, &objections, &question)?;
     for &(node, ref evidence) in trusted {
         let result = client.trust_disk(node, evidence.incarnation).await;
         result
@@ -278,6 +311,17 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             output,
             "too few disks remain for a quorum: start more replicas, or run `kiroa snapshot export` and restore that snapshot"
         )?;
+        return Ok(());
+    }
+    match wait_for_outcome(&client, &silent_nodes, true).await {
+        Outcome::Refused(problem) => writeln!(
+            output,
+            "warning: the cluster refuses blocks: {problem}; {REFUSAL_ADVICE}"
+        )?,
+        Outcome::Undecided(cause) => {
+            writeln!(output, "warning: the cluster takes no blocks yet: {cause}")?
+        }
+        Outcome::Accepted | Outcome::Waiting => {}
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ impl Coordinator {
             .divergence()
             .or(self.election.get_refusal())
             .cloned())
+        .or_else(|| self.election.describe_wait())
         .or_else(|| find_partition_problem(self.now, &self.replicas, active_epoch, height))
         .or_else(|| match active_epoch {
             Some(_) => self.health.find_problem(height + 1),
@@ -46,6 +47,7 @@ impl Coordinator {
                 .find_problem()
                 .or_else(|| self.find_stall())
                 .or_else(|| self.find_halt()),
+            awaited_nodes: self.election.list_awaited_nodes(),
             usable_shards: selection.unwrap_or_default().shards,
             replicas: summaries
                 .map(|it| summarize_replica(self.now, it))

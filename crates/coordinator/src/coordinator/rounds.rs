@@ -34,17 +34,17 @@ impl Coordinator {
         let requested_receipts = is_round
             .then(|| self.commits.take_receipt_request(self.now))
             .flatten();
-        let height = self.get_committed_height();
+        let committed = self.commits.history().committed().version;
         let latency = self.report_latency();
         let live_attempts =
-            (self.led_epoch).map(|_| self.pipeline.publish_live_attempts(height).clone());
+            (self.led_epoch).map(|_| self.pipeline.publish_live_attempts(committed).clone());
         for replica in self.replicas.iter() {
             let watermark = replica.status().map_or(0, get_watermark);
             let (history, partition) = (self.commits.history(), replica.get_partition());
             let headers = history.list_headers_after(watermark);
             let phase = match self.election.get_demand(&self.replicas, replica) {
                 Demand::Probe => Phase::Probe {
-                    committed_height: height,
+                    committed_height: committed.height,
                 },
                 Demand::Elect => Phase::Elect {
                     epoch: self.election.epoch(),

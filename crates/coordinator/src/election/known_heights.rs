@@ -1,14 +1,14 @@
-//! The committed heights that the other coordinators and the shards hold in memory. They are the
-//! only evidence against an election on old disks.
+//! The committed versions that the other coordinators and the shards hold in memory. They are the
+//! only evidence against an election or an admission on old disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus};
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, StateVersion};
 
 use crate::{
     replicas::{Replica, Replicas, is_voter},
-    timeouts::HEARTBEAT_INTERVAL,
+    timeouts::{HEARTBEAT_INTERVAL, HEIGHT_REPORT_TIMEOUT},
 };
 
 /// What shows that a quorum has every committed block, from the strongest to the weakest.
@@ -18,68 +18,89 @@ pub(super) enum QuorumKind {
     Verified,
     /// Every replica has state. The operator may have restored all of them on purpose.
     Complete,
-    /// The quorum needs a trusted replica, or one that is or may have been empty.
+    /// The quorum needs a replica that is trusted, is empty, or has not caught up since it was.
     Assumed,
 }
 
-/// Returns the weakest kind of any partition, by the statuses that `select` yields.
+impl QuorumKind {
+    /// Returns whether a quorum of this kind must hold the version that `node` knows.
+    fn is_bound_by(self, node: NodeId) -> bool {
+        self == Self::Assumed || matches!(node, NodeId::Coordinator(_))
+    }
+}
+
+/// Yields the kind and the index of each partition in which the statuses from `select` are a quorum.
 pub(super) fn classify_quorums<'a>(
     replicas: &'a Replicas,
-    select: impl Fn(&Replica) -> Option<&ReplicaStatus>,
-) -> QuorumKind {
-    let is_verified = |status: &ReplicaStatus| is_voter(status) && !status.is_vote_assumed;
-    let is_assumed = |status: &ReplicaStatus| {
-        status.is_vote_assumed || status.voting_status == VotingStatus::Empty
-    };
-    let classify_partition = |partition: &'a [Replica]| {
-        if replicas.has_majority(partition, |it| select(it).is_some_and(is_verified)) {
+    select: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
+) -> impl Iterator<Item = (QuorumKind, u16)> {
+    let is_verified = |status: &&ReplicaStatus| is_voter(status) && !status.is_vote_assumed;
+    let classify_partition = move |(partition, index): (&'a [Replica], u16)| {
+        let statuses = || partition.iter().filter_map(&select);
+        let has_had_leader = statuses().any(|status| status.log_epoch > 0);
+        let is_assumed = |status: &ReplicaStatus| {
+            status.is_vote_assumed
+                || status.voting_status == VotingStatus::Empty
+                || (has_had_leader && status.log_epoch == 0)
+        };
+        let kind = if statuses().filter(is_verified).count() >= replicas.topology().majority() {
             QuorumKind::Verified
-        } else if partition.len() == 2 || partition.iter().filter_map(&select).any(is_assumed) {
-            // An empty one of two replicas copies its peer before the election, so no status shows it.
+        } else if statuses().any(is_assumed) {
             QuorumKind::Assumed
         } else {
             QuorumKind::Complete
-        }
+        };
+        (replicas.has_quorum(partition, &select)).then_some((kind, index))
     };
-    let kinds = replicas.iter_partitions().map(classify_partition);
-    kinds.max().unwrap_or(QuorumKind::Verified)
+    (replicas.iter_partitions().zip(0..)).filter_map(classify_partition)
+}
+
+/// A version that another node knows to be committed.
+#[derive(Clone, Copy)]
+pub(super) struct KnownVersion {
+    pub(super) version: StateVersion,
+    /// The first heartbeat sequence issued after it became known.
+    pub(super) sequence: u64,
+    /// The epoch of this coordinator when the node last reported it.
+    pub(super) epoch: u64,
 }
 
 #[derive(Default)]
 pub(super) struct KnownHeights {
     /// The shards and the other coordinators.
     members: BTreeSet<NodeId>,
-    /// The first sequence of the current election's requests, if it needs any.
-    first_sequence: Option<u64>,
-    /// The members that have answered one of those requests.
+    /// Only the answers to requests from this sequence on count.
+    first_sequence: u64,
+    /// When `first_sequence` last changed.
+    started_at: Timestamp,
+    /// The members that have given such an answer.
     answered: BTreeSet<NodeId>,
-    /// Each node's height, and the first heartbeat sequence issued after it became known. An entry
-    /// outlasts failed elections, because its node may become unreachable.
-    heights: BTreeMap<NodeId, (u64, u64)>,
+    /// The members that were reported as stopped since `started_at`.
+    stopped: BTreeSet<NodeId>,
+    /// An entry outlasts failed elections, because its node may become unreachable.
+    versions: BTreeMap<NodeId, KnownVersion>,
     next_request_at: Timestamp,
 }
 
 impl KnownHeights {
     pub(super) fn set_members(&mut self, members: BTreeSet<NodeId>) {
+        self.versions.retain(|node, _| members.contains(node));
         self.members = members;
     }
 
-    pub(super) fn start_election(&mut self) {
-        self.first_sequence = None;
-        self.answered.clear();
-    }
-
-    /// Starts the requests of this election at `next_sequence`, unless `kind` needs none.
-    pub(super) fn start_requests(&mut self, kind: QuorumKind, next_sequence: u64) {
-        if kind != QuorumKind::Verified {
-            self.first_sequence.get_or_insert(next_sequence);
+    /// Asks every member again, unless the requests already began at or after `sequence`.
+    pub(super) fn start_requests(&mut self, now: Timestamp, sequence: u64) {
+        if sequence > self.first_sequence {
+            (self.first_sequence, self.started_at, self.next_request_at) = (sequence, now, now);
+            self.answered.clear();
+            self.stopped.clear();
         }
     }
 
     /// Returns the recipients of the due requests. A candidate repeats them to all members, so that
-    /// the restart of a member withdraws its height.
+    /// the restart of a member withdraws its version.
     pub(super) fn poll_recipients(&mut self, now: Timestamp, is_electing: bool) -> Vec<NodeId> {
-        if self.first_sequence.is_none() || now < self.next_request_at {
+        if now < self.next_request_at {
             return Vec::new();
         }
         self.next_request_at = now + HEARTBEAT_INTERVAL;
@@ -87,35 +108,50 @@ impl KnownHeights {
         Vec::from_iter(members.filter(|node| is_electing || !self.answered.contains(node)))
     }
 
-    /// Records that `node` answered request `sequence`. Returns false if that is not of this election.
+    /// Records that `node` answered request `sequence`. Returns false if that request is outdated.
     pub(super) fn record_answer(&mut self, node: NodeId, sequence: u64) -> bool {
-        let is_current =
-            self.members.contains(&node) && self.first_sequence.is_some_and(|it| sequence >= it);
+        let is_current = self.members.contains(&node) && sequence >= self.first_sequence;
         self.answered.extend(is_current.then_some(node));
         is_current
     }
 
-    pub(super) fn record_height(&mut self, node: NodeId, height: u64, next_sequence: u64) {
-        if self.heights.get(&node).is_none_or(|it| it.0 != height) {
-            self.heights.insert(node, (height, next_sequence));
-        }
+    pub(super) fn record_stopped_nodes(&mut self, nodes: Vec<NodeId>) {
+        (self.stopped).extend(nodes.iter().filter(|node| self.members.contains(node)));
     }
 
-    pub(super) fn clear_heights(&mut self) {
-        self.heights.clear();
+    pub(super) fn record_version(&mut self, node: NodeId, known: KnownVersion) {
+        let previous = (self.versions.get(&node)).filter(|it| it.version == known.version);
+        let sequence = previous.unwrap_or(&known).sequence;
+        (self.versions).insert(node, KnownVersion { sequence, ..known });
     }
 
-    pub(super) fn have_all_answered(&self) -> bool {
-        self.members.is_subset(&self.answered)
+    /// Forgets the versions from the elections up to `won_epoch`, whose leader has decided anew.
+    pub(super) fn remove_versions_through(&mut self, won_epoch: u64) {
+        self.versions.retain(|_, known| known.epoch > won_epoch);
     }
 
-    /// Returns the highest entry of `heights` that bounds an election of `kind`, with its node.
-    pub(super) fn find_bound(&self, kind: QuorumKind) -> Option<((u64, u64), NodeId)> {
-        let is_binding = |node: &NodeId| match node {
-            NodeId::Coordinator(_) => kind != QuorumKind::Verified,
-            _ => kind == QuorumKind::Assumed,
+    /// Returns the members without whose answer a quorum of `kind` must not be used.
+    ///
+    /// Silence shows nothing, so the wait of an assumed quorum has no timeout. A complete one results
+    /// from any restart, which must also succeed while the host of a coordinator is off.
+    pub(super) fn list_awaited_nodes(&self, now: Timestamp, kind: QuorumKind) -> Vec<NodeId> {
+        let is_waiting = match kind {
+            QuorumKind::Verified => false,
+            QuorumKind::Complete => now < self.started_at + HEIGHT_REPORT_TIMEOUT,
+            QuorumKind::Assumed => true,
         };
-        let entries = self.heights.iter().filter(|(node, _)| is_binding(node));
-        entries.map(|(&node, &entry)| (entry, node)).max()
+        let silent = self.members.difference(&self.answered).copied();
+        Vec::from_iter(
+            silent.filter(|&it| is_waiting && kind.is_bound_by(it) && !self.stopped.contains(&it)),
+        )
+    }
+
+    /// Iterates over the versions that a quorum of `kind` must hold, with their nodes.
+    pub(super) fn iter_bounds(
+        &self,
+        kind: QuorumKind,
+    ) -> impl Iterator<Item = (NodeId, KnownVersion)> {
+        let entries = self.versions.iter().map(|(&node, &known)| (node, known));
+        entries.filter(move |&(node, _)| kind.is_bound_by(node))
     }
 }

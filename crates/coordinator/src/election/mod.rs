@@ -3,6 +3,8 @@
 mod known_heights;
 mod lease;
 mod prefix;
+#[cfg(test)]
+mod tests;
 mod token_holders;
 
 use std::{
@@ -17,20 +19,19 @@ use kiroa_protocol::{
 use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
 
 use self::{
-    known_heights::{KnownHeights, QuorumKind, classify_quorums},
+    known_heights::{KnownHeights, KnownVersion, QuorumKind, classify_quorums},
     lease::Lease,
     prefix::{
-        Quorum, find_committed_roots, list_adopted_builds, list_best_log_epochs, select_prefix,
+        contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
+        list_best_log_epochs, select_prefix,
     },
     token_holders::TokenHolders,
 };
 use crate::{
     commits::Commits,
     heartbeats::Heartbeats,
-    replicas::{
-        Replica, Replicas, get_durable_height, get_watermark, has_state, holds_version, is_voter,
-    },
-    timeouts::{ANSWER_TIMEOUT, HEIGHT_REPORT_TIMEOUT, RESPONSE_WINDOW},
+    replicas::{Replica, Replicas, get_watermark, has_state, holds_version, is_voter},
+    timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
 
 enum Role {
@@ -97,6 +98,8 @@ pub(crate) struct Election {
     best_log_epochs: Vec<u64>,
     token_holders: TokenHolders,
     known_heights: KnownHeights,
+    /// The partition whose quorum the last step could not use, and the nodes that must answer first.
+    awaited: Option<(u16, Vec<NodeId>)>,
     adoption_backoff: Backoff,
     /// The committed height at the last adoption.
     adoption_height: u64,
@@ -123,6 +126,7 @@ impl Election {
             best_log_epochs: Vec::new(),
             token_holders: TokenHolders::default(),
             known_heights: KnownHeights::default(),
+            awaited: None,
             adoption_backoff: Backoff::new(incarnation),
             adoption_height: 0,
             election_count: 0,
@@ -230,6 +234,7 @@ impl Election {
         committed_height: u64,
         next_sequence: u64,
     ) {
+        self.known_heights.remove_versions_through(status.log_epoch);
         let is_ahead = has_state(status) && get_watermark(status) > committed_height;
         let is_epoch_shared = matches!(self.role, Role::Electing { .. })
             && status.promised_epoch == self.epoch
@@ -267,28 +272,88 @@ impl Election {
     }
 
     /// Takes the answer of `node` to request `sequence`. Steps down if a shard follows an `epoch`
-    /// that makes it ignore this one, as after a restore of every replica from old copies.
+    /// that makes it ignore this one, as after a restore of every replica from old copies, or if
+    /// another coordinator knows a `committed` version that this leader lacks.
     pub(crate) fn observe_height(
         &mut self,
         context: &mut ElectionContext<'_>,
         (node, sequence): (NodeId, u64),
-        epoch: u64,
-        height: u64,
+        (epoch, is_revision_unknown): (u64, bool),
+        committed: StateVersion,
     ) {
         if self.is_standby() || !self.known_heights.record_answer(node, sequence) {
             return;
         }
-        let next_sequence = context.heartbeats.get_next_sequence();
-        let committed_height = context.commits.history().committed_height();
-        if !self.is_leading() {
-            (self.known_heights).record_height(node, height, next_sequence);
+        let (history, next_sequence) = (
+            context.commits.history(),
+            context.heartbeats.get_next_sequence(),
+        );
+        let is_in_chain = match &self.role {
+            Role::Adopting { prefix, .. } => contains_version(history, prefix, committed),
+            Role::Active { .. } => contains_version(history, [], committed),
+            _ => false,
+        };
+        // A shard replaces its version with that of the next leader that it follows.
+        if !is_in_chain && !(self.is_leading() && matches!(node, NodeId::Shard(_))) {
+            let known = KnownVersion {
+                version: committed,
+                sequence: next_sequence,
+                // What a leader learns concerns the next election.
+                epoch: self.epoch.saturating_add(self.is_leading().into()),
+            };
+            self.known_heights.record_version(node, known);
         }
-        let is_epoch_reused =
-            epoch == self.epoch && (!self.is_leading() || height > committed_height);
-        if matches!(node, NodeId::Shard(_)) && (epoch > self.epoch || is_epoch_reused) {
-            (self.epoch, self.epoch_sequence) = (epoch, next_sequence);
-            self.step_down(committed_height);
+        let is_deposed = match node {
+            NodeId::Shard(_) => {
+                epoch > self.epoch || (epoch == self.epoch && (!is_in_chain || is_revision_unknown))
+            }
+            _ => self.is_leading() && !is_in_chain,
+        };
+        if is_deposed {
+            (self.epoch, self.epoch_sequence) = (epoch.max(self.epoch), next_sequence);
+            self.step_down(history.committed_height());
         }
+    }
+
+    /// Ends the current wait for the answers of `nodes`.
+    pub(crate) fn record_stopped_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.known_heights.record_stopped_nodes(nodes);
+    }
+
+    /// Returns [`kiroa_protocol::api::ClusterStatus::awaited_nodes`].
+    pub(crate) fn list_awaited_nodes(&self) -> Vec<NodeId> {
+        self.awaited.clone().unwrap_or_default().1
+    }
+
+    /// Returns the problem of a quorum that waits for the answers of other nodes.
+    pub(crate) fn describe_wait(&self) -> Option<ApiError> {
+        let (partition, nodes) = self.awaited.as_ref()?;
+        let names = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
+        Some(ApiError::PartitionUnavailable {
+            partition: *partition,
+            detail: format!(
+                "its disks are not verified, and {names} may know later blocks but did not answer; restart those nodes or run `kiroa recover`"
+            ),
+        })
+    }
+
+    /// Returns whether every node that could contradict the quorum of `kind` in `partition` has
+    /// answered a request from `sequence` on. Asks them if necessary.
+    fn poll_answers(
+        &mut self,
+        now: Timestamp,
+        (kind, partition): (QuorumKind, u16),
+        sequence: u64,
+    ) -> bool {
+        if kind != QuorumKind::Verified {
+            self.known_heights.start_requests(now, sequence);
+        }
+        let nodes = self.known_heights.list_awaited_nodes(now, kind);
+        if nodes.is_empty() {
+            return true;
+        }
+        self.awaited = Some((partition, nodes));
+        false
     }
 
     /// Records that a client has lost the leader of `epoch`.
@@ -356,6 +421,7 @@ impl Election {
 
     /// Takes the next step of the current role, and returns the sessions that it committed.
     pub(crate) fn advance(&mut self, context: &mut ElectionContext<'_>) -> Vec<SessionId> {
+        self.awaited = None;
         match self.role {
             _ if context.commits.divergence().is_some() => {}
             Role::Standby => self.start_due_election(context),
@@ -397,9 +463,7 @@ impl Election {
             self.lease.acquire(position.1);
             self.wait_for_promises(None, None);
             self.election_count += 1;
-            self.known_heights.start_election();
-            let kind = classify_quorums(replicas, |replica| replica.get_recent_status(now));
-            (self.known_heights).start_requests(kind, context.heartbeats.get_next_sequence());
+            (self.known_heights).start_requests(now, context.heartbeats.get_next_sequence());
             context.heartbeats.schedule_round(now);
         }
     }
@@ -447,27 +511,19 @@ impl Election {
                 status.promised_epoch == epoch && status.heartbeat.sequence >= sequence
             })
         };
-        if !replicas.iter_partitions().all(|partition| {
-            replicas.has_quorum(partition, |replica| {
-                replica.status().filter(|_| is_confirmed(replica))
-            })
-        }) {
+        let kinds = Vec::from_iter(classify_quorums(replicas, |it| {
+            it.status().filter(|_| is_confirmed(it))
+        }));
+        let has_all_quorums = kinds.len() == replicas.iter_partitions().len();
+        let Some((kind, partition)) = kinds.into_iter().max().filter(|_| has_all_quorums) else {
             return self.wait_for_promises(None, None);
-        }
+        };
         // One of the remaining replicas may need less catch-up.
         let quorum_since = quorum_since.unwrap_or(now);
         let is_awaited =
             |replica: &Replica| replica.get_recent_status(now).is_some() && !is_confirmed(replica);
         if now < quorum_since + ANSWER_TIMEOUT && replicas.iter().any(is_awaited) {
             (context.heartbeats).schedule_round(quorum_since + ANSWER_TIMEOUT);
-            return self.wait_for_promises(Some(quorum_since), None);
-        }
-        let kind = classify_quorums(replicas, |it| it.status().filter(|_| is_confirmed(it)));
-        (self.known_heights).start_requests(kind, context.heartbeats.get_next_sequence());
-        if kind == QuorumKind::Assumed
-            && !self.known_heights.have_all_answered()
-            && now < quorum_since + HEIGHT_REPORT_TIMEOUT
-        {
             return self.wait_for_promises(Some(quorum_since), None);
         }
         let is_excluded = |replica: &Replica| self.excluded.contains(&replica.node());
@@ -485,19 +541,28 @@ impl Election {
             .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));
         match selection {
             Ok((prefix, roots)) => {
-                let start_height = committed.version.height + prefix.len() as u64;
-                if let Some(((height, sequence), node)) = self.known_heights.find_bound(kind)
-                    && height > start_height
+                let history = context.commits.history();
+                let missing = (self.known_heights.iter_bounds(kind))
+                    .filter(|(_, known)| !contains_version(history, &prefix, known.version))
+                    .max_by_key(|(_, known)| known.version);
+                if let Some((
+                    node,
+                    KnownVersion {
+                        version, sequence, ..
+                    },
+                )) = missing
                 {
-                    // Until a later round excludes it, a newer epoch may have committed `height`.
-                    let refusal = describe_shortest_log(&quorums, height)
-                        .filter(|_| replicas.confirms_epoch(epoch, sequence));
+                    // Until a later round excludes it, a newer epoch may have committed `version`.
+                    let refusal = (replicas.confirms_epoch(epoch, sequence))
+                        .then(|| describe_missing_version(&quorums, node, version));
                     if refusal.is_some() && self.get_refusal().is_none() {
-                        tracing::error!(%node, height, start_height, "the quorum lacks a committed height");
+                        tracing::error!(%node, %version, "the quorum lacks a committed version");
                     }
                     return self.wait_for_promises(Some(quorum_since), refusal);
                 }
-                self.known_heights.clear_heights();
+                if !self.poll_answers(now, (kind, partition), sequence) {
+                    return self.wait_for_promises(Some(quorum_since), None);
+                }
                 if let Some(roots) = roots {
                     context.commits.set_partition_roots(roots);
                 }
@@ -623,32 +688,23 @@ impl Election {
     }
 
     /// A restarted replica may have forgotten a promise to a newer epoch, so it is admitted only
-    /// after a round that began later shows that no such epoch was granted.
+    /// after a round that began later shows that no such epoch was granted. Without a verified
+    /// majority in that round, the other nodes must know of none either.
     fn admit_replicas(&mut self, context: &mut ElectionContext<'_>) {
-        for replica in context.replicas.iter() {
+        let (epoch, replicas) = (self.epoch, context.replicas);
+        for replica in replicas.iter() {
             let sequence = replica.first_sequence();
             if !self.is_admitted(replica)
                 && replica.get_status_since(sequence).is_some()
-                && context.replicas.confirms_epoch(self.epoch, sequence)
+                && let Some(quorum) =
+                    classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence)).min()
+                && self.poll_answers(context.now, quorum, sequence)
             {
                 (self.admitted).extend(identify_run(replica).map(|run| (replica.node(), run)));
                 context.heartbeats.request_round(context.now);
             }
         }
     }
-}
-
-/// Returns the error for the partition whose best log is the furthest below `committed_height`.
-fn describe_shortest_log(quorums: &[Quorum<'_>], committed_height: u64) -> Option<ApiError> {
-    let best_logs = quorums.iter().filter_map(|quorum| {
-        let logs = (quorum.iter()).map(|(node, it)| (it.log_epoch, get_durable_height(it), *node));
-        logs.max().map(|(_, height, node)| (height, node))
-    });
-    (best_logs.min()).map(|(height, node)| ApiError::StalePartition {
-        node,
-        height,
-        committed_height,
-    })
 }
 
 /// Returns the replicas that `is_selected` accepts, in each partition whose other `is_present`

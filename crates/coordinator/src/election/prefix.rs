@@ -3,7 +3,10 @@
 use kiroa_protocol::{AdoptedBuild, Outcome, ReplicaStatus, api::ApiError};
 use kiroa_types::{BuildId, Header, NodeId, SessionId, StateVersion, SubtreeRoot};
 
-use crate::replicas::{Replica, find_durable_report, get_durable_height, holds_version};
+use crate::{
+    history::History,
+    replicas::{Replica, find_durable_report, get_durable_height, holds_version},
+};
 
 /// The replicas of one partition whose logs an election considers.
 pub(super) type Quorum<'a> = Vec<(NodeId, &'a ReplicaStatus)>;
@@ -43,6 +46,44 @@ pub(super) fn select_prefix(
         }
     }
     Ok(prefix)
+}
+
+/// Returns whether `version` is in `history` or in the `prefix` that follows it. A version that
+/// precedes `history` cannot be compared, and counts as contained.
+pub(super) fn contains_version<'a>(
+    history: &History,
+    prefix: impl IntoIterator<Item = &'a (SessionId, BuildId)>,
+    version: StateVersion,
+) -> bool {
+    match version.height <= history.committed_height() {
+        true => (history.get_result(version.height)).is_none_or(|it| it.header.version == version),
+        false => (prefix.into_iter()).any(|(session, _)| session.derive_version() == version),
+    }
+}
+
+/// Returns the error for `quorums` that lack the `committed` version which `witness` knows.
+pub(super) fn describe_missing_version(
+    quorums: &[Quorum<'_>],
+    witness: NodeId,
+    committed: StateVersion,
+) -> ApiError {
+    let best_logs = quorums.iter().filter_map(|quorum| {
+        let logs = (quorum.iter()).map(|(node, it)| (it.log_epoch, get_durable_height(it), *node));
+        logs.max().map(|(_, height, node)| (height, node))
+    });
+    match best_logs.min() {
+        Some((height, node)) if height < committed.height => ApiError::StalePartition {
+            node,
+            height,
+            committed_height: committed.height,
+        },
+        _ => ApiError::Divergence {
+            height: committed.height,
+            detail: format!(
+                "{witness} knows that version {committed} is committed, but the replicas have other blocks"
+            ),
+        },
+    }
 }
 
 fn get_best_log_epoch(quorum: &Quorum<'_>) -> u64 {

@@ -11,7 +11,7 @@ use kiroa_protocol::{
     LiveAttempts, Message, Metrics, Outbox, SERIAL_SLICE, SliceFailure, Stage, Tag, Timestamp,
     api::{ApiError, RunSource},
 };
-use kiroa_types::{AttemptId, BuildId, Hash, NodeId, SessionId};
+use kiroa_types::{AttemptId, BuildId, Hash, NodeId, SessionId, StateVersion};
 
 use super::{
     attempt::Attempt,
@@ -266,19 +266,20 @@ impl Attempts {
     }
 
     /// Installs the live attempts in this node's fence as a new revision.
-    pub(super) fn publish_live_attempts(&mut self, sessions: &Sessions, committed_height: u64) {
+    pub(super) fn publish_live_attempts(&mut self, sessions: &Sessions, committed: StateVersion) {
         let attempts = sessions.iter().filter_map(|session| {
             Some(LiveAttempt {
                 is_final: session.is_final(),
                 ..*self.live.get(&session.id())?.live()
             })
         });
-        self.builds = self.builds.split_off(&(committed_height + 1));
+        self.builds = self.builds.split_off(&(committed.height + 1));
         // Shards only answer attempts that this fence has seen, so nothing useful was early.
         self.fence.install_live_attempts(LiveAttempts {
             epoch: self.epoch,
             revision: self.fence.live_attempts().revision + 1,
-            committed_height,
+            committed_height: committed.height,
+            committed_lineage: committed.lineage,
             next_sequence: self.next_sequence,
             attempts: attempts.collect(),
             unlisted: Vec::new(),

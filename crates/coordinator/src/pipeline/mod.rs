@@ -162,9 +162,9 @@ impl Pipeline {
     }
 
     /// Returns the live attempts under a new revision, so that an answer shows when it was given.
-    pub(crate) fn publish_live_attempts(&mut self, committed_height: u64) -> &LiveAttempts {
+    pub(crate) fn publish_live_attempts(&mut self, committed: StateVersion) -> &LiveAttempts {
         self.attempts
-            .publish_live_attempts(&self.sessions, committed_height);
+            .publish_live_attempts(&self.sessions, committed);
         self.attempts.live_attempts()
     }
 
@@ -411,7 +411,7 @@ impl Pipeline {
         (self.attempts).advance_chains(context.now, unexecuted.first().copied(), context.outbox);
         if std::mem::take(&mut self.is_revision_outdated) || self.attempts.has_unsent_assignments()
         {
-            self.publish_live_attempts(context.commits.history().committed_height());
+            self.publish_live_attempts(context.commits.history().committed().version);
             // Under a backlog, replicas need a block long after it starts.
             let idle_count =
                 (unexecuted.len() as u64).saturating_sub(2 * self.options.lookback_depth);

@@ -63,7 +63,10 @@ impl Fixture {
         for shard in 0..SHARD_COUNT {
             let mut status = ShardStatus {
                 epoch: EPOCH,
-                revision: self.pipeline.publish_live_attempts(0).revision,
+                revision: self
+                    .pipeline
+                    .publish_live_attempts(Default::default())
+                    .revision,
                 build: create_build(),
                 ..ShardStatus::default()
             };

@@ -275,7 +275,10 @@ impl Requests {
                 })
             }
             Request::GetRecords { keys, height } => self.start_records_query(keys, height, context),
-            Request::GetStatus | Request::TakeOver { .. } | Request::CloseStream { .. } => {
+            Request::GetStatus
+            | Request::TakeOver { .. }
+            | Request::ReportStopped { .. }
+            | Request::CloseStream { .. } => {
                 unreachable!("any role answers these at once")
             }
         }

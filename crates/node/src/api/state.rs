@@ -140,6 +140,9 @@ impl State for Service<Replica> {
             is_log_stalled: evidence.is_log_stalled,
             token_holders: evidence.token_holders.into_iter().map(u32::from).collect(),
             min_generations: evidence.min_generations,
+            uninformed_peers: Vec::from_iter(evidence.uninformed_peers.into_iter().map(u32::from)),
+            is_incomplete_copy: evidence.is_incomplete_copy,
+            versions: evidence.versions.into_iter().map(Into::into).collect(),
         }))
     }
 

@@ -32,6 +32,7 @@ impl World<'_> {
             match effect {
                 ErasedEffect::Transmit(peer, frame) => self.transmit_frame(index, peer, &frame)?,
                 ErasedEffect::Run(class, job) => self.schedule_job(index, class, job)?,
+                ErasedEffect::Respond(super::LOCAL_REQUEST_ID, _) => {}
                 ErasedEffect::Respond(..) if self.is_former(index) => {}
                 ErasedEffect::Stop(error) if self.is_former(index) => {
                     self.trace_node(index, format_args!("stops: {error}"));

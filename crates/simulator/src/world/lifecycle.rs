@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kiroa_coordinator::Coordinator;
-use kiroa_protocol::{Build, Endpoint, MetricKind, Timestamp, are_peers};
+use kiroa_protocol::{Build, Endpoint, MetricKind, Timestamp, api::Request, are_peers};
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
 use kiroa_storage::{
@@ -11,7 +11,7 @@ use kiroa_storage::{
 };
 use kiroa_types::NodeId;
 
-use super::{Event, Node, NodeInput, Processor, World};
+use super::{Event, LOCAL_REQUEST_ID, Node, NodeInput, Processor, World};
 use crate::{
     DiskError, DiskOutcome,
     process::Process,
@@ -27,6 +27,8 @@ impl Node {
             boot_count: 0,
             revision: Default::default(),
             stopped_until: Timestamp::ZERO,
+            is_host_running: true,
+            next_port_probe_at: Timestamp::ZERO,
             clock_offset: Duration::ZERO,
             timer_at: None,
             blocked_until: Timestamp::ZERO,
@@ -223,6 +225,7 @@ impl World<'_> {
         let node = &mut self.nodes[index];
         (node.process, node.timer_at, node.pending_job_count) = (None, None, 0);
         node.boot_count += 1;
+        node.is_host_running = outcome == DiskOutcome::Intact;
         node.processor.discard_jobs();
         node.disk_error
             .take_if(|(error, end)| !matches!(error, DiskError::Full(_)) || *end <= self.now);
@@ -247,6 +250,33 @@ impl World<'_> {
             }
             NodeId::Shard(_) => self.checker.may_fail_slices = true,
             NodeId::State { partition, .. } => self.apply_disk_outcome(index, partition, outcome),
+        }
+    }
+
+    /// Does what a coordinator's node does: reports the nodes whose port refuses connections.
+    pub(super) fn report_stopped_nodes(&mut self, index: usize, local_time: Timestamp) {
+        let node = &mut self.nodes[index];
+        if !matches!(node.id, NodeId::Coordinator(_)) || self.now < node.next_port_probe_at {
+            return;
+        }
+        node.next_port_probe_at = self.now + millis(100);
+        let is_stopped = |node: &&Node| node.process.is_none() && node.is_host_running;
+        let nodes = Vec::from_iter(
+            self.nodes[..self.name_count]
+                .iter()
+                .filter(is_stopped)
+                .map(|node| node.id),
+        );
+        if let Some(process) = self.nodes[index]
+            .process
+            .as_mut()
+            .filter(|_| !nodes.is_empty())
+        {
+            process.handle_request(
+                local_time,
+                LOCAL_REQUEST_ID,
+                Box::new(Request::ReportStopped { nodes }),
+            );
         }
     }
 

@@ -258,3 +258,53 @@ fn p3_token_is_void_after_a_move() {
         assert_eq!(cluster.get_voting_status(0), expected);
     }
 }
+
+#[test]
+fn p3_trust_at_the_start_waits_for_the_holder_of_a_token() {
+    let (mut cluster, _) = stop_first_replica();
+    cluster.options.is_disk_trusted = true;
+    cluster.nodes[1].is_isolated = true;
+    cluster.restart_node(0);
+    for expected in [VotingStatus::Unverified, VotingStatus::Voting] {
+        cluster.advance_time(5000);
+        assert_eq!(cluster.get_voting_status(0), expected);
+        cluster.nodes[1].is_isolated = false;
+    }
+}
+
+#[test]
+fn p3_trust_at_the_start_waits_until_every_peer_has_the_move() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.options.is_disk_trusted = true;
+    for index in 0..3 {
+        let minimums = &mut cluster.nodes[index].generations.minimums;
+        minimums.insert(crate::cluster::get_node_id(0), 1);
+        cluster.restart_node(index);
+        cluster.advance_time(2000);
+        assert_eq!(
+            cluster.get_voting_status(0) == VotingStatus::Voting,
+            index == 2
+        );
+    }
+}
+
+#[test]
+fn p3_copy_of_a_peer_is_recognized_after_a_restart_until_it_is_admitted() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.nodes[0].disk.wipe_contents();
+    for is_admitting in [false, true] {
+        (cluster.leader.is_admitting, cluster.options.is_disk_trusted) = (is_admitting, false);
+        cluster.restart_node(0);
+        cluster.run_heartbeats(2000);
+        cluster.options.is_disk_trusted = true;
+        cluster.restart_node(0);
+        cluster.advance_time(1000);
+        assert_eq!(cluster.get_metric(0, "durable_height"), 3);
+        assert_eq!(cluster.probe_status(0).log_epoch > 0, is_admitting);
+        assert_eq!(
+            cluster.get_voting_status(0) == VotingStatus::Voting,
+            is_admitting
+        );
+    }
+}

@@ -73,6 +73,39 @@ fn election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby
 }
 
 #[test]
+fn empty_replica_and_recover_wait_for_a_silent_shard_unless_the_loss_is_accepted() {
+    for is_loss_accepted in [false, true] {
+        let (mut fixture, _) = restart_with_old_disks(|_| SHARD);
+        fixture.supervisor.pause_node(SHARD).unwrap();
+        let cause = "nothing was changed: shard-0 is not known to be stopped";
+        assert_refused(&mut fixture.create_command("recover --yes"), cause);
+        fixture.restart_with_files(MISSING, &Files::new());
+        fixture.wait_for_refusal("shard-0 may know later blocks");
+        assert_refused(&mut fixture.create_command("recover --yes"), cause);
+        let mut recover = fixture.create_command("recover --yes --accept-data-loss");
+        if is_loss_accepted {
+            run_successfully(&mut recover);
+            fixture.wait_for_admission(MISSING);
+        } else {
+            fixture.supervisor.resume_node(SHARD).unwrap();
+            fixture.wait_for_refusal(STALE_CAUSE);
+            assert_refused(&mut recover, "the cluster refuses blocks");
+        }
+    }
+}
+
+#[test]
+fn empty_replica_completes_a_quorum_while_a_shard_and_a_coordinator_are_stopped() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    fixture.submit_prefix(3);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.restart_with_files(MISSING, &Files::new());
+    let nodes = [RESTORED, LAGGING, COORDINATORS[1]];
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.wait_for_admission(MISSING);
+}
+
+#[test]
 fn election_after_one_of_two_replicas_copied_an_old_disk_stays_above_the_height_of_a_shard() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 2");
     fixture.submit_prefix(3);
@@ -84,8 +117,12 @@ fn election_after_one_of_two_replicas_copied_an_old_disk_stays_above_the_height_
     fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
     fixture.stop_and_replace_files(RESTORED, &copy);
     fixture.stop_and_replace_files(LAGGING, &Files::new());
-    fixture.supervisor.start_nodes(nodes).unwrap();
-    fixture.wait_for_refusal(STALE_CAUSE);
+    // After the second start, only the disk shows that it is a copy.
+    for _ in 0..2 {
+        fixture.supervisor.start_nodes(nodes.clone()).unwrap();
+        fixture.wait_for_refusal(STALE_CAUSE);
+        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    }
 }
 
 #[test]
@@ -181,4 +218,24 @@ fn running_shard_follows_a_cluster_that_was_restored_from_old_copies() {
         fixture.supervisor.start_nodes(nodes).unwrap();
         fixture.submit_prefix(10);
     }
+}
+
+#[test]
+fn running_shard_follows_two_replicas_that_were_both_restored() {
+    let mut fixture = Fixture::start(
+        "dense",
+        "--shards 1 --partitions 1 --replicas 2 --coordinators 1",
+    );
+    let nodes = [COORDINATORS[0], RESTORED, LAGGING];
+    fixture.submit_prefix(3);
+    let copies = [RESTORED, LAGGING].map(|node| (node, fixture.stop_and_read_files(node)));
+    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
+    fixture.submit_prefix(8);
+    wait_for_known_height(&fixture, SHARD, 8);
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    for (node, copy) in &copies {
+        fixture.stop_and_replace_files(*node, copy);
+    }
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.submit_prefix(10);
 }

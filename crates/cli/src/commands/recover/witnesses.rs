@@ -1,0 +1,99 @@
+//! The committed versions that running nodes know, and the nodes that may know more.
+
+use futures::future::join_all;
+use kiroa_api::proto::DiskEvidence;
+use kiroa_client::Client;
+use kiroa_types::{NodeId, StateVersion};
+
+use super::silent_peers::is_stopped;
+
+/// A version that `node` knows to be committed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Witness {
+    pub(super) height: u64,
+    pub(super) node: NodeId,
+    lineage_prefix: u64,
+}
+
+fn find_version(evidence: &DiskEvidence, height: u64) -> Option<StateVersion> {
+    let version = evidence.versions.iter().find(|it| it.height == height)?;
+    version.clone().try_into().ok()
+}
+
+impl Witness {
+    fn new(node: NodeId, version: StateVersion) -> Self {
+        Self {
+            height: version.height,
+            node,
+            lineage_prefix: version.get_lineage_prefix(),
+        }
+    }
+
+    /// Returns the watermark of a replica that has state.
+    pub(super) fn from_evidence(node: NodeId, evidence: &DiskEvidence) -> Option<Self> {
+        find_version(evidence, evidence.committed_height).map(|it| Self::new(node, it))
+    }
+
+    /// Returns whether the disk has this version, or is too far ahead of it for a comparison.
+    pub(super) fn is_held_by(&self, evidence: &DiskEvidence) -> bool {
+        match find_version(evidence, self.height) {
+            Some(version) => version.get_lineage_prefix() == self.lineage_prefix,
+            None => self.height < evidence.committed_height,
+        }
+    }
+}
+
+async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
+    if let NodeId::Coordinator(index) = node {
+        let status = client.get_coordinator_status(index).await.ok()?;
+        return Some(Witness::new(node, status.committed.version));
+    }
+    let diagnostics = client.get_diagnostics(node, None).await.ok()?;
+    Some(Witness {
+        height: diagnostics.sum_values("announced_height"),
+        node,
+        lineage_prefix: diagnostics.sum_values("announced_lineage"),
+    })
+}
+
+/// Asks every coordinator and shard. Returns the versions above height 0, and the nodes that
+/// neither answer nor are stopped.
+pub(super) async fn collect_witnesses(client: &Client) -> (Vec<Witness>, Vec<NodeId>) {
+    let mut nodes = client.get_config().list_nodes();
+    nodes.retain(|node| !matches!(node, NodeId::State { .. }));
+    let inspect_node = async |node| {
+        let witness = ask_node(client, node).await;
+        let is_silent = witness.is_none() && !is_stopped(client, node).await;
+        (
+            witness.filter(|it| it.height > 0),
+            is_silent.then_some(node),
+        )
+    };
+    let answers = join_all(nodes.into_iter().map(inspect_node)).await;
+    (
+        answers.iter().filter_map(|it| it.0).collect(),
+        answers.iter().filter_map(|it| it.1).collect(),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::Hash;
+
+    use super::*;
+
+    #[test]
+    fn disk_with_a_rival_block_does_not_hold_the_known_version() {
+        let [known, rival] =
+            [1, 2].map(|byte| StateVersion::default().derive_child(&Hash([byte; 32])));
+        for logged in [known, rival] {
+            let evidence = DiskEvidence {
+                durable_height: 1,
+                versions: vec![StateVersion::default().into(), logged.into()],
+                ..DiskEvidence::default()
+            };
+            let witness = Witness::new(NodeId::Shard(0), known);
+            assert_eq!(witness.is_held_by(&evidence), logged == known);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Elections and admissions on disks that may be old. Every test proves P3.
+
+use kiroa_protocol::HeartbeatId;
+use kiroa_types::Hash;
+
+use super::*;
+use crate::{
+    test_support::{
+        EPOCH, create_genesis, create_report, create_session, create_status, create_topology,
+    },
+    timeouts::HEARTBEAT_INTERVAL,
+};
+
+const SHARD: NodeId = NodeId::Shard(0);
+const STANDBY: NodeId = NodeId::Coordinator(1);
+const VOTERS: [VotingStatus; 3] = [VotingStatus::Voting; 3];
+const RESTARTED: [VotingStatus; 3] = [VotingStatus::Unverified; 3];
+const ONE_EMPTY: [VotingStatus; 3] = [
+    VotingStatus::Unverified,
+    VotingStatus::Unverified,
+    VotingStatus::Empty,
+];
+
+/// Coordinator 0, with replicas at the genesis that follow its demands.
+struct Fixture {
+    now: Timestamp,
+    election: Election,
+    replicas: Replicas,
+    heartbeats: Heartbeats,
+    commits: Commits,
+    statuses: BTreeMap<NodeId, ReplicaStatus>,
+    /// The nodes that answer, with the arguments of [`Election::observe_height`].
+    answers: BTreeMap<NodeId, ((u64, bool), StateVersion)>,
+}
+
+impl Fixture {
+    fn new(standings: [VotingStatus; 3]) -> Self {
+        let mut fixture = Self {
+            now: Timestamp::ZERO,
+            election: Election::new(0, 0),
+            replicas: Replicas::new(create_topology()),
+            heartbeats: Heartbeats::new(0),
+            commits: Commits::new(create_genesis()),
+            statuses: BTreeMap::new(),
+            answers: [SHARD, STANDBY]
+                .map(|it| (it, ((0, false), create_genesis().version)))
+                .into(),
+        };
+        fixture.election.set_members(0..1, 0..2);
+        fixture.restart_replicas(standings);
+        fixture
+    }
+
+    fn restart_replicas(&mut self, standings: [VotingStatus; 3]) {
+        let statuses = standings
+            .into_iter()
+            .cycle()
+            .map(|voting_status| ReplicaStatus {
+                voting_status,
+                incarnation: self.heartbeats.get_next_sequence(),
+                ..create_status(None)
+            });
+        self.statuses = create_topology().list_state_nodes().zip(statuses).collect();
+    }
+
+    fn answer_heartbeat(&mut self, id: HeartbeatId) {
+        for (replica, status) in self.replicas.iter().zip(self.statuses.values_mut()) {
+            (status.heartbeat, status.sequence) = (id, id.sequence);
+            match self.election.get_demand(&self.replicas, replica) {
+                Demand::Probe => continue,
+                Demand::Lead {
+                    admitted_incarnation,
+                    ..
+                } if admitted_incarnation == Some(status.incarnation) => {
+                    (status.voting_status, status.log_epoch) =
+                        (VotingStatus::Voting, self.election.epoch);
+                }
+                _ => {}
+            }
+            status.promised_epoch = self.election.epoch;
+        }
+        for (&node, status) in &self.statuses {
+            self.election.observe_status(status, 0, id.sequence + 1);
+            self.replicas
+                .record_status(node, status.clone(), id.sequence + 1);
+        }
+    }
+
+    fn run_seconds(&mut self, second_count: u64) {
+        let end = self.now + Duration::from_secs(second_count);
+        while self.now < end {
+            self.now += HEARTBEAT_INTERVAL;
+            let id = self.heartbeats.issue_id(self.now);
+            let recipients = self.election.poll_height_recipients(self.now);
+            self.answer_heartbeat(id);
+            let context = &mut ElectionContext {
+                now: self.now,
+                lag: Duration::ZERO,
+                latency: Duration::ZERO,
+                is_quiet: true,
+                replicas: &self.replicas,
+                heartbeats: &mut self.heartbeats,
+                commits: &mut self.commits,
+            };
+            for node in recipients {
+                if let Some(&(epoch, version)) = self.answers.get(&node) {
+                    self.election
+                        .observe_height(context, (node, id.sequence), epoch, version);
+                }
+            }
+            self.election.advance(context);
+        }
+    }
+
+    fn announce_first_block(&mut self, node: NodeId, epoch: u64) {
+        self.answers
+            .insert(node, ((epoch, false), create_session().derive_version()));
+    }
+
+    fn has_voter(&self) -> bool {
+        self.statuses.values().any(is_voter)
+    }
+
+    #[track_caller]
+    fn assert_stale_refusal(&mut self) {
+        self.run_seconds(1);
+        let refusal = self.election.get_refusal();
+        assert!(
+            matches!(
+                refusal,
+                Some(ApiError::StalePartition {
+                    committed_height: 1,
+                    ..
+                })
+            ),
+            "{refusal:?}"
+        );
+    }
+}
+
+#[test]
+fn deposed_leader_admits_no_old_disks_while_another_node_knows_a_later_block() {
+    for (standings, witness) in [
+        (ONE_EMPTY, SHARD),
+        (ONE_EMPTY, STANDBY),
+        (RESTARTED, STANDBY),
+    ] {
+        let mut fixture = Fixture::new(VOTERS);
+        fixture.run_seconds(5);
+        assert!(fixture.election.is_active());
+        fixture.announce_first_block(witness, 5 * EPOCH);
+        fixture.restart_replicas(standings);
+        fixture.assert_stale_refusal();
+        assert!(!fixture.has_voter());
+    }
+}
+
+#[test]
+fn trusted_disk_counts_in_no_commit_before_its_admission() {
+    let mut fixture = Fixture::new(VOTERS);
+    fixture.run_seconds(1);
+    fixture
+        .statuses
+        .values_mut()
+        .for_each(|it| it.is_vote_assumed = true);
+    fixture.run_seconds(1);
+    let epoch = fixture.election.epoch;
+    assert!(
+        fixture
+            .replicas
+            .iter()
+            .all(|it| it.get_voting_status(epoch).is_none())
+    );
+}
+
+#[test]
+fn logged_block_is_adopted_only_if_it_is_the_one_that_a_shard_knows() {
+    for is_rival in [false, true] {
+        let (mut fixture, mut report) = (Fixture::new(ONE_EMPTY), create_report(&[1]));
+        if is_rival {
+            report.session.block_hash = Hash::digest(b"rival");
+        }
+        fixture
+            .statuses
+            .values_mut()
+            .for_each(|it| it.versions.push(report.clone()));
+        fixture.announce_first_block(SHARD, EPOCH);
+        fixture.run_seconds(1);
+        assert_eq!(fixture.has_voter(), !is_rival);
+        let refusal = fixture.election.get_refusal();
+        assert_eq!(
+            matches!(refusal, Some(ApiError::Divergence { height: 1, .. })),
+            is_rival
+        );
+    }
+}
+
+#[test]
+fn restarted_replicas_wait_for_the_standby_and_its_late_answer_ends_the_epoch() {
+    for silent_seconds in [1, 5] {
+        let mut fixture = Fixture::new(RESTARTED);
+        fixture.answers.clear();
+        fixture.run_seconds(silent_seconds);
+        assert_eq!(fixture.election.is_leading(), silent_seconds == 5);
+        fixture.announce_first_block(STANDBY, EPOCH);
+        fixture.assert_stale_refusal();
+    }
+}
+
+#[test]
+fn quorum_with_an_empty_replica_waits_for_a_silent_node_until_it_is_reported_as_stopped() {
+    for (node, is_leading) in [(SHARD, false), (STANDBY, false), (SHARD, true)] {
+        let mut fixture = Fixture::new(VOTERS);
+        fixture.run_seconds(is_leading.into());
+        fixture.election.record_stopped_nodes(vec![node]);
+        fixture.answers.remove(&node);
+        fixture.restart_replicas(ONE_EMPTY);
+        fixture.run_seconds(60);
+        assert!(!fixture.has_voter());
+        assert_eq!(fixture.election.list_awaited_nodes(), [node]);
+        fixture.election.record_stopped_nodes(vec![node]);
+        fixture.run_seconds(1);
+        assert!(fixture.election.is_active() && fixture.statuses.values().all(is_voter));
+    }
+}
+
+#[test]
+fn leader_of_voters_elects_above_the_epoch_that_a_late_shard_follows() {
+    for (epoch, is_revision_unknown) in [(9 * EPOCH, false), (2 * EPOCH, true)] {
+        let mut fixture = Fixture::new(VOTERS);
+        fixture.answers.clear();
+        fixture.run_seconds(5);
+        assert_eq!(fixture.election.epoch, 2 * EPOCH);
+        fixture.answers.insert(
+            SHARD,
+            ((epoch, is_revision_unknown), create_genesis().version),
+        );
+        fixture.run_seconds(1);
+        assert!(fixture.election.is_active());
+        assert_eq!(fixture.election.epoch, epoch + EPOCH);
+    }
+}
+
+#[test]
+fn collected_versions_end_when_another_coordinator_wins() {
+    let mut fixture = Fixture::new(RESTARTED);
+    fixture.announce_first_block(STANDBY, EPOCH);
+    fixture.assert_stale_refusal();
+    // The standby restarts, leads an epoch on the old disks, and fails.
+    fixture.answers.remove(&STANDBY);
+    for status in fixture.statuses.values_mut() {
+        (status.promised_epoch, status.log_epoch) = (5 * EPOCH + 1, 5 * EPOCH + 1);
+        status.is_leader_silent = true;
+    }
+    fixture.run_seconds(5);
+    assert!(fixture.election.is_active());
+}
