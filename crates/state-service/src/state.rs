@@ -468,7 +468,8 @@ impl LoadedState {
             if self.fetched.contains_version(version) {
                 return Ok(None);
             }
-            match self.collected.find_base(version) {
+            // A log without an epoch stages no output before it has fetched the committed blocks.
+            match (self.collected.find_base(version)).filter(|_| self.log.aligned_epoch() > 0) {
                 Some(base) => version = base,
                 None => return Ok(Some(version)),
             }

@@ -294,7 +294,7 @@ impl Election {
             _ => false,
         };
         // A shard replaces its version with that of the next leader that it follows.
-        if !is_in_chain && !(self.is_leading() && matches!(node, NodeId::Shard(_))) {
+        if !is_in_chain && (!self.is_leading() || matches!(node, NodeId::Coordinator(_))) {
             let known = KnownVersion {
                 version: committed,
                 sequence: next_sequence,

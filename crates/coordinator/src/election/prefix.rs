@@ -56,6 +56,8 @@ pub(super) fn contains_version<'a>(
     version: StateVersion,
 ) -> bool {
     match version.height <= history.committed_height() {
+        // A shard that has followed no leader reports the default.
+        _ if version == StateVersion::default() => true,
         true => (history.get_result(version.height)).is_none_or(|it| it.header.version == version),
         false => (prefix.into_iter()).any(|(session, _)| session.derive_version() == version),
     }

@@ -333,8 +333,11 @@ fn unverified_peers_serve_after_a_restart_of_the_whole_cluster() {
     cluster.start_epoch(create_epoch(4), uncommitted.version);
     cluster.run_heartbeats(200);
     assert_eq!(cluster.get_voting_status(1), VotingStatus::Unverified);
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(4));
     assert_eq!(cluster.probe_versions(0), [(uncommitted.version, true)]);
+    assert_eq!(cluster.probe_status(0).log_epoch, 0);
+    cluster.leader.is_admitting = true;
+    cluster.publish_live_attempts();
+    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(4));
 }
 
 #[test]

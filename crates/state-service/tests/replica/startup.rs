@@ -21,7 +21,7 @@ fn replica_reports_loading_and_refuses_reads_until_it_is_admitted() {
     assert_eq!(status.voting_status, VotingStatus::Unverified);
     assert_eq!(
         (status.promised_epoch, status.log_epoch),
-        (create_epoch(2), create_epoch(2))
+        (create_epoch(2), 0)
     );
     cluster.send_read(0, &attempt, 1, &list_keys());
     let replies = cluster.take_read_replies(0, &attempt);
@@ -30,9 +30,10 @@ fn replica_reports_loading_and_refuses_reads_until_it_is_admitted() {
 
     cluster.leader.is_admitting = true;
     cluster.publish_live_attempts();
+    let status = cluster.take_statuses(0).pop().unwrap();
     assert_eq!(
-        cluster.take_statuses(0)[0].voting_status,
-        VotingStatus::Voting
+        (status.voting_status, status.log_epoch),
+        (VotingStatus::Voting, create_epoch(2))
     );
 }
 
