@@ -47,6 +47,16 @@ impl Cluster {
             .collect()
     }
 
+    /// Lists the hosts of which this directory holds a node's key.
+    pub fn list_keyed_hosts(&self) -> Vec<String> {
+        let has_keys = |host: &&str| {
+            let mut nodes = self.config.list_host_nodes(host).into_iter();
+            nodes.any(|node| self.has_credentials(Identity::Node(node)))
+        };
+        let hosts = self.config.list_hosts().into_iter().filter(has_keys);
+        hosts.map(str::to_owned).collect()
+    }
+
     /// Writes the bundles of the hosts and of the clients `admin` and `query`, without data. A host
     /// that no longer has a node keeps its bundle, from which its nodes learn that they must stop.
     pub(crate) fn update_initial_bundles(&self) -> Result<(), ConfigError> {

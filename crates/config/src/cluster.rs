@@ -198,7 +198,7 @@ impl ClusterConfig {
         for (name, record) in &file.credentials {
             record.role.map(|_| check_client_name(name)).transpose()?;
         }
-        Ok(Self {
+        let config = Self {
             cluster_id: file.cluster_id,
             runtime: file.runtime,
             genesis_digest: file.genesis_digest,
@@ -208,7 +208,9 @@ impl ClusterConfig {
             tuning: file.tuning,
             revision: file.revision.unwrap_or(0),
             credentials: file.credentials,
-        })
+        };
+        config.verify_checksum(text)?;
+        Ok(config)
     }
 
     /// Returns the text of `cluster.toml`.
@@ -235,7 +237,8 @@ impl ClusterConfig {
                 .map(|(node, address)| (node.to_string(), address.clone()))
                 .collect(),
         };
-        toml::to_string(&file).expect("every field has a TOML representation")
+        let body = toml::to_string(&file).expect("every field has a TOML representation");
+        format!("{}\n{body}", self.format_checksum_line())
     }
 
     /// Lists the current nodes: coordinators, then shards, then state nodes.

@@ -5,6 +5,7 @@
 
 mod authority;
 mod bundles;
+mod checksum;
 mod cluster;
 mod create;
 mod editor;
@@ -28,7 +29,7 @@ pub use editor::{AUTHORITY_NAME, ClusterEditor, StatelessRole};
 pub use error::{CertificateError, ConfigError};
 pub use holder::{CredentialRecord, Holder};
 pub use identity::{ClientRole, Identity, SHARED_SERVER_NAME};
-pub use placement::{DEFAULT_BASE_PORT, Hosts};
+pub use placement::{DEFAULT_BASE_PORT, Hosts, is_local_host};
 pub use ports::PortReservation;
 pub use revocations::RevocationsIntegrity;
 pub use socket::{

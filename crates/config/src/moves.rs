@@ -24,9 +24,21 @@ impl Cluster {
         self.get_data_directory(node).join("move_count")
     }
 
-    /// Durably records the `move_count` of `node` in its data directory, which must be locked.
-    /// Fails and writes nothing if the node may have run on another directory since it used this one.
+    /// Durably records the `move_count` of `node` in its data directory, which must be locked and
+    /// have passed [`Self::check_move_count`].
     pub fn record_move_count(&self, node: NodeId) -> Result<(), ConfigError> {
+        match self.config.get_move_count(node) {
+            0 => Ok(()),
+            count => update_file(
+                &self.get_move_count_path(node),
+                format!("{count}\n"),
+                PUBLIC_MODE,
+            ),
+        }
+    }
+
+    /// Fails if `node` may have run on another data directory since it used this one.
+    pub fn check_move_count(&self, node: NodeId) -> Result<(), ConfigError> {
         let (path, move_count) = (
             self.get_move_count_path(node),
             self.config.get_move_count(node),
@@ -51,6 +63,6 @@ impl Cluster {
                 path.display()
             )));
         }
-        update_file(&path, format!("{move_count}\n"), PUBLIC_MODE)
+        Ok(())
     }
 }

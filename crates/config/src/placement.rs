@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::IpAddr,
+    io,
+    net::{IpAddr, ToSocketAddrs, UdpSocket},
 };
 
 use kiroa_types::{NodeId, Topology};
@@ -99,6 +100,13 @@ impl Hosts {
         }
         Ok(addresses)
     }
+}
+
+/// Returns whether `host` resolves to an address of this machine, or the error of its lookup. The
+/// result is false for this machine's public address behind NAT.
+pub fn is_local_host(host: &str) -> io::Result<bool> {
+    let mut addresses = (host, 0).to_socket_addrs()?;
+    Ok(addresses.any(|address| UdpSocket::bind(address).is_ok()))
 }
 
 /// Returns a text that is equal for all spellings of `host`.

@@ -90,6 +90,11 @@ impl Credentials {
         credentials
     }
 
+    /// Returns the record of `node` in the `cluster.toml` whose revocations were applied.
+    pub fn get_node_record(&self, node: NodeId) -> CredentialRecord {
+        (self.records.get(&node.to_string()).copied()).unwrap_or_default()
+    }
+
     /// Returns the highest generation among the trusted authorities.
     pub(crate) fn find_latest_authority(&self) -> u32 {
         let generations = (self.roots.roots.iter()).map(|root| parse_generation(&root.subject));

@@ -75,7 +75,17 @@ impl DirectoryWatcher {
 impl Cluster {
     /// Reads `cluster.toml` again, and fails if it undoes a change that `self` has.
     pub fn open_successor(&self) -> Result<Self, ConfigError> {
-        let next = Self::open(&self.directory)?;
+        let mut next = Self::open(&self.directory)?;
+        // An earlier build's `cluster remove` deletes the node's record. To refuse that file would
+        // also refuse every later revocation.
+        for node in next.config.topology.list_nodes() {
+            if !next.config.nodes.contains_key(&node)
+                && let Some(loaded) = self.config.credentials.get(&node.to_string())
+            {
+                let record = next.config.credentials.entry(node.to_string()).or_default();
+                record.min_generation = record.min_generation.max(loaded.min_generation);
+            }
+        }
         check_successor(&self.config, &next.config).map_err(|detail| {
             ConfigError::reject_file(&self.directory.join(CONFIG_FILE), detail)
         })?;

@@ -262,6 +262,66 @@ fn truncated_file_that_loses_a_revocation_is_invalid() {
 }
 
 #[test]
+fn flipped_bit_changes_no_revision_and_no_revocation() {
+    let (directory, _) = create_cluster();
+    let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    let select_values = |Cluster { config, .. }: Cluster| (config.revision, config.credentials);
+    let text = cluster.config.to_toml().into_bytes();
+    for bit in 0..text.len() * 8 {
+        let mut damaged = text.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        fs::write(directory.path().join("cluster.toml"), damaged).unwrap();
+        if let Ok(damaged) = Cluster::open(directory.path()) {
+            assert_eq!(select_values(damaged), select_values(cluster.clone()));
+        }
+    }
+}
+
+#[test]
+fn edits_of_tuning_addresses_and_formatting_keep_the_file_valid() {
+    let (directory, _) = create_cluster();
+    let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    let text = cluster.config.to_toml();
+    for edited in [
+        text.clone() + "\n[tuning.link]\nprobe_delay = \"2ms\"",
+        text.replace("c.example", "d.example"),
+        text.replace(" = ", "=").replace('\n', "\r\n"),
+        text.trim_end().to_owned(),
+        text.split_once('\n').unwrap().1.to_owned(),
+    ] {
+        fs::write(directory.path().join("cluster.toml"), edited).unwrap();
+        let opened = Cluster::open(directory.path()).unwrap();
+        assert_eq!(opened.config.credentials, cluster.config.credentials);
+    }
+}
+
+#[test]
+fn removal_that_deleted_the_record_holds_back_no_later_revocation() {
+    let (directory, _) = create_cluster();
+    let rotated = apply_change(directory.path(), |it| it.rotate_credentials("shard-1")).unwrap();
+    let certificate = read_certificate(&rotated, "shard-1");
+    let is_refused = |cluster: &Cluster| {
+        let verifier = cluster.load_credentials(ADMIN).unwrap();
+        verifier.verify_certificate(&certificate).is_err()
+    };
+    let loaded = apply_change(directory.path(), |it| it.revoke_credentials("shard-1")).unwrap();
+    let mut removed =
+        apply_change(directory.path(), |it| it.remove_node(NodeId::Shard(1))).unwrap();
+    removed.config.credentials.clear();
+    fs::write(
+        directory.path().join("cluster.toml"),
+        removed.config.to_toml(),
+    )
+    .unwrap();
+    apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    let successor = loaded.open_successor().unwrap();
+    assert!(successor.config.get_credential_record("query").is_revoked());
+    assert!(is_refused(&successor));
+    let revoked = apply_change(directory.path(), |it| it.revoke_credentials("shard-1")).unwrap();
+    assert!(is_refused(&revoked));
+}
+
+#[test]
 fn file_without_a_loaded_revocation_is_no_successor_and_a_restart_restores_it() {
     let (directory, _) = create_cluster();
     let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();

@@ -27,6 +27,17 @@ pub enum NodeError {
         /// The name of this node's runtime.
         actual: String,
     },
+    /// The node was started on another host of the cluster, where it would be a second process.
+    #[error(
+        "cluster.toml puts this node on {expected}, but this machine is {actual}; start it on its own \
+         host, or from the bundle of {expected} if this machine is both"
+    )]
+    WrongHost {
+        /// The node's host in `cluster.toml`.
+        expected: String,
+        /// The host that has an address of this machine.
+        actual: String,
+    },
     /// The data directory is in use or cannot be opened.
     #[error("{0}")]
     Storage(StorageError),

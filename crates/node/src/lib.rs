@@ -12,6 +12,7 @@ mod error;
 mod home_core;
 mod log_writer;
 mod node;
+mod own_host;
 mod pool;
 mod pools;
 mod priority;

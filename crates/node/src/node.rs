@@ -28,6 +28,7 @@ use crate::{
     driver::{Driver, Resources, StopCause},
     get_storage_identity, list_versions,
     log_writer::FLUSH_TIMEOUT,
+    own_host::check_own_host,
     pools::Pools,
     priority::Priority,
     process_metrics::ProcessMetrics,
@@ -192,9 +193,14 @@ impl Node {
             (io_priority.check_permission())
                 .map_err(|cause| NodeError::Realtime { priority, cause })?;
         }
+        let is_host_local = check_own_host(cluster, node)?;
         check_moved_state(cluster, node)?;
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
-        cluster.record_move_count(node)?;
+        cluster.check_move_count(node)?;
+        // Otherwise the reloader records it, once a peer has confirmed the address.
+        if is_host_local {
+            cluster.record_move_count(node)?;
+        }
         // Only a replica's statuses depend on the file. For any other node, the reloader repeats
         // the write and reports its failure.
         let storage = cluster.store_revocations(node);
@@ -275,6 +281,15 @@ impl Node {
         let build = crate::get_build_id().map_err(NodeError::Executable)?;
         // This line precedes all that the machine logs, so it separates the runs in a log.
         tracing::info!(%node, %address, pid = std::process::id(), "listening");
+        // No peer dials the first coordinator, and elections tell a coordinator's processes apart.
+        if is_host_local || is_coordinator {
+            started.resources.transport.confirm_address();
+        } else {
+            tracing::info!(
+                host = address.host,
+                "the host is no known address of this machine; waiting for a peer to connect to it"
+            );
+        }
         match node {
             NodeId::Coordinator(index) => started
                 .start_machine(

@@ -36,6 +36,8 @@ pub(crate) struct Reloader<M: Machine> {
     /// The removed nodes that are still connected, with the end of their drain time.
     draining_nodes: BTreeMap<NodeId, (NodeAddress, Instant)>,
     last_error: Option<String>,
+    /// The directory as of the start, until its `move_count` is recorded.
+    unrecorded_start: Option<Cluster>,
 }
 
 /// Fails if a copy of the directory is incomplete, or if the node could not start from it.
@@ -58,6 +60,7 @@ impl<M: Machine> Reloader<M> {
             config: cluster.config.clone(),
             draining_nodes: BTreeMap::new(),
             last_error: None,
+            unrecorded_start: Some(cluster.clone()),
         };
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
@@ -83,6 +86,7 @@ impl<M: Machine> Reloader<M> {
             Ok(Some(change)) => self.apply_change(driver, change)?.err(),
             Err(error) => Some(error),
         };
+        let error = error.or(self.record_move_count(driver).err());
         let error = error.map(|error| error.to_string());
         if error.is_some() {
             self.watcher.forget_files();
@@ -102,6 +106,17 @@ impl<M: Machine> Reloader<M> {
         }
         if !drained.is_empty() {
             self.update_peers(driver);
+        }
+        Ok(())
+    }
+
+    /// A process on the node's old host must not mark its directory as current.
+    fn record_move_count(&mut self, driver: &Driver<M>) -> Result<(), ConfigError> {
+        if let Some(cluster) = &self.unrecorded_start
+            && driver.resources.transport.is_address_confirmed()
+        {
+            cluster.record_move_count(self.node)?;
+            self.unrecorded_start = None;
         }
         Ok(())
     }
@@ -130,6 +145,15 @@ impl<M: Machine> Reloader<M> {
                 false => Departure::Moved(address.clone()),
             });
         }
+        // Addresses change first, so that no moved peer's new generation is sent to its old address.
+        if config.nodes != self.config.nodes {
+            let previous = std::mem::replace(&mut self.config, config.clone()).nodes;
+            let removed =
+                (previous.into_iter()).filter(|(node, _)| !config.nodes.contains_key(node));
+            let end = Instant::now() + DRAIN_TIME;
+            (self.draining_nodes).extend(removed.map(|(node, address)| (node, (address, end))));
+            self.update_peers(driver);
+        }
         let (credentials, result) = match change.credentials {
             Ok(credentials) => (credentials.clone(), check_directory(&cluster, &credentials)),
             Err(error) => (
@@ -143,14 +167,6 @@ impl<M: Machine> Reloader<M> {
         let storage = cluster.store_revocations(self.node);
         if storage.is_ok() || !matches!(self.node, NodeId::State { .. }) {
             driver.update_generations(config);
-        }
-        if config.nodes != self.config.nodes {
-            let previous = std::mem::replace(&mut self.config, config.clone()).nodes;
-            let removed =
-                (previous.into_iter()).filter(|(node, _)| !config.nodes.contains_key(node));
-            let end = Instant::now() + DRAIN_TIME;
-            (self.draining_nodes).extend(removed.map(|(node, address)| (node, (address, end))));
-            self.update_peers(driver);
         }
         let (result, revision) = (storage.and(result), config.revision);
         if result.is_ok() && driver.resources.process.replace_revision(revision) != revision {

@@ -12,7 +12,7 @@ use tokio::{
 
 use crate::{
     ConnectionBudget, Handler, Transport,
-    connect::{PEER_TIMEOUT, authenticate_client},
+    connect::{PEER_TIMEOUT, authenticate_client, read_dialed_generation},
     descriptors::{has_reserved_descriptor, scale_connection_limit},
 };
 
@@ -74,7 +74,7 @@ impl Transport {
 
     async fn route_connection(&self, stream: TcpStream, handler: &dyn Handler) -> io::Result<()> {
         let alpns = self.peer_alpns.iter().map(Vec::as_slice).chain(API_ALPNS);
-        let connection =
+        let mut connection =
             authenticate_client(stream, self.credentials.subscribe(), alpns.collect()).await?;
         let (socket, session) = connection.stream.get_ref();
         let Some(kind) = (self.peer_alpns.iter().zip(Connection::ALL))
@@ -92,8 +92,34 @@ impl Transport {
         let sender = sender
             .ok_or_else(|| io::Error::other(format!("{identity} may not connect as a peer")))?;
         SockRef::from(socket.get_ref()).set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
+        self.check_dialed_generation(read_dialed_generation(&mut connection.stream).await?)?;
         sender
             .try_send(connection)
             .map_err(|error| io::Error::other(error.to_string()))
+    }
+
+    /// A move revokes a node's generations. So a dialer that knows a valid one has used the current
+    /// address, and any other may have reached a second process of this node on its old host.
+    fn check_dialed_generation(&self, generation: u32) -> io::Result<()> {
+        let record = self.credentials.borrow().get_node_record(self.node);
+        if generation >= record.min_generation {
+            self.confirm_address();
+        }
+        self.is_address_confirmed().then_some(()).ok_or_else(|| {
+            io::Error::other(format!(
+                "the peer knows only the revoked generation {generation} of this node, so it may have dialed an old address"
+            ))
+        })
+    }
+
+    /// Records that this process runs at its node's address. Until then it dials no peer, and
+    /// accepts only a peer that proves it.
+    pub fn confirm_address(&self) {
+        self.address_confirmation.send_replace(true);
+    }
+
+    /// Returns whether this process is known to run at its node's address.
+    pub fn is_address_confirmed(&self) -> bool {
+        *self.address_confirmation.borrow()
     }
 }

@@ -6,7 +6,12 @@ use kiroa_config::{ClusterConfig, Credentials, get_server_name};
 use kiroa_protocol::{Connection, PROTOCOL_VERSION};
 use kiroa_types::{Hash, NodeId};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{io::BufReader, net::TcpStream, sync::watch, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    sync::watch,
+    time::timeout,
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::PeerCertificate;
@@ -80,6 +85,7 @@ fn configure_socket(stream: TcpStream, dead_timeout: Duration) -> io::Result<Buf
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
 }
 
+/// After the handshake, sends the latest generation of `peer` that `credentials` know of.
 pub(crate) async fn authenticate_server(
     stream: TcpStream,
     mut credentials: watch::Receiver<Credentials>,
@@ -88,12 +94,20 @@ pub(crate) async fn authenticate_server(
 ) -> io::Result<(PeerStream, PeerCertificate)> {
     let stream = configure_socket(stream, PEER_TIMEOUT)?;
     let config = credentials.borrow_and_update().build_client_config(alpn);
+    let generation = credentials.borrow().get_node_record(peer).generation;
     let handshake = TlsConnector::from(config).connect(get_server_name(peer), stream);
     let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
     let certificate = PeerCertificate::from_session(session, credentials)?;
+    stream.write_u32_le(generation).await?;
+    stream.flush().await?;
     Ok((stream.into(), certificate))
+}
+
+/// Reads the generation that [`authenticate_server`] sent.
+pub(crate) async fn read_dialed_generation(stream: &mut ServerStream) -> io::Result<u32> {
+    timeout(HANDSHAKE_TIMEOUT, stream.read_u32_le()).await?
 }
 
 pub(crate) async fn authenticate_client(

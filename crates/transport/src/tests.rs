@@ -87,6 +87,12 @@ impl TestCluster {
     }
 
     fn start_node(&self, node: NodeId, faults: Faults) -> TestNode {
+        let started = self.start_unconfirmed_node(node, faults);
+        started.transport.confirm_address();
+        started
+    }
+
+    fn start_unconfirmed_node(&self, node: NodeId, faults: Faults) -> TestNode {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
@@ -428,6 +434,24 @@ fn old_process_of_a_moved_peer_does_not_replace_the_new_one() {
     new_process.runtime.block_on(connect_old_process);
     listener.wait_for_metric("transport_refused_connections", |count| count == 1);
     assert!(new_process.disconnects.try_recv().is_err());
+}
+
+#[test]
+fn node_at_an_unconfirmed_address_joins_only_after_a_peer_with_its_move_has_dialed_it() {
+    let mut cluster = TestCluster::create();
+    let outdated_dialer = cluster.start_node(DIALER, Faults::default());
+    let other = cluster.start_node(OTHER, Faults::default());
+    let mut editor = kiroa_config::ClusterEditor::open(&cluster.cluster.directory).unwrap();
+    editor.move_node(LISTENER, None, Some(9)).unwrap();
+    cluster.cluster.config.credentials = editor.commit_changes().unwrap().config.credentials;
+    let moved = cluster.start_unconfirmed_node(LISTENER, Faults::default());
+    moved.wait_for_metric("transport_refused_connections", |count| count >= 8);
+    moved.wait_for_metric("transport_missing_connections", |count| count == 4);
+    drop(outdated_dialer);
+    let dialer = cluster.start_node(DIALER, Faults::default());
+    for node in [&dialer, &moved, &other] {
+        node.wait_for_metric("transport_missing_connections", |count| count == 0);
+    }
 }
 
 #[tokio::test]

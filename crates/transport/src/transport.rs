@@ -79,7 +79,9 @@ fn find_slot(slots: &Slots, peer: NodeId, connection: Connection) -> Option<usiz
 
 /// The connections of one node.
 pub struct Transport {
-    node: NodeId,
+    pub(crate) node: NodeId,
+    /// See [`Self::confirm_address`].
+    pub(crate) address_confirmation: watch::Sender<bool>,
     members: RwLock<Vec<NodeId>>,
     slots: RwLock<Slots>,
     /// The ALPN identifier of each connection.
@@ -162,6 +164,7 @@ impl Transport {
             .transpose()?;
         let transport = Arc::new(Self {
             node,
+            address_confirmation: watch::Sender::new(false),
             members: RwLock::default(),
             slots: RwLock::default(),
             peer_alpns: Connection::ALL
@@ -351,6 +354,7 @@ impl Transport {
         let (address, alpn) = (&slot.address, &self.peer_alpns[slot.connection as usize]);
         let mut backoff = MIN_HANDSHAKE_BACKOFF;
         let dialer = Dialer::new(address.clone());
+        drop((self.address_confirmation.subscribe().wait_for(|&it| it)).await);
         loop {
             let started_at = Instant::now();
             let (socket, socket_address) = dialer.connect_socket().await;

@@ -69,7 +69,7 @@ enum Action {
     },
     /// Write a new revision to the bundles, after an edit of the tuning in cluster.toml
     Update,
-    /// Wait until every node has loaded this directory's revision and runs with its tuning
+    /// Wait until every node has loaded this directory's revision and runs with its halt height
     Wait {
         /// Fail after this long, and name the nodes that have not
         #[arg(long, default_value = "30s", value_parser = kiroa_harness::parse_duration)]
@@ -98,32 +98,47 @@ pub(super) fn commit_changes(editor: ClusterEditor) -> Result<()> {
     )?)
 }
 
+/// Returns the assignment of the one setting that decides which blocks commit. Hosts may differ in
+/// any other.
+fn find_halt_height(assignments: &str) -> Option<&str> {
+    (assignments.split(' ')).find(|it| it.starts_with("coordinator.halt_height="))
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
     let client = open_query_client(directory, ClientOptions::default())?;
     let (revision, start) = (client.cluster().config.revision, Instant::now());
     let expected_tuning = client.cluster().config.tuning.format_assignments();
-    let describe_problem = |(node, report): (NodeId, Result<NodeReport>)| {
-        match report {
+    let describe_tuning = |node: NodeId, report: &NodeReport| {
+        (report.tuning.as_ref().filter(|&tuning| *tuning != expected_tuning)).map(|tuning| {
+            format!(
+                "{node} runs with the tuning [{tuning}], but this directory has [{expected_tuning}]; \
+                 correct the directory or restart the node (see \"Change tuning\" in docs/operations.md)"
+            )
+        })
+    };
+    let describe_problem = |(node, report): &(NodeId, Result<NodeReport>)| match report {
         Ok(report) if report.has_reload_failure => Some(format!(
             "{node} cannot reload its directory; its log has the cause"
         )),
         Ok(report) if report.revision < revision => {
             Some(format!("{node} has revision {}", report.revision))
         }
-        Ok(report) => (report.tuning.filter(|tuning| *tuning != expected_tuning)).map(|tuning| {
-            format!(
-                "{node} runs with the tuning [{tuning}], but this directory has [{expected_tuning}]; \
-                 correct the directory or restart the node (see \"Change tuning\" in docs/operations.md)"
-            )
+        Ok(report) => describe_tuning(*node, report).filter(|_| {
+            report.tuning.as_deref().and_then(find_halt_height)
+                != find_halt_height(&expected_tuning)
         }),
         Err(error) => Some(error.to_string()),
-    }
     };
     loop {
-        let reports = collect_reports(&client).await.into_iter();
-        let problems: Vec<_> = reports.filter_map(describe_problem).collect();
+        let reports = Vec::from_iter(collect_reports(&client).await);
+        let problems: Vec<_> = reports.iter().filter_map(describe_problem).collect();
         if problems.is_empty() {
+            for (node, report) in reports {
+                if let Some(difference) = describe_tuning(node, &report?) {
+                    writeln!(io::stderr(), "{difference}")?;
+                }
+            }
             return Ok(writeln!(
                 io::stdout(),
                 "every node has revision {revision}"

@@ -186,11 +186,13 @@ impl ClusterEditor {
             return reject("the latest authority cannot be revoked; rotate it first".into());
         }
         let mut nodes = self.cluster.config.topology.list_nodes();
-        if !nodes.any(|node| node.to_string() == name) {
-            self.find_holder(name)?;
-        }
         let mut record = self.get_record(name);
-        record.min_generation = record.generation.saturating_add(1);
+        record.min_generation = match self.find_holder(name) {
+            Ok(_) => record.generation.saturating_add(1),
+            // A removed node gets no further certificate, and an earlier build deleted its record.
+            Err(_) if nodes.any(|node| node.to_string() == name) => u32::MAX,
+            Err(error) => return Err(error),
+        };
         self.set_record(name, record);
         Ok(())
     }

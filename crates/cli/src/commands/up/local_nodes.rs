@@ -3,33 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{ToSocketAddrs, UdpSocket},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use kiroa_config::{Cluster, Identity, NodeAddress};
+use kiroa_config::{Cluster, NodeAddress, is_local_host};
 use kiroa_types::NodeId;
 
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns whether a host is this machine, or the error of its lookup.
 type HostCheck = fn(&str) -> io::Result<bool>;
-
-fn is_local_host(host: &str) -> io::Result<bool> {
-    let mut addresses = (host, 0).to_socket_addrs()?;
-    Ok(addresses.any(|address| UdpSocket::bind(address).is_ok()))
-}
-
-/// Lists the hosts of which the directory of `cluster` holds a key.
-fn list_keyed_hosts(cluster: &Cluster) -> Vec<String> {
-    let has_keys = |host: &&str| {
-        let mut nodes = cluster.config.list_host_nodes(host).into_iter();
-        nodes.any(|node| cluster.has_credentials(Identity::Node(node)))
-    };
-    let hosts = cluster.config.list_hosts().into_iter().filter(has_keys);
-    hosts.map(str::to_owned).collect()
-}
 
 /// Follows the directory. After its creation it never waits for a lookup, and a host that was
 /// selected once stays selected.
@@ -51,7 +35,7 @@ impl LocalNodes {
 
     fn with_host_check(cluster: Cluster, host: Option<String>, check_host: HostCheck) -> Self {
         let mut nodes = Self {
-            keyed_hosts: list_keyed_hosts(&cluster),
+            keyed_hosts: cluster.list_keyed_hosts(),
             cluster,
             is_fixed: host.is_some(),
             local_hosts: host.into_iter().collect(),
@@ -112,7 +96,7 @@ impl LocalNodes {
         let Ok(cluster) = self.cluster.open_successor() else {
             return;
         };
-        let keyed_hosts = list_keyed_hosts(&cluster);
+        let keyed_hosts = cluster.list_keyed_hosts();
         let is_changed =
             cluster.config.nodes != self.cluster.config.nodes || keyed_hosts != self.keyed_hosts;
         (self.cluster, self.keyed_hosts) = (cluster, keyed_hosts);

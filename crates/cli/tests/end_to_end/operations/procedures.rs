@@ -128,3 +128,28 @@ fn restarted_replica_logs_a_line_that_the_upgrade_procedure_names() {
         });
     }
 }
+
+#[test]
+fn wait_names_other_tuning_of_a_host_and_succeeds() {
+    let fixture = Fixture::start(
+        "tiny",
+        "--coordinators 1 --shards 1 --partitions 1 --replicas 1",
+    );
+    let mut config = fixture.cluster.config.clone();
+    config
+        .tuning
+        .apply_assignment("link.probe_delay=2ms")
+        .unwrap();
+    let path = fixture.cluster.directory.join("cluster.toml");
+    fs::write(path.with_extension("new"), config.to_toml()).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+    let output = fixture
+        .create_command("cluster wait --timeout 120s")
+        .output()
+        .unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && errors.contains("link.probe_delay=2ms"),
+        "{errors}"
+    );
+}

@@ -302,3 +302,22 @@ fn up_restarts_a_moved_node_only_if_it_is_still_local() {
     let log = fs::read_to_string(fixture.supervisor.get_log_path(NodeId::Shard(0)).unwrap());
     assert_eq!(log.unwrap().matches("listening").count(), 1);
 }
+
+#[test]
+fn node_does_not_start_on_another_host_than_its_own() {
+    let fixture = Fixture::create("tiny", LAYOUT);
+    let mut config = fixture.cluster.config.clone();
+    // The address is reserved for documentation. No other node runs, so nothing connects to it.
+    config.nodes.last_entry().unwrap().get_mut().host = "192.0.2.1".into();
+    fs::write(
+        fixture.cluster.directory.join("cluster.toml"),
+        config.to_toml(),
+    )
+    .unwrap();
+    let mut start = fixture.create_command("node --name state-0-0");
+    let output = assert_refused(
+        &mut start,
+        "puts this node on 192.0.2.1, but this machine is",
+    );
+    assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
+}
