@@ -99,6 +99,17 @@ def test_client_refuses_a_revoked_authority_that_its_file_still_has(start_cluste
                 call()
 
 
+def test_client_refuses_a_file_whose_revocation_is_damaged(start_cluster, tmp_path):
+    directory = copy_client_directory(start_cluster(), tmp_path / "client")
+    for step in ("add indexer --role query", "revoke shard-0"):
+        run_command("credentials", "--dir", directory, *step.split())
+    kiroa.Client(directory).close()
+    path = directory / "cluster.toml"
+    path.write_text(path.read_text().replace("min_generation = 1", "min_generation = 0"))
+    with pytest.raises(kiroa.ConfigurationError, match="checksum"):
+        kiroa.Client(directory)
+
+
 def test_client_reads_its_rotated_key_when_a_node_refuses_the_old_one(start_cluster, monkeypatch):
     cluster = start_cluster()
     client = cluster.open_client()

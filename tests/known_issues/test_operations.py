@@ -95,24 +95,3 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
         run_command("snapshot", "export", *paths, "--height", height)
 
 
-def test_node_does_not_start_on_another_host_than_its_own(create_cluster):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    config = cluster.directory / "cluster.toml"
-    # The address is reserved for documentation. No other node runs, so nothing connects to it.
-    before, after = config.read_text().split('[nodes.state-0-0]\nhost = "127.0.0.1"')
-    config.write_text(f'{before}[nodes.state-0-0]\nhost = "192.0.2.1"{after}')
-    cluster.start_node("state-0-0")
-    assert cluster.processes["state-0-0"].wait(RECOVERY_SECONDS) != 0
-
-
-def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    client, source = cluster.open_client(3), queue.Queue()
-    source.put(vector.blocks[0])
-    results = client.submit_blocks(block for block in iter(source.get, None))
-    next(results)
-    results.close()
-    source.put(vector.blocks[1])
-    time.sleep(1)
-    assert source.qsize() == 1

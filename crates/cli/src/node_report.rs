@@ -38,7 +38,7 @@ pub(crate) fn open_query_client(
     Client::open(directory, options)
 }
 
-async fn fetch_diagnostics(client: &Client, node: NodeId) -> Result<NodeDiagnostics> {
+pub(crate) async fn fetch_diagnostics(client: &Client, node: NodeId) -> Result<NodeDiagnostics> {
     client.wait_for_lookup(node).await;
     let call = tokio::time::timeout(REPORT_TIMEOUT, client.get_diagnostics(node, None));
     Ok((call.await).with_context(|| format!("{node} does not answer"))??)

@@ -29,7 +29,8 @@ impl ClusterConfig {
     /// Fails if the checksum in `text`, from which `self` was parsed, does not match.
     pub(crate) fn verify_checksum(&self, text: &str) -> Result<(), &'static str> {
         let expected = self.format_checksum_line();
-        match (text.lines()).any(|line| line.starts_with(PREFIX) && line.trim_end() != expected) {
+        let mut lines = text.trim_start_matches('\u{feff}').lines();
+        match lines.any(|line| line.starts_with(PREFIX) && line.trim_end() != expected) {
             true => Err(
                 "its revision or [credentials] do not match its checksum; take the file from a \
                  bundle or a host, and change them only with `kiroa credentials`",

@@ -201,6 +201,8 @@ fn watcher_reports_each_change_once_and_refuses_what_is_no_successor() {
         directory.path().join("cluster.toml"),
         cluster.config.to_toml(),
     );
+    let mut reverted = cluster.config.clone();
+    reverted.revision = 2;
     let mut watcher = DirectoryWatcher::new(cluster, ADMIN);
     let changed = apply_change(directory.path(), |it| it.remove_node(NodeId::Shard(1))).unwrap();
     let change = watcher.poll_change().unwrap().unwrap();
@@ -209,10 +211,7 @@ fn watcher_reports_each_change_once_and_refuses_what_is_no_successor() {
     let current = changed.config.to_toml();
     for (text, expected) in [
         (original.clone(), "revision 1 was loaded"),
-        (
-            original.replace("version = 1", "version = 2\nrevision = 2"),
-            "never reused",
-        ),
+        (reverted.to_toml(), "never reused"),
         (current.replace("\"test\"", "\"other\""), "runtime"),
         (current[..current.len() / 2].to_owned(), "is invalid"),
     ] {

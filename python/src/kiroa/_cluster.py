@@ -7,11 +7,12 @@ import tomllib
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import grpc
 
 from kiroa._block import MAX_BLOCK_BYTES
+from kiroa._encoding import compute_digest
 from kiroa._errors import CallError, ConfigurationError, KiroaError, convert_rpc_error
 from kiroa._keys import read_private_file
 from kiroa._lifetime import Lifetime
@@ -25,6 +26,7 @@ from kiroa._revocation import (
 Role = Literal["admin", "query"]
 
 _AUTHORITY_NAME = "ca"
+_CHECKSUM_PREFIX = "# checksum of revision and credentials: "
 _CONFIG_VERSIONS = (1, 2)
 _RELOAD_INTERVAL_SECONDS = 0.25
 _CHANNEL_OPTIONS = (
@@ -95,12 +97,28 @@ def _read_pem_files(
     return pem_files
 
 
+def _verify_checksum(text: str, config: dict[str, Any]) -> None:
+    """Fails if `text`, from which `config` was parsed, has a checksum that does not match."""
+    values = [str(config.get("revision", 0))]
+    for name, record in sorted(config.get("credentials", {}).items()):
+        generations = f"{record['generation']} {record['min_generation']}"
+        values.append(
+            f"{name} {record.get('role', '')} {generations} {record.get('move_count', 0)}"
+        )
+    expected = _CHECKSUM_PREFIX + compute_digest("\n".join(values).encode()).hex()[:16]
+    for line in text.splitlines():
+        if line.startswith(_CHECKSUM_PREFIX) and line.rstrip() != expected:
+            raise ValueError("its revision or [credentials] do not match its checksum")
+
+
 def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Revision:
     path, credentials = directory / "cluster.toml", directory / "credentials"
     try:
-        config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        text = path.read_text(encoding="utf-8-sig")
+        config = tomllib.loads(text)
         if config["version"] not in _CONFIG_VERSIONS:
             raise ValueError(f"expected version 1 or 2, found {config['version']}")
+        _verify_checksum(text, config)
         addresses = {name: (node["host"], node["port"]) for name, node in config["nodes"].items()}
         if not any(name.startswith("coordinator-") for name in addresses):
             raise ValueError("it has no coordinator")

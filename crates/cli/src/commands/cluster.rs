@@ -11,7 +11,9 @@ use kiroa_client::ClientOptions;
 use kiroa_config::{ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole};
 use kiroa_types::NodeId;
 
-use crate::node_report::{NodeReport, collect_reports, is_replica_voting, open_query_client};
+use crate::node_report::{
+    NodeReport, collect_reports, fetch_diagnostics, is_replica_voting, open_query_client,
+};
 
 /// Add, remove and move nodes, also while the cluster runs
 ///
@@ -62,8 +64,8 @@ enum Action {
         name: NodeId,
         #[command(flatten)]
         address: Address,
-        /// Move a replica although a peer that may have been moved does not vote. Acknowledged
-        /// blocks can be lost if an old process of either ever runs again
+        /// Move a stopped replica although a peer that may have been moved does not vote. Their data
+        /// directories must move too. Acknowledged blocks can be lost if both old processes run again
         #[arg(long = "old-processes-stopped")]
         are_old_processes_stopped: bool,
     },
@@ -155,31 +157,43 @@ async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
 
 /// Fails if another replica of the partition of `node` may have been moved, and its new process
 /// does not vote. The old process of `node` may then lack that revocation, so the two old processes
-/// could form a majority.
+/// could form a majority. With `are_old_processes_stopped` it fails only if `node` answers at its
+/// old address. Returns that other replica, if there is one.
 #[tokio::main(flavor = "current_thread")]
-async fn check_earlier_moves(directory: &Path, config: &ClusterConfig, node: NodeId) -> Result<()> {
+async fn check_earlier_moves(
+    directory: &Path,
+    config: &ClusterConfig,
+    node: NodeId,
+    are_old_processes_stopped: bool,
+) -> Result<Option<NodeId>> {
     let NodeId::State { partition, .. } = node else {
-        return Ok(());
+        return Ok(None);
     };
     for replica in 0..config.topology.replica_count {
         let peer = NodeId::State { partition, replica };
-        if peer == node
-            || config
-                .get_credential_record(&peer.to_string())
-                .min_generation
-                == 0
-        {
+        let record = config.get_credential_record(&peer.to_string());
+        if peer == node || record.min_generation == 0 {
             continue;
         }
         let client = open_query_client(directory, ClientOptions::default())?;
+        if is_replica_voting(&client, peer).await {
+            continue;
+        }
         ensure!(
-            is_replica_voting(&client, peer).await,
+            are_old_processes_stopped,
             "{peer} has a revoked generation, as after a move, and does not report that it votes; \
-             wait until it does, or pass --old-processes-stopped if no old process of {peer} or \
-             {node} can run again (see \"Move a node\" in docs/operations.md)"
+             wait until it does, or move the data directories too and pass --old-processes-stopped \
+             if no old process of {peer} or {node} can run again (see \"Move a node\" in \
+             docs/operations.md)"
         );
+        ensure!(
+            fetch_diagnostics(&client, node).await.is_err(),
+            "--old-processes-stopped was given, but {node} still answers at its old address; stop \
+             it, or wait until {peer} votes"
+        );
+        return Ok(Some(peer));
     }
-    Ok(())
+    Ok(None)
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
@@ -207,10 +221,18 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         } => {
             let mut editor = open_editor()?;
             editor.move_node(name, address.host.as_deref(), address.port)?;
-            if !are_old_processes_stopped {
-                check_earlier_moves(&arguments.directory, editor.config(), name)?;
+            let (directory, config) = (&arguments.directory, editor.config());
+            let peer = check_earlier_moves(directory, config, name, are_old_processes_stopped)?;
+            commit_changes(editor)?;
+            if let Some(peer) = peer {
+                writeln!(
+                    io::stderr(),
+                    "before {peer} and {name} start on other hosts, move their directories in data \
+                     there and delete the originals; a partition in which half of the replicas or \
+                     more are empty commits no block"
+                )?;
             }
-            commit_changes(editor)
+            Ok(())
         }
         Action::Update => commit_changes(open_editor()?),
         Action::Wait { timeout } => wait_for_revision(&arguments.directory, timeout),

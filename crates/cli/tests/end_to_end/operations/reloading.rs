@@ -247,7 +247,33 @@ fn second_replica_moves_only_after_the_first_one_votes() {
     wait_until("the move is accepted", || {
         second_move.output().unwrap().status.success()
     });
-    fixture.run_change("cluster move state-0-2 --old-processes-stopped");
+    let mut third_move = fixture.create_command("cluster move state-0-2 --old-processes-stopped");
+    assert_refused(&mut third_move, "still answers at its old address");
+}
+
+#[test]
+fn two_stopped_replicas_move_together_with_their_data() {
+    let mut fixture = Fixture::start(
+        "tiny",
+        "--coordinators 1 --shards 1 --partitions 1 --replicas 3",
+    );
+    fixture.submit_prefix(1);
+    let nodes = ["state-0-0", "state-0-1"].map(|name| name.parse::<NodeId>().unwrap());
+    let mut errors = String::new();
+    for (node, host) in nodes.into_iter().zip(["127.0.0.2", "127.0.0.3"]) {
+        fixture.supervisor.kill_node(node).unwrap();
+        let port = fixture.cluster.config.nodes[&node].port;
+        let arguments =
+            format!("cluster move {node} --host {host} --port {port} --old-processes-stopped");
+        let output = fixture.create_command(&arguments).output().unwrap();
+        errors = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{errors}");
+    }
+    assert!(errors.contains("move their directories"), "{errors}");
+    for node in nodes {
+        fixture.supervisor.start_node(node).unwrap();
+    }
+    fixture.submit_prefix(3);
 }
 
 /// Like a file capability, the shell's fork leaves the node without the parent-death signal.
