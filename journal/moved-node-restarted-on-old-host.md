@@ -10,8 +10,8 @@ with keys for its own.
 
 **Fix.** `up` reads the directory between an exit and the restart, and kills a node whose address changes. A node that
 moves to another host exits with 78. A sole host is selected without a check only if the directory has no bundle of
-another. A node that is started by hand on the wrong host is still not detected, because a host's address need not be
-local to it. The manual's `rsync` also skipped changes within one second, and now has `--checksum`.
+another. A node that is started by hand on the wrong host has [its own check](n-node-on-another-host.md).
+The manual's `rsync` also skipped changes within one second, and now has `--checksum`.
 
 **Tests.** `node_that_moves_to_another_host_asks_for_no_restart`,
 `up_restarts_a_moved_node_only_if_it_is_still_local`,

@@ -15,4 +15,3 @@ the write, but a full disk gives status 75, so that it is restarted.
 `coordinator_that_cannot_store_a_revocation_starts_and_enforces_it`. Status 75 has no test.
 
 **Cost.** A node that has both a damaged file and an older `cluster.toml` forgets the later revocations.
-`cluster.toml` itself still has no checksum.

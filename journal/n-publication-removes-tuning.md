@@ -15,4 +15,4 @@ An edit of a host's copy is still replaced, but `wait` then names it before a re
 **Tests.** `update_puts_a_halt_height_into_the_bundles_and_later_changes_keep_it`,
 `wait_names_a_halt_height_that_the_directory_lacks`.
 
-**Cost.** `wait` fails until every node has restarted with changed tuning, and for tuning that differs between hosts.
+**Cost.** `wait` fails until every node has restarted with a changed halt height; [other differences](n-wait-with-per-host-tuning.md) are only printed.

@@ -13,7 +13,18 @@ replica of the partition that has a revoked generation must itself report that i
 the process that is about to be replaced had stored its revocation. `--old-processes-stopped` is for hosts that are
 gone for good.
 
-**Test.** `second_replica_moves_only_after_the_first_one_votes`.
+With the option, `move` still refuses a replica that answers at its old address. Two replicas that started empty also
+left the partition without a quorum, which nothing had said. The command and the manual now ask to move their data
+directories and delete the originals, which also keeps a restarted old process from voting.
+
+**Why the rest has no fix.** Let two old processes, a coordinator, a shard and a client be cut off from all other nodes.
+They receive exactly the messages of a run in which the third replica has failed and nothing was moved, and in that run
+they must commit. So they commit, and no lease helps, since they are a majority and renew it themselves. The other side
+cannot tell them from destroyed hosts. It must either never continue, which is the default, or trust the operator.
+Removing the option would only send that operator to a restore, which rests on the same claim.
+
+**Tests.** `second_replica_moves_only_after_the_first_one_votes`, `two_stopped_replicas_move_together_with_their_data`.
+`test_paused_old_processes_of_two_moved_replicas_commit_nothing` is expected to fail.
 
 **Cost.** After a peer's move or key revocation, moving a replica needs access to that peer, or the option. The loss
-remains possible if the option is given wrongly, or `cluster.toml` is edited by hand.
+remains possible if the option is given for two processes that are only paused or cut off, or `cluster.toml` is edited by hand.

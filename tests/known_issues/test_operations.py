@@ -56,6 +56,22 @@ def test_stale_survivor_can_be_exported_beside_newer_checkpoints(create_cluster,
     run_command("snapshot", "export", *paths, "--accept-data-loss", "--timeout", "15s")
 
 
+def test_paused_old_processes_of_two_moved_replicas_commit_nothing(
+    create_cluster, vector, tmp_path
+):
+    cluster = create_cluster(REPLICATED)
+    original = shutil.copytree(cluster.directory, tmp_path / "original")
+    cluster.start_all_nodes()
+    cluster.kill_node("state-0-2")
+    for node in ("state-0-0", "state-0-1"):
+        cluster.pause_node(node)
+        run_command("cluster", "--dir", original, "move", node, "--old-processes-stopped")
+    for node in ("state-0-0", "state-0-1"):
+        cluster.resume_node(node)
+    with pytest.raises(kiroa.ClusterTimeoutError):
+        cluster.open_client(RECOVERY_SECONDS).submit_block(vector.blocks[0])
+
+
 def test_idle_replica_that_cannot_write_stops(create_cluster):
     cluster = create_cluster(REPLICATED)
     cluster.start_all_nodes()

@@ -10,7 +10,7 @@ use crate::{ClusterConfig, Identity};
 const PREFIX: &str = "# checksum of revision and credentials: ";
 
 impl ClusterConfig {
-    /// Returns the first line of `cluster.toml`.
+    /// Returns the first line of a `cluster.toml` that has a revision.
     pub(crate) fn format_checksum_line(&self) -> String {
         let mut values = self.revision.to_string();
         for (name, record) in &self.credentials {

@@ -238,7 +238,10 @@ impl ClusterConfig {
                 .collect(),
         };
         let body = toml::to_string(&file).expect("every field has a TOML representation");
-        format!("{}\n{body}", self.format_checksum_line())
+        match self.revision {
+            0 => body,
+            _ => format!("{}\n{body}", self.format_checksum_line()),
+        }
     }
 
     /// Lists the current nodes: coordinators, then shards, then state nodes.

@@ -1,0 +1,22 @@
+# A node that was started on another host ran as a second process
+
+**Found by.** A model-run test of the operator's procedures.
+
+**Symptom.** From a directory with every host's keys, `kiroa node` started a moved replica on its old host. Peers
+without the change dialed it there, so one name had two voters with valid keys.
+
+**Cause.** A node listens on every interface, and nothing compared its host with the machine. That comparison alone
+cannot decide, because a host's address is not local to it behind NAT or in a container.
+
+**Fix.** A node exits with 78 if its host is not local and another host with keys or a bundle in the directory is.
+In any other case in which its host is not local, a shard or replica dials nobody until a peer has dialed it. The
+dialer sends the latest generation that it knows of that node. A move revokes the earlier ones, so a valid generation
+shows that the dialer used the current address; other dialers are refused until then. A sole replica records its
+`move_count` only after that.
+
+**Tests.** `node_does_not_start_on_another_host_than_its_own`,
+`node_at_an_unconfirmed_address_joins_only_after_a_peer_with_its_move_has_dialed_it`.
+
+**Cost.** Four bytes for each connection, and up to 2 s at a start for slow lookups. Behind NAT, shards and replicas
+connect to each other only once a coordinator runs. No peer dials the first coordinator, so a second process of a
+coordinator can still start; elections keep the two apart.
