@@ -12,10 +12,12 @@ cannot decide, because a host's address is not local to it behind NAT or in a co
 In any other case in which its host is not local, a shard or replica dials nobody until a peer has dialed it. The
 dialer sends the latest generation that it knows of that node. A move revokes the earlier ones, so a valid generation
 shows that the dialer used the current address; other dialers are refused until then. A sole replica records its
-`move_count` only after that.
+`move_count` only after that. An admin's request for disk evidence counts too, since `kiroa recover` may run without a
+coordinator.
 
 **Tests.** `node_does_not_start_on_another_host_than_its_own`,
-`node_at_an_unconfirmed_address_joins_only_after_a_peer_with_its_move_has_dialed_it`.
+`node_at_an_unconfirmed_address_joins_only_after_a_peer_with_its_move_has_dialed_it`,
+`replicas_behind_nat_commit_blocks_and_are_recovered_without_a_coordinator`.
 
 **Cost.** Four bytes for each connection, and up to 2 s at a start for slow lookups. Behind NAT, shards and replicas
 connect to each other only once a coordinator runs. No peer dials the first coordinator, so a second process of a

@@ -111,3 +111,14 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
         run_command("snapshot", "export", *paths, "--height", height)
 
 
+def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector):
+    cluster = create_cluster("--shards 1 --partitions 1")
+    cluster.start_all_nodes()
+    client, source = cluster.open_client(3), queue.Queue()
+    source.put(vector.blocks[0])
+    results = client.submit_blocks(block for block in iter(source.get, None))
+    next(results)
+    results.close()
+    source.put(vector.blocks[1])
+    time.sleep(1)
+    assert source.qsize() == 1

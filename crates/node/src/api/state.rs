@@ -18,6 +18,9 @@ use tonic::{Request, Response, Status, service::Routes};
 
 use super::{Role, Service};
 
+/// The time that a replica gets to hear from its peers after it has begun to dial them.
+const PEER_CONNECTION_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
+
 impl Role for Replica {
     /// Every request is small, so the default size limit applies.
     fn add_service(routes: Routes, service: Service<Self>, _max_request_bytes: usize) -> Routes {
@@ -125,6 +128,12 @@ impl State for Service<Replica> {
         &self,
         _: Request<proto::GetDiskEvidenceRequest>,
     ) -> Result<Response<proto::DiskEvidence>, Status> {
+        // A recovery may run without a coordinator, so behind NAT no peer would dial this replica.
+        let transport = &self.driver.resources.transport;
+        if !transport.is_address_confirmed() {
+            transport.confirm_address();
+            tokio::time::sleep(PEER_CONNECTION_DELAY).await;
+        }
         let response = self.run_command(ReplicaRequest::GetEvidence, 0).await?;
         let ReplicaResponse::Evidence(evidence) = response.map_err(convert_refusal)? else {
             return Err(report_mismatch());

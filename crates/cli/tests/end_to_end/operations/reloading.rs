@@ -347,3 +347,58 @@ fn node_does_not_start_on_another_host_than_its_own() {
     );
     assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
 }
+
+/// Starts `node` as on a host behind NAT: its own `cluster.toml` names an address that this machine
+/// lacks, and its peers reach it all the same. The address is reserved, and no node dials its own.
+fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
+    let directory = fixture.directory.path().join(node.to_string());
+    let mut config = Cluster::open(&fixture.cluster.directory).unwrap().config;
+    config.nodes.get_mut(&node).unwrap().host = "192.0.2.1".into();
+    for name in ["credentials", "data"] {
+        fs::create_dir_all(directory.join(name)).unwrap();
+    }
+    fs::write(directory.join("cluster.toml"), config.to_toml()).unwrap();
+    for path in [
+        "genesis.json".to_owned(),
+        "credentials/ca.crt".to_owned(),
+        format!("credentials/{node}.crt"),
+        format!("credentials/{node}.key"),
+        format!("data/{node}"),
+    ] {
+        let source = fixture.cluster.directory.join(&path);
+        run_successfully((Command::new("cp").arg("-a").arg(source)).arg(directory.join(path)));
+    }
+    let mut command = create_command(&format!("node --name {node} --dir"));
+    Process(
+        command
+            .arg(directory)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    )
+}
+
+#[test]
+fn replicas_behind_nat_commit_blocks_and_are_recovered_without_a_coordinator() {
+    for has_coordinator in [true, false] {
+        let layout = "--coordinators 1 --shards 1 --partitions 1 --replicas 3";
+        let mut fixture = Fixture::start("tiny", layout);
+        fixture.submit_prefix(1);
+        let nodes = fixture.list_nodes();
+        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        fixture.run_change("credentials rotate state-0-0");
+        fixture.run_change("credentials revoke --previous state-0-0");
+        let replicas = &nodes[2..4 + usize::from(has_coordinator)];
+        let _processes = Vec::from_iter(replicas.iter().map(|&it| start_behind_nat(&fixture, it)));
+        if !has_coordinator {
+            let mut recovery = fixture.create_command("recover --yes");
+            wait_until("both disks are trusted", || {
+                let output = recovery.output().unwrap();
+                output.status.success()
+                    && String::from_utf8_lossy(&output.stdout).contains("on 2 of")
+            });
+        }
+        fixture.supervisor.start_nodes(nodes[..2].to_vec()).unwrap();
+        fixture.submit_prefix(2);
+    }
+}
