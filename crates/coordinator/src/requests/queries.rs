@@ -1,6 +1,9 @@
 //! Queries about committed data, which the replicas answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kiroa_protocol::{
     Backoff, HeartbeatId, JobClass, Message, Query, QueryAnswer, RECEIPT_PARTITION, ReadRefusal,
@@ -16,6 +19,9 @@ use crate::{
     replicas::{Replica, get_durable_height, get_watermark},
     timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
+
+/// The wait after a question to a silent replica, within which one that has recovered replies.
+const SILENT_REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
 
 enum Purpose {
     Result {
@@ -52,20 +58,22 @@ struct PendingQuery {
 }
 
 impl PendingQuery {
+    /// Lists the responsive voters that may have the receipts of `height` and have not replied.
+    ///
     /// A replica that copied a peer's state lacks older receipts, so the others are asked too. A
     /// slow one must not make its receipts appear lost, nor a dead one fail the request. One whose
     /// log ends below `height` has none.
-    fn awaits_other_source(&self, height: u64, context: &RequestContext<'_>) -> bool {
-        let max_wait = context.request_timeout / 2;
-        let min_sequence = to_sequence(context.now.saturating_sub(max_wait));
-        context.now < self.started_at + max_wait
-            && (context.replicas.get_partition(RECEIPT_PARTITION).iter()).any(|replica| {
-                (replica.get_voting_status(context.epoch))
-                    .is_some_and(|status| get_durable_height(status) >= height)
-                    && replica.get_status_since(min_sequence).is_some()
-                    && !self.replicas_without_receipts.contains(&replica.node())
-                    && !self.replicas_without_version.contains(&replica.node())
-            })
+    fn list_other_sources(&self, height: u64, context: &RequestContext<'_>) -> BTreeSet<NodeId> {
+        let min_sequence = to_sequence(context.now.saturating_sub(context.request_timeout / 2));
+        let is_source = |replica: &&Replica| {
+            (replica.get_voting_status(context.epoch))
+                .is_some_and(|status| get_durable_height(status) >= height)
+                && replica.get_status_since(min_sequence).is_some()
+                && !self.replicas_without_receipts.contains(&replica.node())
+                && !self.replicas_without_version.contains(&replica.node())
+        };
+        let replicas = context.replicas.get_partition(RECEIPT_PARTITION).iter();
+        replicas.filter(is_source).map(Replica::node).collect()
     }
 
     /// Returns the error if no responsive voter of `partition` has the version. It is final only
@@ -102,13 +110,26 @@ impl PendingQuery {
     }
 
     /// Returns `Some` once no further reply is awaited. After `Ok`, `answers` is complete.
-    fn poll_completion(&mut self, context: &RequestContext<'_>) -> Option<Result<(), ApiError>> {
+    fn poll_completion(
+        &mut self,
+        silent_replicas: &mut BTreeSet<NodeId>,
+        context: &RequestContext<'_>,
+    ) -> Option<Result<(), ApiError>> {
         match self.purpose {
             _ if self.questions.is_empty() => Some(Ok(())),
             Purpose::Result { height, .. } if self.answer_without_receipts.is_some() => {
-                if self.awaits_other_source(height, context) {
+                let sources = self.list_other_sources(height, context);
+                let is_still_silent = |node| {
+                    silent_replicas.contains(node)
+                        && (self.sent_at.get(node))
+                            .is_some_and(|&time| context.now >= time + SILENT_REPLICA_TIMEOUT)
+                };
+                if !sources.iter().all(is_still_silent)
+                    && context.now < self.started_at + context.request_timeout / 2
+                {
                     return None;
                 }
+                silent_replicas.extend(sources);
                 let answer = self.answer_without_receipts.take()?;
                 self.answers.insert(RECEIPT_PARTITION, answer);
                 Some(Ok(()))
@@ -135,6 +156,8 @@ pub(crate) struct Queries {
     /// Each answer, unless a job is assembling it, and whether it is valid only if the coordinator
     /// is still active.
     answers: BTreeMap<u64, (Option<Answer>, bool)>,
+    /// The replicas that have replied to no query since a wait for their receipts timed out.
+    silent_replicas: BTreeSet<NodeId>,
 }
 
 impl Queries {
@@ -148,7 +171,7 @@ impl Queries {
         context: &mut RequestContext<'_>,
     ) -> Option<(Answer, bool)> {
         if let Some(query) = self.pending.get_mut(&sequence) {
-            let completion = query.poll_completion(context)?;
+            let completion = query.poll_completion(&mut self.silent_replicas, context)?;
             let query = self.pending.remove(&sequence)?;
             let answer = match completion {
                 Ok(()) => finish_query(query, context),
@@ -276,6 +299,7 @@ impl Queries {
         reply: Result<QueryAnswer, ReadRefusal>,
         context: &mut RequestContext<'_>,
     ) {
+        self.silent_replicas.remove(&from);
         let (NodeId::State { partition, .. }, Some(query)) =
             (from, self.pending.get_mut(&sequence))
         else {

@@ -157,9 +157,7 @@ fn replica_below_the_height_is_not_asked_for_its_result() {
     });
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "waited for the silent voter")]
 fn voter_whose_reads_hang_delays_only_the_first_result() {
     run_with_context([Some(1000); 3], |context| {
         let queries = &mut Queries::default();
