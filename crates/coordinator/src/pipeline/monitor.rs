@@ -62,6 +62,8 @@ pub(super) struct Watch {
     stragglers: Option<(Stragglers, Timestamp)>,
     /// The start of the retry timeout: the last poll that found a change or an older transfer.
     progressed_at: Timestamp,
+    /// The monitor's `serial_job_timeout` when the watch started.
+    serial_job_timeout: Duration,
 }
 
 impl Watch {
@@ -112,6 +114,9 @@ pub(super) struct Monitor {
     last_resort_at: Timestamp,
     /// Whether the last poll found the serial executor late, and no block was on time since.
     was_executor_late: bool,
+    /// The time for which the serial executor may compute without progress: twice what the last
+    /// replaced one had, until a block executes. It has no bound, so a job of any length finishes.
+    serial_job_timeout: Duration,
 }
 
 fn count_mebibytes(byte_count: usize) -> f64 {
@@ -128,6 +133,7 @@ impl Monitor {
             backoff: Backoff::new(seed),
             last_resort_at: Timestamp::ZERO,
             was_executor_late: false,
+            serial_job_timeout: Duration::ZERO,
         }
     }
 
@@ -151,6 +157,7 @@ impl Monitor {
             poll_backoff: Backoff::default(),
             stragglers: None,
             progressed_at: now,
+            serial_job_timeout: self.serial_job_timeout,
         }
     }
 
@@ -169,6 +176,7 @@ impl Monitor {
         let credit = self.backup_credit_bytes + (byte_count / BACKUP_RATIO) as isize;
         self.backup_credit_bytes = credit.min(self.max_backup_credit_bytes);
         self.backoff.reset();
+        self.serial_job_timeout = Duration::ZERO;
     }
 
     /// Returns whether nothing was retried since a block last executed.
@@ -241,8 +249,9 @@ impl Monitor {
         // An executor is replaced only if another shard can take over, and a busy one gets a second poll.
         let is_executor_late = situation.has_spare_shard && stragglers.contains_key(&SERIAL_SLICE);
         let was_executor_late = std::mem::replace(&mut self.was_executor_late, is_executor_late);
+        let stuck_duration = now - stuck_since.unwrap_or(now);
         let is_executor_lost = match is_computing {
-            true => is_stuck,
+            true => is_stuck && stuck_duration >= watch.serial_job_timeout,
             false if situation.transfer_age.is_some() && !self.is_first_try() => {
                 is_stuck && !is_transferring
             }
@@ -253,6 +262,10 @@ impl Monitor {
         let action = if situation.is_overloaded && !is_stuck {
             Action::Wait
         } else if is_executor_late && is_executor_lost {
+            // A retry that the backoff postpones is chosen again, and must count once.
+            if is_computing && self.serial_job_timeout == watch.serial_job_timeout {
+                self.serial_job_timeout = 2 * stuck_duration;
+            }
             Action::Retry { is_blamed: true }
         } else if is_executor_late {
             Action::Wait
@@ -447,6 +460,42 @@ mod tests {
             (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
                 != Action::Wait
         })
+    }
+
+    #[test]
+    fn serial_job_of_any_length_finishes_after_retries_of_bounded_total_length() {
+        for job_duration in [1, 10, 100].map(Duration::from_secs) {
+            let (mut monitor, mut now) = (Monitor::new(MIN_TIMEOUT, 16 << 20, 0), Timestamp::ZERO);
+            let mut watch = monitor.start_watch(now, 0);
+            while now < watch.runnable_since + job_duration {
+                assert!(
+                    now < 4 * job_duration,
+                    "no job of {job_duration:?} finishes"
+                );
+                now += MIN_TIMEOUT;
+                let evidence = SliceEvidence {
+                    newest: describe_host(0, Computing, 0),
+                    earlier: Vec::new(),
+                    is_undelivered: false,
+                };
+                let situation = Situation {
+                    slice_count: 2,
+                    has_spare_shard: true,
+                    is_retry_costly: false,
+                    is_overloaded: false,
+                    transfer_age: None,
+                };
+                let stragglers = [(SERIAL_SLICE, evidence)].into();
+                if (monitor.choose_action(now, &mut watch, stragglers, situation)).0 != Action::Wait
+                {
+                    watch = monitor.start_watch(now, 0);
+                }
+            }
+            assert!(
+                !watch.runnable_since.is_zero(),
+                "the first executor was kept"
+            );
+        }
     }
 
     #[test]
