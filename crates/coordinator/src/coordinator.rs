@@ -175,8 +175,8 @@ impl Coordinator {
             self.ignored_message_count += 1;
             return;
         }
-        if let Some(latency) =
-            (self.replicas).record_answer(self.now, from, status.heartbeat.sequence)
+        let round_sequence = self.heartbeats.find_round(status.heartbeat.sequence);
+        if let Some(latency) = (self.replicas).record_answer(self.now, from, round_sequence)
             && status.voting_status != VotingStatus::Loading
         {
             self.load.record_answer(self.now, latency);

@@ -1,8 +1,10 @@
 //! The identifiers and the schedule of heartbeats.
 
+use std::collections::VecDeque;
+
 use kiroa_protocol::{HeartbeatId, Timestamp};
 
-use crate::timeouts::{BATCH_DELAY, HEARTBEAT_INTERVAL};
+use crate::timeouts::{BATCH_DELAY, HEARTBEAT_INTERVAL, MAX_BACKOFF};
 
 /// Sequences are nanosecond timestamps, so an echoed one shows how old a status can be.
 pub(crate) fn to_sequence(time: Timestamp) -> u64 {
@@ -15,6 +17,8 @@ pub(crate) struct Heartbeats {
     next_round_at: Timestamp,
     /// When replicas must hear of changed live attempts or a new watermark.
     next_update_at: Option<Timestamp>,
+    /// The lower bounds on the sequences of the rounds of the last [`MAX_BACKOFF`], ascending.
+    round_sequences: VecDeque<u64>,
 }
 
 impl Heartbeats {
@@ -26,6 +30,7 @@ impl Heartbeats {
             },
             next_round_at: Timestamp::ZERO,
             next_update_at: None,
+            round_sequences: VecDeque::new(),
         }
     }
 
@@ -60,8 +65,19 @@ impl Heartbeats {
         let is_due = now >= self.next_round_at;
         if is_due {
             self.next_round_at = now + HEARTBEAT_INTERVAL;
+            let min_sequence = to_sequence(now.saturating_sub(MAX_BACKOFF));
+            while (self.round_sequences.pop_front_if(|it| *it < min_sequence)).is_some() {}
+            (self.round_sequences).push_back(self.get_next_sequence().max(to_sequence(now)));
         }
         is_due
+    }
+
+    /// Returns the sequence of the last round up to heartbeat `sequence`, or `sequence` if it is
+    /// older than all. Only a round asks for a status: one that echoes an update was sent when a
+    /// block advanced, so the age of that update is no latency.
+    pub(crate) fn find_round(&self, sequence: u64) -> u64 {
+        let count = self.round_sequences.partition_point(|&it| it <= sequence);
+        (count.checked_sub(1)).map_or(sequence, |index| self.round_sequences[index])
     }
 
     /// Makes a heartbeat that asks for no status due no later than `deadline`.
