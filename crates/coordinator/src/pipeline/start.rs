@@ -4,15 +4,15 @@ use kiroa_protocol::{
     Stage,
     api::{ApiError, RunSource},
 };
-use kiroa_types::{NodeId, SessionId};
+use kiroa_types::{NodeId, SessionId, limits::MAX_BLOCK_BYTES};
 
 use super::{PipelineContext, Session, Sessions, attempts::Attempts, placement::Placer};
 use crate::CoordinatorOptions;
 
 /// The number of final blocks that may execute at once after an idle period.
 const MIN_WINDOW_BLOCKS: usize = 4;
-/// Bound on the slices of the final blocks in flight. Each sends a few messages on a link, whose
-/// queue drops those of the lowest block first once it holds 4,096.
+/// Bound on the slices of the final blocks in flight, and separately of the unexecuted proposals. Each
+/// sends a few messages on a link, whose queue drops those of the lowest block first once it holds 4,096.
 const MAX_WINDOW_SLICES: usize = 1024;
 /// While every shard's link holds this many bytes, no further runs are queued: the programs of
 /// the lowest block would wait behind them.
@@ -49,24 +49,31 @@ pub(super) fn start_attempts(
     context: &mut PipelineContext<'_>,
 ) -> Vec<(SessionId, ApiError)> {
     let (mut block_count, mut byte_count, mut slice_count) = (0, 0, 0);
+    let mut proposal_slice_count = 0;
     // The versions whose children cannot start.
     let (mut unstarted, mut content_errors) = (Vec::new(), Vec::new());
     for session in sessions.iter() {
         let id = session.id();
         if session.is_final() {
-            (block_count, byte_count) = (block_count + 1, byte_count + session.byte_count());
+            (block_count, byte_count) = (block_count + 1, byte_count + count_max_bytes(session));
             slice_count += session.block().runs.len();
+        } else if !session.is_executed() && session.content_error().is_none() {
+            proposal_slice_count += session.block().runs.len();
         }
         if attempts.get(&id).is_some() {
             continue;
         }
-        // No commit ends the wait of a proposal, so only `MAX_PROPOSALS` limits those.
-        let is_admitted = !session.is_final()
-            || block_count == 1
-            || (block_count <= options.pipeline_depth.min(window.block_count)
-                && byte_count <= options.pipeline_bytes
-                && slice_count <= MAX_WINDOW_SLICES
-                && !awaits_links(session, context));
+        // No commit ends the wait of a proposal, so those leave their own window when they execute.
+        let is_admitted = match session.is_final() {
+            false => proposal_slice_count <= MAX_WINDOW_SLICES,
+            true => {
+                block_count == 1
+                    || (block_count <= options.pipeline_depth.min(window.block_count)
+                        && byte_count <= options.pipeline_bytes
+                        && slice_count <= MAX_WINDOW_SLICES
+                        && !awaits_links(session, context))
+            }
+        };
         if !is_admitted || session.content_error().is_some() || unstarted.contains(&id.base_version)
         {
             unstarted.push(session.version());
@@ -79,6 +86,15 @@ pub(super) fn start_attempts(
         }
     }
     content_errors
+}
+
+/// Returns the size of `session` for the window. References to preloaded batches state none, so
+/// such a block counts as the largest one until shards have confirmed its content.
+fn count_max_bytes(session: &Session) -> usize {
+    match session.block().source {
+        RunSource::Preloaded if session.unconfirmed_since().is_some() => MAX_BLOCK_BYTES,
+        _ => session.byte_count(),
+    }
 }
 
 /// Returns whether this node must send the runs of `session`, and no selected shard's link has room.

@@ -103,6 +103,18 @@ fn window_is_bounded_in_slices() {
 }
 
 #[test]
+fn unexecuted_proposals_are_bounded_in_slices() {
+    for (run_count, expected_count) in [(4, 16), (256, 4)] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        for name in 0..16 {
+            fixture.insert_manifest(create_genesis().version, name, run_count);
+        }
+        fixture.advance_pipeline(Timestamp::ZERO);
+        assert_eq!(fixture.pipeline.attempts.iter().count(), expected_count);
+    }
+}
+
+#[test]
 fn backups_for_lost_assignments_need_no_credit() {
     let mut fixture = Fixture::new(CoordinatorOptions {
         backup_burst_bytes: 0,
@@ -266,9 +278,7 @@ fn run_that_its_sender_has_not_supplied_does_not_move_the_block_to_another_build
     }
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "exceed pipeline_bytes")]
 fn final_preloaded_blocks_stay_within_the_pipeline_bytes() {
     let options = CoordinatorOptions::default();
     let max_bytes = options.pipeline_bytes;
@@ -288,7 +298,9 @@ fn final_preloaded_blocks_stay_within_the_pipeline_bytes() {
         };
         let block = SubmittedBlock::from_batches(context, &[batch]).unwrap();
         let id = (fixture.pipeline).insert_block(Timestamp::ZERO, base, block, true);
-        versions.push(id.unwrap().derive_version());
+        let version = id.unwrap().derive_version();
+        (fixture.pipeline.finalize_version(Timestamp::ZERO, version)).unwrap();
+        versions.push(version);
         fixture.pipeline.window.record_execution(40, false);
     }
     fixture.advance_pipeline(Timestamp::ZERO);
