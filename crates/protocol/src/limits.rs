@@ -155,6 +155,7 @@ mod tests {
                 attempt: 0,
                 slice: 0,
                 progress: SliceProgress::AwaitingSlices(vec![0; MAX_TASK_COUNT + excess]),
+                job_count: 0,
             };
             [
                 Message::ShardHeartbeat {

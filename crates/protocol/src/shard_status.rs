@@ -44,8 +44,6 @@ pub struct ShardStatus {
     pub unreachable: Vec<NodeId>,
     /// It refuses an assignment that names a shard from this identifier on.
     pub shard_id_count: Option<u16>,
-    /// The number of jobs that it has completed.
-    pub completed_job_count: u64,
     /// The age of its oldest bulk message in transit for which a slice may have to wait.
     pub transfer_age: Option<Duration>,
     /// The slices that it hosts.
@@ -61,6 +59,9 @@ pub struct SliceReport {
     pub slice: u16,
     /// What it does or lacks.
     pub progress: SliceProgress,
+    /// The number of completed jobs of the live attempts that can delay it. Other work, such as
+    /// arriving runs or later proposals, never ends, so it must not make a hung job seem to advance.
+    pub job_count: u64,
 }
 
 /// What a slice does, or the first thing that it lacks.

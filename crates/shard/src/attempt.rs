@@ -88,6 +88,8 @@ pub(crate) struct SliceState {
     reads: Vec<PartitionRead>,
     /// One for each partition, from then on.
     answered_reads: Arc<[AnsweredRead]>,
+    /// The completed jobs, without those of `verification`.
+    job_count: u64,
 }
 
 impl SliceState {
@@ -102,7 +104,7 @@ impl SliceState {
     /// Passes on the inputs that have become complete, and starts a job if there is work.
     fn advance_slice(&mut self, slice: u16, scope: &mut Scope<'_>) {
         if let Some(verdicts) = (self.verification.as_ref()).and_then(|it| it.collect_verdicts()) {
-            self.verification = None;
+            self.job_count += (self.verification.take()).map_or(0, |it| it.count_verified_chunks());
             self.inputs.push(ExecutorInput::Verdicts(verdicts));
             scope.send_body(scope.get_coordinator(), Body::Verified { slice });
             scope.record_stage(Stage::Verified);
@@ -196,6 +198,16 @@ impl Attempt {
         (self.slices.iter())
             .map(|(&slice, state)| (slice, state.describe_progress()))
             .chain(serial_progress.map(|progress| (SERIAL_SLICE, progress)))
+    }
+
+    /// Returns the number of completed jobs that its slices and its serial work have needed.
+    pub(crate) fn count_jobs(&self) -> u64 {
+        let count_slice_jobs = |state: &SliceState| {
+            state.job_count
+                + (state.verification.as_ref()).map_or(0, |it| it.count_verified_chunks())
+        };
+        self.slices.values().map(count_slice_jobs).sum::<u64>()
+            + u64::from(self.is_serial_finished())
     }
 
     /// Makes this shard the attempt's serial executor.
@@ -395,6 +407,7 @@ impl Attempt {
         let Some(state) = self.slices.get_mut(&slice) else {
             return;
         };
+        state.job_count += 1;
         let Ok(mut progress) = completion.result else {
             return self.fail_slice(slice, scope);
         };

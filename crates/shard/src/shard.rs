@@ -33,7 +33,6 @@ pub struct Shard {
     intake: Intake,
     serial_host: SerialHost,
     removed_nodes: BTreeSet<NodeId>,
-    completed_job_count: u64,
     is_probe_running: bool,
     path_probes: PathProbes,
 }
@@ -70,7 +69,6 @@ impl Shard {
             intake: Intake::new(index, runtime, options),
             serial_host: SerialHost::default(),
             removed_nodes: BTreeSet::new(),
-            completed_job_count: 0,
             is_probe_running: false,
             path_probes: PathProbes::default(),
         }
@@ -232,7 +230,6 @@ impl Shard {
         completion: Completion,
         outbox: &mut Outbox<Self>,
     ) {
-        self.completed_job_count += u64::from(!matches!(completion, Completion::Probe(..)));
         match completion {
             Completion::Probe(coordinator, probe) => {
                 self.is_probe_running = false;
@@ -330,11 +327,18 @@ impl Shard {
 
     fn send_status(&self, now: Timestamp, coordinator: NodeId, outbox: &mut Outbox<Self>) {
         let mut slices = Vec::new();
+        let job_counts =
+            Vec::from_iter((self.fence.iter_states()).map(|(live, it)| (live, it.count_jobs())));
         for (live, state) in self.fence.iter_states() {
+            // The window bounds the work of the final blocks while one of them is late.
+            let competing = (job_counts.iter())
+                .filter(|(other, _)| other.is_final || other.session.height <= live.session.height);
+            let job_count = competing.map(|(_, count)| count).sum();
             slices.extend(state.iter_progress().map(|(slice, progress)| SliceReport {
                 attempt: live.attempt.sequence,
                 slice,
                 progress,
+                job_count,
             }));
         }
         let status = ShardStatus {
@@ -343,7 +347,6 @@ impl Shard {
             unreachable: Vec::from_iter(&self.environment.unreachable - &self.removed_nodes),
             shard_id_count: Some(self.environment.topology.shard_count),
             build: self.build.clone(),
-            completed_job_count: self.completed_job_count,
             transfer_age: self.measure_transfers(now, outbox.backlogs()),
             slices,
         };

@@ -85,6 +85,10 @@ impl Verification {
         })
     }
 
+    pub(crate) fn count_verified_chunks(&self) -> u64 {
+        self.chunks.iter().filter_map(OnceLock::get).count() as u64
+    }
+
     /// Returns the verdicts if every chunk is verified.
     pub(crate) fn collect_verdicts(&self) -> Option<Vec<bool>> {
         // The last chunk is queued last, so an incomplete verification usually fails at once.

@@ -343,6 +343,7 @@ pub(crate) fn draw_control_message(committed: StateVersion, random: &mut Random)
                 attempt: random.draw_between(0, 3),
                 slice: u16::MAX,
                 progress: SliceProgress::AwaitingSlices(vec![256, u16::MAX]),
+                job_count: u64::MAX,
             }],
             ..ShardStatus::default()
         }),

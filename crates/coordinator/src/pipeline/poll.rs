@@ -33,8 +33,8 @@ pub(super) fn collect_evidence(
             status.map(|_| report.map_or(SliceProgress::Unknown, |it| it.progress.clone()));
         HostEvidence {
             shard,
-            job_count: (status.filter(|_| progress == Some(SliceProgress::Computing)))
-                .map_or(0, |status| status.completed_job_count),
+            job_count: (report.filter(|it| it.progress == SliceProgress::Computing))
+                .map_or(0, |report| report.job_count),
             progress,
         }
     };

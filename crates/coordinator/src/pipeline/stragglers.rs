@@ -10,7 +10,7 @@ pub(super) struct HostEvidence {
     pub(super) shard: u16,
     /// The host's answer, if it gave one.
     pub(super) progress: Option<SliceProgress>,
-    /// The number of jobs that the host has completed, if it is computing.
+    /// The `job_count` of the host's report, if it is computing.
     pub(super) job_count: u64,
 }
 

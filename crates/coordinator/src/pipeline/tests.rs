@@ -262,6 +262,7 @@ fn run_that_its_sender_has_not_supplied_does_not_move_the_block_to_another_build
                     attempt: attempt.live().attempt.sequence,
                     slice: 0,
                     progress: SliceProgress::AwaitingRun,
+                    job_count: 0,
                 }));
             let now = Duration::from_millis(10) * step;
             fixture.advance_with_statuses(now, |shard, status| {
