@@ -148,7 +148,11 @@ impl World<'_> {
             );
         }
         self.schedule_arrival(arrival, receiver, NodeInput::Frame { sender, bytes });
-        following.map_or(Ok(()), |message| self.inject_message(arrival, message))
+        // Only the original makes an altered duplicate invalid, and a moved name has two processes.
+        if let Some(message) = following {
+            self.inject_frame(arrival, (sender, receiver), message);
+        }
+        Ok(())
     }
 
     /// Returns the altered messages that arrive directly before and directly after `frame`.
@@ -216,15 +220,28 @@ impl World<'_> {
         time: Duration,
         unexpected: UnexpectedMessage,
     ) -> CheckResult {
+        if unexpected.from != unexpected.to {
+            let ends = (
+                self.find_node(unexpected.from)?,
+                self.find_node(unexpected.to)?,
+            );
+            self.inject_frame(time, ends, unexpected);
+        }
+        Ok(())
+    }
+
+    fn inject_frame(
+        &mut self,
+        time: Duration,
+        (sender, receiver): (usize, usize),
+        unexpected: UnexpectedMessage,
+    ) {
         let UnexpectedMessage {
             from,
             to,
             message,
             counter,
         } = unexpected;
-        if from == to {
-            return Ok(());
-        }
         if let Message::Session(envelope) = &message {
             self.checker.record_read_request(from, to, envelope);
         }
@@ -236,11 +253,10 @@ impl World<'_> {
             ..Frame::default()
         };
         let input = NodeInput::Frame {
-            sender: self.find_node(from)?,
+            sender,
             bytes: frame.encode(Vec::new()),
         };
-        self.schedule_arrival(time, self.find_node(to)?, input);
-        Ok(())
+        self.schedule_arrival(time, receiver, input);
     }
 
     fn draw_job_delay(&mut self) -> Duration {

@@ -74,3 +74,22 @@ fn p3_old_and_new_process_of_a_moved_coordinator_never_lead_the_same_epoch() {
     let scenario = build_scenario(build_topology(1, 2, 1, 3), millis(5000), faults);
     assert_scenario_passes(scenario, &["move.coordinator"]);
 }
+
+/// P5, and the case of seeds 51022361 and 52012526 at `f2412e7`: the coordinator still sends the
+/// originals to the old processes.
+#[test]
+fn altered_duplicates_during_a_move_of_shards_change_no_result() {
+    let stale_nodes = NodeSet::Coordinators;
+    let faults = (0..3).map(|id| {
+        let kind = FaultKind::Move {
+            stale_nodes: stale_nodes.clone(),
+        };
+        Fault::new(millis(300) * id.into(), millis(150), Shard(id), kind)
+    });
+    let mut scenario = build_scenario(build_topology(1, 3, 1, 1), millis(1000), faults.collect());
+    scenario.options.coordinator.min_slice_transactions = 1;
+    (scenario.latency, scenario.client.interval) = (millis(5), millis(5));
+    scenario.client.window = 16;
+    scenario.phases[1].noise.alteration = 0.5;
+    assert_scenario_passes(scenario, &["move.shard", "unexpected.altered_duplicate"]);
+}
