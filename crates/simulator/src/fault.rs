@@ -173,6 +173,8 @@ pub enum FaultKind {
     LimitRate(u64),
     /// The nodes get one of this many time slices, so their jobs and their answers are slow.
     Starve(u32),
+    /// Each job of this class takes that much longer, as a log write does with a slow fsync.
+    DelayJobs(JobClass, Duration),
     /// The client's uploads to the nodes are lost.
     CutClient,
     /// The client's runs no longer leave its process, which is replaced when the fault ends. The

@@ -4,7 +4,7 @@ mod queue;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::{Connection, Frame, Timestamp};
+use kiroa_protocol::{Connection, Frame, Message, Timestamp};
 
 use self::queue::Queue;
 use crate::{
@@ -157,6 +157,12 @@ impl Network {
         coverage: &mut Coverage,
     ) -> [Option<Timestamp>; 2] {
         self.rules.retain(|rule| now < rule.end);
+        if matches!(
+            packet.frame.message,
+            Some(Message::Session(_) | Message::Run(_))
+        ) {
+            coverage.add_count("run.block_message_bytes", packet.byte_count as u64);
+        }
         let Some(departure) = self.pass_queues(now, packet) else {
             coverage.count_event("frame.queue_overflow");
             return [None; 2];

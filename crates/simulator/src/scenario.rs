@@ -92,6 +92,9 @@ pub struct LatencyLimit {
     pub start: Duration,
     /// The bound.
     pub max_latency: Duration,
+    /// Whether a block counts only from its predecessor's acknowledgement, so that the bound is on
+    /// the time between commits while blocks are pending.
+    pub is_between_commits: bool,
 }
 
 /// A period of faults.

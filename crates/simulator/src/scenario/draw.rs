@@ -40,7 +40,10 @@ impl Scenario {
     /// Adds crashes of the client to some phases that have faults and no limit on latency.
     fn draw_client_crashes(&mut self, random: &mut Random) {
         for phase in &mut self.phases {
-            if !phase.faults.is_empty() && phase.latency_limit.is_none() && random.draw_bool(0.15) {
+            let is_eligible = (phase.latency_limit).is_none_or(|limit| limit.is_between_commits);
+            if !phase.faults.is_empty() && is_eligible && random.draw_bool(0.15) {
+                // Commits wait for the runs of a crashed client.
+                phase.latency_limit = None;
                 phase.faults.push(Fault::new(
                     random.draw_delay(phase.duration),
                     random.draw_log_uniform(millis(5), millis(2000)),
@@ -72,9 +75,10 @@ impl Scenario {
             options.pipeline_depth = random.choose_item(&[6, 16, 96]);
             self.client.burst_length = random.choose_item(&[4, 8, 20]);
             self.client.window = 40;
-            // A block of a burst also waits for its predecessors, so only progress is required.
+            // A block of a burst also waits for its predecessors, which the limit then excludes.
             for phase in &mut self.phases {
-                if phase.latency_limit.take().is_some() {
+                if let Some(limit) = &mut phase.latency_limit {
+                    limit.is_between_commits = true;
                     phase.required_block_count = 4;
                 }
             }

@@ -116,6 +116,7 @@ pub(super) fn draw_lasting_phase(random: &mut Random, topology: Topology) -> Pha
         latency_limit: Some(LatencyLimit {
             start: MAX_ONSET + RECOVERY_TIMEOUT - CADENCE,
             max_latency: CADENCE,
+            is_between_commits: false,
         }),
         faults,
         ..Phase::default()

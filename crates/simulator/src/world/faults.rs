@@ -133,6 +133,10 @@ impl World<'_> {
                 self.start_starvation(index, slowdown, end);
                 "fault.starvation"
             }
+            FaultKind::DelayJobs(class, delay) => {
+                self.nodes[index].processor.delay_jobs(class, delay, end);
+                "fault.delayed_jobs"
+            }
             FaultKind::CutClient => {
                 self.nodes[index].client_cut_until = end;
                 "fault.client_cut"
@@ -289,7 +293,7 @@ impl World<'_> {
             let node = &mut self.nodes[index];
             node.job_stalls.clear();
             node.stopped_until = self.now;
-            node.processor.end_starvation();
+            node.processor.end_faults();
             (node.blocked_until, node.client_cut_until) = (self.now, self.now);
             self.queue.push_event(self.now, Event::EndFault(index));
             self.end_disk_error(index);

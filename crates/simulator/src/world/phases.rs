@@ -111,7 +111,11 @@ impl World<'_> {
         let mut decision_times = BTreeMap::new();
         while self.now < end {
             let (height, tip) = (self.client.acknowledged_height(), self.client.get_tip());
-            for pending_height in height + 1..=tip.height {
+            let last_height = match limit.is_between_commits {
+                true => tip.height.min(height + 1),
+                false => tip.height,
+            };
+            for pending_height in height + 1..=last_height {
                 decision_times.entry(pending_height).or_insert(self.now);
             }
             let decided_at = decision_times

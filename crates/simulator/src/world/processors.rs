@@ -19,6 +19,8 @@ pub(super) struct Processor {
     running_job_count: usize,
     /// The slowdown and its end.
     starvation: Option<(u32, Timestamp)>,
+    /// The further time that the jobs of a class take, and its end.
+    job_delays: Vec<(JobClass, Duration, Timestamp)>,
 }
 
 impl Processor {
@@ -26,7 +28,12 @@ impl Processor {
         self.waiting_jobs.clear();
     }
 
-    pub(super) fn end_starvation(&mut self) {
+    pub(super) fn delay_jobs(&mut self, class: JobClass, delay: Duration, end: Timestamp) {
+        self.job_delays.push((class, delay, end));
+    }
+
+    pub(super) fn end_faults(&mut self) {
+        self.job_delays.clear();
         self.starvation = None;
     }
 }
@@ -83,9 +90,13 @@ impl World<'_> {
         (self.checker.coverage).add_count("run.verified_transactions", work.verified_count.into());
         let processor = &mut self.nodes[index].processor;
         let slowdown = processor.starvation.map_or(1, |(slowdown, _)| slowdown);
-        let duration = (hardware.verification_time * work.verified_count
-            + hardware.execution_time * work.executed_count)
-            * slowdown;
+        let delays = (processor.job_delays.iter())
+            .filter(|&&(selected, _, end)| selected == class && self.now < end)
+            .map(|&(_, delay, _)| delay);
+        let duration = delays.sum::<Duration>()
+            + (hardware.verification_time * work.verified_count
+                + hardware.execution_time * work.executed_count)
+                * slowdown;
         if matches!(class, JobClass::Bulk { .. }) && !duration.is_zero() {
             processor.running_job_count += 1;
             (self.queue).push_event(self.now + duration, Event::ReleaseCore(index));

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::Connection;
+use kiroa_protocol::{Connection, JobClass};
 use kiroa_simulator::{
-    Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Phase, Scenario, TrafficProfile, Workload,
+    Coverage, DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Phase, Scenario,
+    TrafficProfile, Workload,
 };
 
 use crate::support::{assert_scenario_passes, build_topology, millis};
@@ -48,4 +49,119 @@ fn blocks_commit_on_slow_links_with_few_repeated_reads() {
         let hedge_count = coverage.get_count("node.read_hedges");
         assert!(hedge_count < 2 * coverage.get_count("node.committed_blocks"));
     }
+}
+
+/// Requires progress while all of `nodes` have the fault, and at most `max_ratio` times the bytes
+/// of runs and session messages that a transaction takes without it.
+fn assert_slowness_adds_few_bytes(nodes: NodeSet, kind: FaultKind, max_ratio: u64) {
+    let mut scenario = build_replicated_scenario();
+    scenario.options.link.max_control_bytes = 1500;
+    scenario.options.coordinator.probe_bytes = 64;
+    let measure_bytes = |coverage: Coverage| {
+        coverage.get_count("run.block_message_bytes")
+            / coverage.get_count("node.committed_transactions")
+    };
+    scenario.phases.push(Phase {
+        required_block_count: 12,
+        ..Phase::default()
+    });
+    let healthy_bytes = measure_bytes(assert_scenario_passes(scenario.clone(), &[]));
+    scenario.phases[1].faults = vec![Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, nodes, kind)];
+    let slow_bytes = measure_bytes(assert_scenario_passes(
+        scenario,
+        &["check.progress_under_faults"],
+    ));
+    assert!(
+        slow_bytes <= max_ratio * healthy_bytes,
+        "a transaction takes {slow_bytes} bytes, and {healthy_bytes} without the fault"
+    );
+}
+
+fn build_replicated_scenario() -> Scenario {
+    let mut scenario = build_loaded_scenario(3, 48);
+    scenario.topology = build_topology(2, 3, 2, 3);
+    scenario.options.coordinator.min_slice_transactions = 1;
+    scenario
+}
+
+#[test]
+fn blocks_commit_with_few_repeated_bytes_if_every_log_write_is_slow() {
+    for delay in [400, 2000].map(millis) {
+        let kind = FaultKind::DelayJobs(JobClass::Log, delay);
+        assert_slowness_adds_few_bytes(NodeSet::Replicas, kind, 2);
+    }
+}
+
+#[test]
+fn standby_takes_over_and_commits_if_every_log_write_is_slow() {
+    let mut scenario = build_replicated_scenario();
+    let faults = [
+        (
+            NodeSet::Replicas,
+            FaultKind::DelayJobs(JobClass::Log, millis(400)),
+        ),
+        (
+            NodeSet::ActiveCoordinator,
+            FaultKind::Crash(DiskOutcome::Intact),
+        ),
+    ];
+    let faults =
+        faults.map(|(nodes, kind)| Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, nodes, kind));
+    scenario.phases.push(Phase {
+        required_block_count: 12,
+        faults: faults.into(),
+        ..Phase::default()
+    });
+    assert_scenario_passes(
+        scenario,
+        &["check.progress_under_faults", "fault.delayed_jobs"],
+    );
+}
+
+/// Each job of the serial executor outlasts several polls, as with a costly runtime.
+#[test]
+fn blocks_commit_if_every_job_of_every_shard_is_slow() {
+    let mut scenario = build_replicated_scenario();
+    let kind = FaultKind::DelayJobs(JobClass::Critical, millis(1000));
+    scenario.phases.push(Phase {
+        required_block_count: 12,
+        faults: vec![Fault::new(
+            Duration::ZERO,
+            Fault::WHOLE_PHASE,
+            NodeSet::Shards,
+            kind,
+        )],
+        ..Phase::default()
+    });
+    assert_scenario_passes(
+        scenario,
+        &["check.progress_under_faults", "node.serial_blocks"],
+    );
+}
+
+fn affect_bulk_connections(action: FrameAction) -> FaultKind {
+    FaultKind::affect_links(
+        NodeSet::All,
+        FrameFilter::Connection(Connection::Bulk),
+        action,
+    )
+}
+
+#[test]
+fn blocks_commit_with_few_repeated_bytes_if_every_transfer_is_slow() {
+    for (action, max_ratio) in [
+        (FrameAction::LimitRate(240_000), 2),
+        (FrameAction::Delay(millis(2000)), 3),
+        (FrameAction::Delay(millis(10_000)), 6),
+    ] {
+        assert_slowness_adds_few_bytes(NodeSet::All, affect_bulk_connections(action), max_ratio);
+    }
+}
+
+/// A known issue; see README.md. The frame of a run has about 3 KiB.
+#[test]
+#[should_panic(expected = "progress")]
+fn blocks_commit_if_one_frame_takes_a_second_on_every_link() {
+    let kind = affect_bulk_connections(FrameAction::LimitRate(24_000));
+    assert_slowness_adds_few_bytes(NodeSet::All, kind, 6);
 }

@@ -64,6 +64,7 @@ fn build_limited_phase(max_latency: Duration, faults: Vec<Fault>) -> Phase {
         latency_limit: Some(LatencyLimit {
             start: Duration::ZERO,
             max_latency,
+            is_between_commits: false,
         }),
         faults,
         ..Phase::default()
@@ -178,6 +179,7 @@ fn slow_coordinator_is_replaced_within_two_slots() {
         phase.latency_limit = Some(LatencyLimit {
             start: CADENCE,
             max_latency: CADENCE,
+            is_between_commits: false,
         });
         scenario.phases.push(phase);
         assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
@@ -270,4 +272,59 @@ fn no_block_is_late_while_shards_and_standbys_join_and_leave() {
         let faults = (0..).zip(changes.clone()).map(create_fault).collect();
         assert_no_block_is_late(faults, "membership.leave");
     }
+}
+
+/// The case of seed 51009145 at `f2412e7`. The client's resubmissions keep the hung shard parsing
+/// runs, which is no progress of its slices.
+#[test]
+fn leader_without_inbound_data_hands_over_beside_a_hung_shard_that_receives_runs() {
+    let mut scenario = Scenario::new(0, build_topology(2, 2, 1, 3));
+    scenario.options.coordinator.min_slice_transactions = 1;
+    scenario.client.forwarding_probability = 1.0;
+    scenario.client.timeout = millis(300);
+    let blocked_data = FaultKind::Link {
+        peers: NodeSet::All,
+        is_inbound: true,
+        is_outbound: false,
+        filter: FrameFilter::DataPath,
+        action: FrameAction::Drop,
+    };
+    scenario.phases.push(Phase {
+        required_block_count: 8,
+        faults: vec![
+            build_lasting_fault(NodeSet::ActiveCoordinator, blocked_data),
+            build_lasting_fault(SHARD, FaultKind::StallJobs(None)),
+        ],
+        ..Phase::default()
+    });
+    assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+}
+
+/// The case of seed 31003785 at `d1c0908`. A restarted replica has lost the outputs of shard 0, so
+/// only a retry helps. Their backups hang on shard 1, which still verifies other runs.
+#[test]
+fn lost_outputs_cause_a_retry_beside_a_hung_backup_that_verifies_other_runs() {
+    let mut scenario = Scenario::new(0, build_topology(1, 2, 1, 1));
+    scenario.options.coordinator.min_slice_transactions = 1;
+    scenario.options.coordinator.request_timeout = millis(500);
+    scenario.has_compact_form = false;
+    (scenario.client.interval, scenario.client.window) = (millis(10), 40);
+    scenario.client.speculation_probability = 0.8;
+    scenario.client.forwarding_probability = 1.0;
+    scenario.job_delay = millis(10);
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let faults = [
+        Fault::new(Duration::ZERO, millis(50), NodeSet::Replicas, crash),
+        build_lasting_fault(SHARD, FaultKind::StallJobs(Some(JobClass::Critical))),
+    ];
+    let trigger = Trigger::Stage(Stage::Executed);
+    scenario.phases.push(Phase {
+        required_block_count: 8,
+        faults: faults.map(|fault| Fault { trigger, ..fault }).into(),
+        ..Phase::default()
+    });
+    assert_scenario_passes(
+        scenario,
+        &["check.progress_under_faults", "fault.in_mid_block"],
+    );
 }

@@ -479,6 +479,7 @@ fn replica_that_copies_a_snapshot_keeps_its_state_while_another_disk_is_lost() {
     }
 }
 
+/// The case of seed 7050639 at `d1c0908`.
 /// A voter installs a snapshot during an election, while a second replica's disk hangs. No quorum
 /// remains that could admit that voter again.
 #[test]

@@ -36,6 +36,7 @@ fn build_faulty_scenario(topology: Topology, faults: Vec<Fault>) -> Scenario {
         latency_limit: Some(LatencyLimit {
             start: millis(1000),
             max_latency: MAX_LATENCY,
+            is_between_commits: false,
         }),
         faults,
         ..Phase::default()
@@ -61,14 +62,15 @@ fn shard_of_two_with_a_low_rate_loses_its_work() {
     let kind = FaultKind::LimitRate(500_000);
     let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, NodeId::Shard(0), kind);
     let mut scenario = build_faulty_scenario(build_topology(1, 2, 2, 1), vec![fault]);
-    // Blocks this rare give no evidence in time.
-    scenario.client.interval = millis(600);
-    assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+    // At the longer interval, blocks give no evidence in time.
+    for interval in [100, 600].map(millis) {
+        scenario.client.interval = interval;
+        assert_scenario_passes(scenario.clone(), &["check.cadence_under_faults"]);
+    }
 }
 
-/// A known issue; see README.md.
+/// A late block must not look like load on the coordinator's host, which would stop the path probes.
 #[test]
-#[should_panic(expected = "cadence")]
 fn shard_of_two_with_a_low_rate_delays_no_burst() {
     let kind = FaultKind::LimitRate(500_000);
     let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, NodeId::Shard(0), kind);
