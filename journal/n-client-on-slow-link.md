@@ -15,3 +15,13 @@
 - **Tests.** `upload_that_gets_its_share_of_a_slow_link_is_neither_repeated_nor_relayed`, `requested_run_waits_only_for_timely_uploads_that_its_block_needs`. At 7 Mbit/s, three runs committed 67 MiB of blocks in 93 to 102 s and sent 77 to 84 MiB; `--through-coordinator` took 82 s and 68 MiB.
 - **Cost.** If a shard fails during an upload that has advanced for over 200 ms, the client waits for that upload's age, and at least 1 s.
 - **Remains.** The first slow blocks are partly sent twice, 1.4 times the bytes over 10 blocks. The coordinator requests those runs for other shards; by reading, it suspects the shard whose run arrives last, and a retry moves that shard's runs. Not blaming such a shard was not tried: that rule also handles a shard that the sender cannot reach.
+
+## One slow shard was taken for a slow client
+
+- **Found by** a model-run test of the previous fix.
+- **Symptom.** With one of four shards at 1 Mbit/s, a block of one run that was uploaded ahead took 11 to 13 s.
+- **Cause.** The capacity of the client's link was the sum over all shards, so a sole upload always had its share.
+- **Fix.** An upload counts as advancing only in comparison with another: bytes to another shard, or the rate of an
+  acknowledged upload that started no earlier. Three runs then added at most 0.2 s; at 7 Mbit/s the factor stayed 1.4.
+- **Test.** `upload_to_a_slow_shard_is_late_unless_other_shards_are_as_slow`.
+- **Cost.** On a slow client link, a sole upload is copied until two shards receive bytes.

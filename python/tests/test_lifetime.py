@@ -12,6 +12,7 @@ import pytest
 from support import TIMEOUT_SECONDS, wait_until
 
 import kiroa
+from kiroa._source import BlockSources
 
 FORK_PROGRAM = """
 import multiprocessing, sys, time
@@ -89,6 +90,29 @@ def test_ended_submitter_leaves_later_blocks_in_its_queue(start_cluster, dense):
         blocks.put(block)
     results = cluster.open_client().submit_blocks(iter(blocks.get, None))
     dense.assert_results(list(results), range(2, 5))
+
+
+def test_reader_waits_for_no_item_of_a_queue_that_is_shut_down():
+    blocks = queue.Queue()
+    # `Queue.shutdown` of Python 3.13 sets this attribute, and `get` then raises an exception.
+    blocks.is_shutdown = True
+    source = BlockSources().get_source(iter(blocks.get, None))
+    reader = threading.Thread(target=source._wait_for_item, args=[lambda: False], daemon=True)
+    reader.start()
+    reader.join(TIMEOUT_SECONDS)
+    assert not reader.is_alive()
+
+
+def test_kept_block_waits_for_no_further_item_of_its_queue(dense):
+    sources, blocks = BlockSources(), queue.Queue()
+    source = sources.get_source(iter(blocks.get, None))
+    sources.keep_block(source, dense.blocks[0])
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(next, source.iter_blocks(lambda: False))
+        try:
+            assert result.result(TIMEOUT_SECONDS) == dense.blocks[0]
+        finally:
+            blocks.put(None)
 
 
 def test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one(start_cluster, dense):

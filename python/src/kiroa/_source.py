@@ -40,7 +40,10 @@ class BlockSource:
     def _wait_for_item(self, is_stopped: Callable[[], bool]) -> None:
         if (items := _find_queue(self._blocks)) is not None:
             with items.not_empty:
-                items.not_empty.wait_for(lambda: is_stopped() or items._qsize())
+                # From Python 3.13 on, `get` raises `ShutDown` for an empty queue that is shut down.
+                items.not_empty.wait_for(
+                    lambda: is_stopped() or items._qsize() or getattr(items, "is_shutdown", False)
+                )
                 # `put` wakes only one consumer, and this one may leave the item to the others.
                 items.not_empty.notify_all()
 
@@ -56,7 +59,8 @@ class BlockSource:
     def iter_blocks(self, is_stopped: Callable[[], bool]) -> Iterator[Block]:
         while True:
             with self._lock:
-                self._wait_for_item(is_stopped)
+                if not self.sources.has_kept_block(self):
+                    self._wait_for_item(is_stopped)
                 if is_stopped():
                     return
                 try:
@@ -86,6 +90,10 @@ class BlockSources:
         with self._condition:
             self._kept_blocks[source] = block
             self._condition.notify_all()
+
+    def has_kept_block(self, source: BlockSource) -> bool:
+        with self._condition:
+            return source in self._kept_blocks
 
     def take_kept_block(self, source: BlockSource) -> Block | None:
         with self._condition:

@@ -86,8 +86,9 @@ pub(super) struct Upload {
     load: f64,
     /// The age at which it became late, and the age at which the others had been acknowledged.
     lateness: Option<(Duration, Duration)>,
-    /// The most bytes that the client's link has delivered in one sample since the start.
-    peak_bytes: u64,
+    /// The most bytes that the client's link has delivered in one sample since the start. It is
+    /// `None` while only this shard has received any, which shows nothing about that link.
+    peak_bytes: Option<u64>,
     /// Until this time, its last progress excludes a repeat or a relay.
     advancing_until: Timestamp,
 }
@@ -153,6 +154,8 @@ pub(super) struct UploadTracker {
     last_acknowledged_at: Timestamp,
     /// The latest start of any acknowledged upload.
     acknowledged_start: Option<Timestamp>,
+    /// The size and the latency of the last acknowledged upload with that start.
+    acknowledged_transfer: (usize, Duration),
     repeat_credit: isize,
     sample: TransferSample,
 }
@@ -172,6 +175,7 @@ impl UploadTracker {
             hedging_until: Timestamp::ZERO,
             last_acknowledged_at: Timestamp::ZERO,
             acknowledged_start: None,
+            acknowledged_transfer: Default::default(),
             repeat_credit: MAX_REPEAT_CREDIT,
             sample: TransferSample::default(),
         }
@@ -270,7 +274,7 @@ impl UploadTracker {
                 started_at: now,
                 load,
                 lateness: None,
-                peak_bytes: 0,
+                peak_bytes: None,
                 advancing_until: Timestamp::ZERO,
             }
         };
@@ -306,9 +310,18 @@ impl UploadTracker {
         if sample.started_at < upload.started_at {
             return;
         }
-        upload.peak_bytes = upload.peak_bytes.max(sample.total_bytes);
+        let has_other_shard = sample.byte_counts.keys().any(|&it| it != upload.shard);
+        // An upload to a fast shard can end before the first whole sample.
+        let peer_bytes = self.get_peer_age(upload).map(|_| {
+            let (byte_count, latency) = self.acknowledged_transfer;
+            let sample_count = latency.div_duration_f64(sample.ended_at - sample.started_at);
+            (byte_count as f64 / sample_count.max(1.0)) as u64
+        });
+        let shared_bytes = has_other_shard.then_some(sample.total_bytes);
+        upload.peak_bytes = upload.peak_bytes.max(shared_bytes).max(peer_bytes);
         if let Some(byte_count) = sample.byte_counts.get(&upload.shard)
-            && byte_count * sample.busy_count * MIN_SHARE_RATIO >= upload.peak_bytes
+            && let Some(peak_bytes) = upload.peak_bytes
+            && byte_count * sample.busy_count * MIN_SHARE_RATIO >= peak_bytes
         {
             // On a congested link, TCP's backoff can pause one connection for seconds.
             let age = sample.ended_at - upload.started_at;
@@ -408,7 +421,10 @@ impl UploadTracker {
         self.latency.record_sample(age.div_f64(upload.load));
         self.last_acknowledged_at = now;
         let has_new_evidence = self.acknowledged_start < Some(upload.started_at);
-        self.acknowledged_start = self.acknowledged_start.max(Some(upload.started_at));
+        if self.acknowledged_start <= Some(upload.started_at) {
+            self.acknowledged_start = Some(upload.started_at);
+            self.acknowledged_transfer = (upload.byte_count, age);
+        }
         has_new_evidence || self.open_count <= self.tail_count
     }
 

@@ -205,3 +205,35 @@ fn upload_that_gets_its_share_of_a_slow_link_is_neither_repeated_nor_relayed() {
     assert_eq!(list_overdue_shards(count_bytes), [3]);
     assert_eq!(list_overdue_shards(|_| 100).len(), usize::from(SHARD_COUNT));
 }
+
+#[test]
+fn upload_to_a_slow_shard_is_late_unless_other_shards_are_as_slow() {
+    // The slow shards' count, the latency of one more upload, and whether the slow ones are late.
+    for (slow_count, peer_latency, is_late) in [
+        (1, None, true),
+        (1, Some(millis(5)), true),
+        (2, Some(millis(5)), true),
+        (2, None, false),
+        (1, Some(millis(5_000)), false),
+    ] {
+        let mut tracker = create_tracker(SHARD_COUNT);
+        let sizes = Vec::from_iter((0..slow_count).map(|shard| (shard, RUN_BYTES)));
+        let mut upload = tracker.start_uploads(millis(0), &sizes).remove(0);
+        if let Some(latency) = peer_latency {
+            let peer = tracker
+                .start_uploads(millis(0), &[(9, RUN_BYTES)])
+                .remove(0);
+            tracker.finish_upload(latency, peer, true);
+        }
+        let now = millis(10_000);
+        for time in [now - millis(200), now] {
+            tracker.record_sample(time, (0..slow_count).map(|it| (it, 4_000)).collect());
+        }
+        tracker.apply_sample(&mut upload);
+        assert_eq!(
+            upload.advancing_until < now,
+            is_late,
+            "{slow_count}, {peer_latency:?}"
+        );
+    }
+}
