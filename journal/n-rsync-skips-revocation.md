@@ -10,7 +10,6 @@ changes the size.
 
 **Fix.** The manual's command has `--checksum`, also for clients' bundles.
 
-**Tests.** None in the project, because the defect was in the manual. The script that showed it passes with the new
-command.
+**Tests.** `test_publication_copies_a_revocation_that_keeps_the_size_and_time_of_its_file` runs the manual's command.
 
 **Cost.** None.
