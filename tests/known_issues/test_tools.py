@@ -1,11 +1,10 @@
-"""The issues that `kiroa-checker` and `kiroa chaos` show. They need a release build of both."""
+"""The issues that `kiroa-checker` shows. They need its release build."""
 
 import os
-import signal
 import time
 from pathlib import Path
 
-from support import PROGRAM, Cluster, run_command, start_process, wait_until
+from support import PROGRAM, Cluster, run_command, start_process
 
 LOAD_SECONDS = 50
 # Read on import, before the worker is limited to its own cores.
@@ -42,23 +41,3 @@ def test_unpaced_whole_blocks_cause_no_election(tmp_path, resources):
         assert status.epoch == initial_epoch, f"an election by height {status.committed.height}"
         time.sleep(0.5)
     assert not checker.returncode, (tmp_path / "checker.log").read_text()
-
-
-def list_paused_children(process_id: int) -> list[int]:
-    paths = Path(f"/proc/{process_id}/task").glob("*/children")
-    children = [int(child) for path in paths for child in path.read_text().split()]
-    return [child for child in children if "(stopped)" in Path(f"/proc/{child}/status").read_text()]
-
-
-def test_sighup_to_a_paused_node_does_not_break_the_exit_rule(tmp_path, resources):
-    flags = "--shards 2 --partitions 1 --accounts 1000 --transactions 30 --interval 100ms"
-    flags += " --faults shard-pause --fault-duration 3s --settle-blocks 10"
-    log_path = tmp_path / "chaos.log"
-    command = [PROGRAM, "chaos", "--temp-dir", tmp_path, *flags.split()]
-    chaos = start_process(command, log_path, resources)
-    wait_until("a shard is paused", lambda: list_paused_children(chaos.pid))
-    (shard,) = list_paused_children(chaos.pid)
-    # A stopped process gets both signals when its process group is orphaned.
-    os.kill(shard, signal.SIGHUP)
-    os.kill(shard, signal.SIGCONT)
-    assert chaos.wait(LOAD_SECONDS) == 0, log_path.read_text()[-2000:]

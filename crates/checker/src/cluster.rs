@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal, setsid};
 use tokio::{
     process::{Child, Command},
     sync::{Mutex, watch},
@@ -79,6 +79,16 @@ pub(crate) fn create_command(program: &Path) -> Command {
     command.kill_on_drop(true).stdin(Stdio::null());
     // SAFETY: the closure makes one system call and does not allocate.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    command
+}
+
+/// As [`create_command`], in a new session. Linux schedules a session as a group, so the niceness of
+/// a node's threads does not yield the cores to other programs. A paused node also gets no SIGHUP
+/// when the shell that started the checker ends.
+fn create_node_command(program: &Path) -> Command {
+    let mut command = create_command(program);
+    // SAFETY: the closure makes one system call and does not allocate.
+    unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
     command
 }
 
@@ -187,7 +197,7 @@ impl Cluster {
 
     fn start_node(&self, name: &str) -> Result<Child> {
         let directory = self.directory.join(name);
-        let mut command = create_command(&self.program);
+        let mut command = create_node_command(&self.program);
         command
             .args(["node", "--name", name, "--dir"])
             .arg(&directory);
@@ -313,5 +323,18 @@ impl Cluster {
             }
             None => Ok(fs::create_dir(target)?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn node_has_its_own_session() {
+        let mut command = create_node_command(Path::new("sleep"));
+        let process = command.arg("600").spawn().unwrap();
+        let pid = Pid::from_raw(process.id().unwrap() as i32);
+        assert_eq!(rustix::process::getsid(pid).ok(), pid);
     }
 }

@@ -122,7 +122,7 @@ impl TestCluster {
         };
         let mut cluster = Self {
             client: Client::open(path, options)?,
-            supervisor: Supervisor::new(path, supervisor_options)?,
+            supervisor: Supervisor::new(path, supervisor_options)?.with_process_groups(),
             _directory: directory,
             _ports: ports,
         };

@@ -71,6 +71,7 @@ pub struct Supervisor {
     program: PathBuf,
     options: SupervisorOptions,
     children: BTreeMap<NodeId, Child>,
+    has_process_groups: bool,
     /// The kernel kills a child when the *thread* that spawned it ends, so one thread spawns all.
     spawner: mpsc::Sender<SpawnRequest>,
 }
@@ -96,8 +97,17 @@ impl Supervisor {
             program,
             options,
             children: BTreeMap::new(),
+            has_process_groups: false,
             spawner,
         })
+    }
+
+    /// Starts each node in its own process group, as [`Self::pause_node`] requires. In this
+    /// process's group, a paused node gets SIGHUP when the shell that started this process ends.
+    #[must_use]
+    pub fn with_process_groups(mut self) -> Self {
+        self.has_process_groups = true;
+        self
     }
 
     /// Starts each of `nodes`, without waiting until it serves.
@@ -128,6 +138,9 @@ impl Supervisor {
             .arg(node.to_string());
         command.args(&self.options.arguments).args(extra_arguments);
         command.stdin(Stdio::null()).stdout(Stdio::null());
+        if self.has_process_groups {
+            command.process_group(0);
+        }
         if let Some(path) = self.get_log_path(node) {
             match File::options().create(true).append(true).open(&path) {
                 Ok(file) => _ = command.stderr(file),

@@ -1,11 +1,18 @@
 //! `kiroa chaos` on small clusters. Every run checks its history against P1 to P5.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::fixture::{assert_refused, create_command, parse_lines, run_successfully};
+use crate::fixture::{
+    PROGRAM, Process, assert_refused, create_command, list_children, parse_lines, run_successfully,
+    wait_until,
+};
 
 fn create_chaos(directory: &Path, arguments: &str) -> Command {
     let mut command = create_command(&format!(
@@ -87,4 +94,30 @@ fn fault_that_the_cluster_cannot_tolerate_is_refused() {
     let directory = TempDir::new().unwrap();
     let mut chaos = create_chaos(directory.path(), "--replicas 1 --faults replica-wipe");
     assert_refused(&mut chaos, "replica-wipe needs at least --replicas 3");
+}
+
+/// Linux sends SIGHUP if a process group with a stopped member loses its parent in the session.
+#[test]
+fn paused_node_survives_the_end_of_the_shell_that_started_the_run() {
+    let directory = TempDir::new().unwrap();
+    let script = r#"set -m; ("$0" chaos $1 >log 2>&1; echo $? >status) & read"#;
+    let arguments = "--shards 2 --partitions 1 --replicas 1 --coordinators 1 --accounts 1000 \
+         --transactions 1 --interval 1s --settle-blocks 2 --faults shard-pause --fault-duration 5s \
+         --temp-dir clusters";
+    let mut command = Command::new("setsid");
+    command.args(["bash", "-c", script, PROGRAM, arguments]);
+    command.current_dir(directory.path()).stdin(Stdio::piped());
+    let shell = Process(command.spawn().unwrap());
+    wait_until("a shard is paused", || {
+        let jobs = list_children(shell.0.id()).into_iter();
+        let mut nodes = jobs.flat_map(list_children).flat_map(list_children);
+        nodes.any(|pid| {
+            let status = fs::read_to_string(format!("/proc/{pid}/status"));
+            status.is_ok_and(|status| status.contains("(stopped)"))
+        })
+    });
+    drop(shell);
+    let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap_or_default();
+    wait_until("the run ends", || !read_file("status").is_empty());
+    assert_eq!(read_file("status"), "0\n", "{}", read_file("log"));
 }

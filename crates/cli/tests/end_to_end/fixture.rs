@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fmt::Display,
     fs::{self, File},
     io::{BufRead, BufReader, Lines, Write},
     path::{Path, PathBuf},
@@ -47,6 +48,18 @@ pub(crate) fn run_successfully(command: &mut Command) -> Vec<u8> {
         String::from_utf8_lossy(&output.stderr)
     );
     output.stdout
+}
+
+/// Lists the process ids of the direct children of the process `pid`.
+pub(crate) fn list_children(pid: impl Display) -> Vec<String> {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    let lists =
+        tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok());
+    lists
+        .collect::<String>()
+        .split_whitespace()
+        .map(str::to_owned)
+        .collect()
 }
 
 /// Returns the diagnostics of the running `node`, which may miss the 2 s timeout of a single call.
@@ -205,7 +218,9 @@ impl Fixture {
         Self {
             vector,
             cluster: Cluster::open(&path).unwrap(),
-            supervisor: Supervisor::new(&path, options).unwrap(),
+            supervisor: Supervisor::new(&path, options)
+                .unwrap()
+                .with_process_groups(),
             directory,
             _ports: ports,
         }
