@@ -8,12 +8,12 @@ use std::{
 
 use kiroa_workload::{WorkloadConfig, WorkloadKind};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::{Value, json};
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Fixture, Process, Vector, assert_refused, create_command, parse_lines, run_successfully,
-    wait_until,
+    Fixture, Process, Vector, assert_refused, create_command, list_children, parse_lines,
+    run_successfully, wait_until,
 };
 
 fn create_bench(directory: &Path, arguments: &str) -> Command {
@@ -27,25 +27,13 @@ fn create_bench(directory: &Path, arguments: &str) -> Command {
     command
 }
 
-/// Lists the direct children of `process`.
-fn list_children(process: &Process) -> Vec<String> {
-    let tasks = fs::read_dir(format!("/proc/{}/task", process.0.id())).unwrap();
-    let lists =
-        tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok());
-    lists
-        .collect::<String>()
-        .split_whitespace()
-        .map(str::to_owned)
-        .collect()
-}
-
 /// Sends SIGINT to `command` alone once it has `node_count` children, and asserts that none remains.
 fn assert_interrupt_ends_nodes(command: &mut Command, node_count: usize) {
     let mut process = Process(command.stderr(Stdio::null()).spawn().unwrap());
     wait_until("every node runs", || {
-        list_children(&process).len() == node_count
+        list_children(process.0.id()).len() == node_count
     });
-    let children = list_children(&process);
+    let children = list_children(process.0.id());
     kill_process(Pid::from_child(&process.0), Signal::INT).unwrap();
     wait_until("the command ends", || {
         process.0.try_wait().unwrap().is_some()
@@ -58,47 +46,29 @@ fn assert_interrupt_ends_nodes(command: &mut Command, node_count: usize) {
     }
 }
 
-/// Checks the report of a run of 5 blocks, and returns the number of shards that got work.
-fn count_working_shards(report: &Value) -> usize {
-    assert_eq!(
-        (&report["block_count"], &report["verified_block_count"]),
-        (&json!(5), &json!(5))
-    );
-    assert_eq!(report["counters"]["committed_transactions"], 1000);
-    let shards = report["shards"].as_array().unwrap().iter();
-    let key_counts = Vec::from_iter(shards.map(|shard| shard["prefetched_keys"].as_u64().unwrap()));
-    assert!(
-        key_counts.len() == 2 && key_counts.iter().sum::<u64>() >= 1000,
-        "{key_counts:?}"
-    );
-    key_counts.iter().filter(|&&count| count > 0).count()
-}
-
+/// The simulator's `healthy_cluster` tests check how the work is divided.
 #[test]
-fn bench_verifies_every_root_and_uses_every_shard_with_and_without_its_cache() {
+fn bench_verifies_every_root_and_reports_every_shard_with_and_without_its_cache() {
     let directory = TempDir::new().unwrap();
     let arguments = "--workload skewed --blocks 5 --cache cache --report report.html";
-    let (mut state_root, mut unexplained_count) = (None, 0);
-    for is_cached in [false, true] {
-        // A shard that is suspected during a whole run gets no work, so that run is repeated.
-        wait_until("both shards get work in one run", || {
-            if !is_cached {
-                fs::remove_dir_all(directory.path().join("cache")).ok();
-            }
-            let output = run_successfully(&mut create_bench(directory.path(), arguments));
-            let report = parse_lines(&output).remove(0);
-            assert_eq!(
-                *state_root.get_or_insert(report["state_root"].clone()),
-                report["state_root"]
-            );
-            let is_shared = count_working_shards(&report) == 2;
-            // The report omits a suspicion from the cluster's start, and a slow path probe.
-            let suspicion_count = report["counters"]["shard_suspicions"].as_u64().unwrap();
-            unexplained_count += u32::from(!is_shared && suspicion_count == 0);
-            assert!(unexplained_count <= 2, "an unsuspected shard got no work");
-            is_shared
-        });
-    }
+    let state_roots = [(); 2].map(|()| {
+        let output = run_successfully(&mut create_bench(directory.path(), arguments));
+        let report = parse_lines(&output).remove(0);
+        assert_eq!(
+            (&report["block_count"], &report["verified_block_count"]),
+            (&json!(5), &json!(5))
+        );
+        assert_eq!(report["counters"]["committed_transactions"], 1000);
+        let shards = report["shards"].as_array().unwrap().iter();
+        let key_counts =
+            Vec::from_iter(shards.map(|shard| shard["prefetched_keys"].as_u64().unwrap()));
+        assert!(
+            key_counts.len() == 2 && key_counts.iter().sum::<u64>() >= 1000,
+            "{key_counts:?}"
+        );
+        report["state_root"].clone()
+    });
+    assert_eq!(state_roots[0], state_roots[1]);
     let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
     assert!(page.contains("5 of 5 roots") && !page.contains("injected faults"));
 }

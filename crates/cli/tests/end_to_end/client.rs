@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    fixture::{Fixture, TIMEOUT, create_command, run_successfully, wait_until},
+    fixture::{Fixture, TIMEOUT, create_command, run_successfully},
     uploads::{create_listener, open_cut_off_client},
 };
 
@@ -31,50 +31,26 @@ async fn commit_block(client: &Client, submission: Submission) -> Commit {
     commits.recv().await.unwrap().unwrap()
 }
 
-/// Preloads and commits a block on a new cluster. Returns whether it was submitted by reference.
-#[tokio::main(flavor = "current_thread")]
-async fn commit_preloaded_block(are_batches_lost: bool) -> bool {
-    let mut fixture = Fixture::start("dense", CLUSTER);
-    // The restart clears the suspicions of shards that started after the coordinator.
-    let coordinator = NodeId::Coordinator(0);
-    fixture.supervisor.restart_node(coordinator).unwrap();
-    fixture.wait_until_healthy();
+/// The only shard stays in use on a slow host. The simulator's `preloading` tests have several.
+#[tokio::test]
+async fn preloaded_block_commits_by_reference_and_whole_after_its_shards_lose_the_batches() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
     let options = ClientOptions {
         preload_timeout: TIMEOUT,
         ..ClientOptions::default()
     };
     let client = Client::open(&fixture.cluster.directory, options).unwrap();
-    let block = fixture.vector.blocks[0].clone();
-    let submission = client.preload_block(block, &[0, 1]).await;
-    for shard in (0..2).filter(|_| are_batches_lost) {
-        fixture
-            .supervisor
-            .restart_node(NodeId::Shard(shard))
-            .unwrap();
+    for (index, are_batches_lost) in [false, true].into_iter().enumerate() {
+        let block = fixture.vector.blocks[index].clone();
+        let submission = client.preload_block(block, &[0]).await;
+        assert!(submission.references.is_some());
+        if are_batches_lost {
+            fixture.supervisor.restart_node(NodeId::Shard(0)).unwrap();
+        }
+        let commit = commit_block(&client, submission).await;
+        assert_eq!(commit.is_preloaded, !are_batches_lost);
+        fixture.assert_height(index + 1);
     }
-    assert!(submission.references.is_some());
-    let commit = commit_block(&client, submission).await;
-    fixture.assert_height(1);
-    if !commit.is_preloaded && !are_batches_lost {
-        let path = fixture.supervisor.get_log_path(coordinator).unwrap();
-        wait_until("the log shows why the block was sent whole", || {
-            let log = std::fs::read_to_string(&path).unwrap();
-            let log = &log[log.rfind("listening").unwrap()..];
-            ["suspecting a shard", "is_slow=true", "retrying the block"]
-                .iter()
-                .any(|cause| log.contains(cause))
-        });
-    }
-    commit.is_preloaded
-}
-
-#[test]
-fn preloaded_block_commits_by_reference_and_whole_after_its_shards_lose_the_batches() {
-    // The client also sends the whole block if a shard that has a batch is late or suspected.
-    wait_until("a block commits by reference", || {
-        commit_preloaded_block(false)
-    });
-    assert!(!commit_preloaded_block(true));
 }
 
 #[tokio::test]

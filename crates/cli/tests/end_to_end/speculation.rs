@@ -255,6 +255,14 @@ async fn finalizing_after_a_restart_executes_the_block_again() {
         for &node in nodes {
             fixture.supervisor.restart_node(node).unwrap();
         }
+        fixture.wait_until_healthy();
+        for replica in client.wait_until_ready().await.unwrap().replicas {
+            let committed_height = state.header().version.height;
+            assert_eq!(replica.durable_height, committed_height, "{replica:?}");
+        }
+        for proposal in &chain {
+            assert!(!is_on_disk(&fixture, proposal.expected.header.block_hash));
+        }
         for proposal in chain {
             let version = proposal.expected.header.version;
             expected_count += proposal.block.transaction_count() as u64;

@@ -96,6 +96,31 @@ impl QueryLimits {
     pub(super) fn admit_long_poll(&self) -> Result<OwnedSemaphorePermit, Status> {
         take_permits(&self.long_polls, 1, MAX_LONG_POLLS, "queries")
     }
+
+    /// Waits until `key_count` more keys may run, and passes their permit to `run_request`.
+    async fn run_in_turn<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        key_count: usize,
+        run_request: impl FnOnce(OwnedSemaphorePermit) -> F,
+    ) -> Result<T, Status> {
+        let (running_keys, count) = (&self.running_keys, weigh_query(key_count) as u32);
+        // Without a wait, the machine's own deadline applies, whose error names the cause.
+        if let Ok(permit) = running_keys.clone().try_acquire_many_owned(count) {
+            return run_request(permit).await;
+        }
+        let deadline = Instant::now() + self.timeout;
+        // The head of a long queue must have time left to run, or every turn would be wasted.
+        let turn_deadline = deadline - self.timeout / 4;
+        let permit = (timeout_at(
+            turn_deadline,
+            running_keys.clone().acquire_many_owned(count),
+        )
+        .await)
+            .map_err(|_| report_busy(MAX_RUNNING_KEYS, "query keys"))?
+            .map_err(report_stop)?;
+        (timeout_at(deadline, run_request(permit)).await)
+            .map_err(|_| encode_status(ApiError::Timeout))?
+    }
 }
 
 impl<M: Machine> Service<M> {
@@ -122,27 +147,11 @@ impl<M: Machine> Service<M> {
         request: M::Request,
         key_count: usize,
     ) -> Result<M::Response, Status> {
-        let run_request = async |permit| {
+        let run_request = |permit| async move {
             let response = self.call_driver(|driver| driver.send_request(request, Some(permit)));
             response.await?.await.map_err(report_stop)
         };
-        let (running_keys, count) = (&self.limits.running_keys, weigh_query(key_count) as u32);
-        // Without a wait, the machine's own deadline applies, whose error names the cause.
-        if let Ok(permit) = running_keys.clone().try_acquire_many_owned(count) {
-            return run_request(permit).await;
-        }
-        let deadline = Instant::now() + self.limits.timeout;
-        // The head of a long queue must have time left to run, or every turn would be wasted.
-        let turn_deadline = deadline - self.limits.timeout / 4;
-        let permit = (timeout_at(
-            turn_deadline,
-            running_keys.clone().acquire_many_owned(count),
-        )
-        .await)
-            .map_err(|_| report_busy(MAX_RUNNING_KEYS, "query keys"))?
-            .map_err(report_stop)?;
-        (timeout_at(deadline, run_request(permit)).await)
-            .map_err(|_| encode_status(ApiError::Timeout))?
+        self.limits.run_in_turn(key_count, run_request).await
     }
 
     /// Runs `inspect`, which returns at once, after the role's earlier inspections. It is never
@@ -171,5 +180,73 @@ impl<M: Machine> Service<M> {
             .await?;
         self.driver.resources.process.collect_metrics(&mut metrics);
         Ok(metrics)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{future::join_all, poll};
+    use kiroa_api::decode_status;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(4);
+
+    /// Runs a query of the maximum size after `delay`, on a machine that refuses it at its timeout.
+    /// Returns the error, and the time since the query's start.
+    async fn run_failing_query(limits: &QueryLimits, delay: Duration) -> (ApiError, Duration) {
+        sleep(delay).await;
+        let start = Instant::now();
+        let _admission = limits.admit_query(MAX_QUERY_KEYS).unwrap();
+        let run_request = |permit| async move {
+            sleep(TIMEOUT).await;
+            drop(permit);
+            Err::<(), _>(encode_status(ApiError::NotActive))
+        };
+        let result = limits.run_in_turn(MAX_QUERY_KEYS, run_request).await;
+        (
+            decode_status(&result.unwrap_err()).unwrap(),
+            start.elapsed(),
+        )
+    }
+
+    /// Returns the outcome of a query that starts `delay` after two that hold every turn.
+    async fn run_queued_query(delay: Duration) -> (ApiError, Duration) {
+        let limits = QueryLimits::new(TIMEOUT);
+        let delays = [Duration::ZERO, Duration::ZERO, delay];
+        let mut outcomes = join_all(delays.map(|it| run_failing_query(&limits, it))).await;
+        assert_eq!(outcomes[0], (ApiError::NotActive, TIMEOUT));
+        outcomes.remove(2)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_for_a_turn_counts_against_the_timeout_of_a_query() {
+        let outcome = run_queued_query(TIMEOUT / 2).await;
+        assert_eq!(outcome, (ApiError::Timeout, TIMEOUT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn query_whose_turn_would_come_too_late_to_run_gets_busy() {
+        let (error, duration) = run_queued_query(TIMEOUT / 10).await;
+        assert!(matches!(error, ApiError::Busy { .. }), "{error}");
+        assert_eq!(duration, TIMEOUT * 3 / 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_queries_return_all_permits() {
+        let limits = QueryLimits::new(TIMEOUT);
+        let count_permits =
+            || [&limits.pending_keys, &limits.running_keys].map(|it| it.available_permits());
+        let mut queries = Vec::new();
+        for _ in 0..MAX_PENDING_KEYS / MAX_QUERY_KEYS {
+            let mut query = Box::pin(run_failing_query(&limits, Duration::ZERO));
+            tokio::task::yield_now().await;
+            assert!(poll!(&mut query).is_pending());
+            queries.push(query);
+        }
+        assert_eq!(count_permits(), [0, 0]);
+        drop(queries);
+        assert_eq!(count_permits(), [MAX_PENDING_KEYS, MAX_RUNNING_KEYS]);
     }
 }

@@ -1,13 +1,14 @@
 //! A cluster whose nodes run in this process, with a runtime other than the ledger.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use futures::stream;
+use hyper_util::rt::TokioIo;
 use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_config::{
-    ClientRole, Cluster, ClusterSpec, Hosts, Identity, PortReservation, Tuning, build_topology,
-    get_server_name,
+    ClientRole, Cluster, ClusterSpec, HTTP2_ALPN, Hosts, Identity, PortReservation, Tuning,
+    build_topology, get_server_name,
 };
 use kiroa_node::{Node, NodeOptions, create_cluster};
 use kiroa_protocol::api::BlockContent;
@@ -21,7 +22,10 @@ use tokio::{
     net::TcpStream,
 };
 use tokio_rustls::TlsConnector;
-use tonic::Status;
+use tonic::{
+    Status,
+    transport::{Channel, Endpoint},
+};
 
 use crate::retry::retry_call;
 
@@ -180,6 +184,18 @@ impl TestCluster {
             .unwrap()
     }
 
+    /// Opens a connection to the coordinator that has no timeout and never reconnects. A slow host
+    /// cannot break it, so its calls need no retry that would hide a lockout.
+    pub(crate) async fn open_connection(&self, role: ClientRole) -> CoordinatorClient<Channel> {
+        let identity = Identity::Client(role);
+        let stream = self.connect_tls(COORDINATOR, &self.cluster, identity, HTTP2_ALPN);
+        let mut stream = Some(TokioIo::new(stream.await));
+        let connect = move |_| ready(stream.take().ok_or("the connection was closed"));
+        let endpoint = Endpoint::from_static("http://node.kiroa");
+        let channel = endpoint.connect_with_connector(tower::service_fn(connect));
+        CoordinatorClient::new(channel.await.unwrap())
+    }
+
     /// Returns the HTTP/1.1 response to `GET /metrics`, or an empty string if the node refuses.
     pub(crate) async fn scrape_metrics(
         &self,
@@ -218,7 +234,7 @@ pub(crate) fn wrap_bytes(bytes: Vec<u8>) -> proto::Block {
     }
 }
 
-pub(crate) fn connect_coordinator(client: &Client) -> CoordinatorClient<tonic::transport::Channel> {
+pub(crate) fn connect_coordinator(client: &Client) -> CoordinatorClient<Channel> {
     CoordinatorClient::new(client.get_channel(COORDINATOR).unwrap())
 }
 

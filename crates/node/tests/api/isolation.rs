@@ -1,36 +1,29 @@
 //! Load from query clients, and from clients without credentials.
 
-use std::time::Duration;
-
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiroa_api::proto;
-use kiroa_client::{Client, ClientError, ClientOptions};
+use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_config::{ClientRole, HTTP2_ALPN, Identity, Tuning, get_server_name};
 use kiroa_node::NodeOptions;
-use kiroa_protocol::api::ApiError;
 use kiroa_types::limits::MAX_QUERY_KEYS;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::TlsConnector;
-use tonic::Code;
+use tonic::{Code, transport::Channel};
 
 use crate::{
-    cluster::{
-        COORDINATOR, STATE, TestCluster, connect_coordinator, encode_block, get_diagnostics,
-        submit_blocks,
-    },
-    retry::{CallError, retry_call, wait_until},
+    cluster::{COORDINATOR, STATE, TestCluster, encode_block, get_diagnostics, submit_blocks},
+    retry::{TIMEOUT, wait_until},
 };
 
 const QUERY: Identity = Identity::Client(ClientRole::Query);
 
 impl TestCluster {
-    fn open_client(&self, role: ClientRole) -> Client {
-        let options = ClientOptions {
-            role: Some(role),
-            ..ClientOptions::default()
-        };
-        Client::open(&self.cluster.directory, options).unwrap()
+    /// Returns a new connection, after its first call has succeeded.
+    async fn check_new_connection(&self, role: ClientRole) -> CoordinatorClient<Channel> {
+        let mut coordinator = self.open_connection(role).await;
+        let call = coordinator.get_status(proto::GetStatusRequest {});
+        timeout(TIMEOUT, call).await.unwrap().unwrap();
+        coordinator
     }
 
     async fn connect_socket(&self) -> TcpStream {
@@ -41,13 +34,12 @@ impl TestCluster {
         TcpStream::connect(address).await.unwrap()
     }
 
-    async fn check_new_connections(&self) -> Result<(), ClientError> {
+    async fn check_new_connections(&self) {
         for role in [ClientRole::Admin, ClientRole::Query] {
-            self.open_client(role).get_status().await?;
+            self.check_new_connection(role).await;
         }
         let text = self.scrape_metrics(COORDINATOR, &self.cluster, QUERY).await;
         assert!(text.contains("kiroa_disk_free_bytes"), "{text}");
-        Ok(())
     }
 
     async fn count_pending_requests(&self) -> u64 {
@@ -60,15 +52,11 @@ impl TestCluster {
 #[tokio::test]
 async fn idle_connections_without_credentials_keep_out_nobody_p5() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
-    // Each attempt opens new sockets, so it cannot succeed because their handshakes have timed out.
-    let attempt = async || {
-        let mut sockets = Vec::new();
-        for _ in 0..2100 {
-            sockets.push(cluster.connect_socket().await);
-        }
-        cluster.check_new_connections().await
-    };
-    retry_call(attempt).await.unwrap();
+    let mut sockets = Vec::new();
+    for _ in 0..2100 {
+        sockets.push(cluster.connect_socket().await);
+    }
+    cluster.check_new_connections().await;
 }
 
 #[tokio::test]
@@ -81,27 +69,20 @@ async fn idle_and_busy_query_connections_keep_out_neither_metrics_nor_the_admin_
         let socket = cluster.connect_socket().await;
         let handshake = connector.connect(get_server_name(COORDINATOR), socket);
         unused.push(handshake.await.unwrap());
-        let client = cluster.open_client(ClientRole::Query);
-        retry_call(async || client.get_status().await)
-            .await
-            .unwrap();
-        idle.push(client);
+        idle.push(cluster.check_new_connection(ClientRole::Query).await);
     }
-    retry_call(async || cluster.check_new_connections().await)
-        .await
-        .unwrap();
+    cluster.check_new_connections().await;
 
     let refusal = loop {
-        let mut coordinator = connect_coordinator(&cluster.open_client(ClientRole::Query));
+        let mut coordinator = cluster.open_connection(ClientRole::Query).await;
         let request = proto::StreamResultsRequest { start_height: 1000 };
-        match retry_call(async || coordinator.stream_results(request).await).await {
+        match coordinator.stream_results(request).await {
             Ok(results) => busy.push((coordinator, results)),
             Err(refusal) => break refusal,
         }
     };
     assert_eq!((busy.len(), refusal.code()), (512, Code::ResourceExhausted));
-    let admin = cluster.open_client(ClientRole::Admin);
-    retry_call(async || admin.get_status().await).await.unwrap();
+    cluster.check_new_connection(ClientRole::Admin).await;
     wait_until("the coordinator is ready", async || {
         let text = (cluster.scrape_metrics(COORDINATOR, &cluster.cluster, QUERY)).await;
         assert!(text.contains("kiroa_coordinator_ready"), "{text}");
@@ -123,99 +104,41 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
         .apply_assignment("coordinator.request_timeout=10m")
         .unwrap();
     let cluster = TestCluster::start_with(options, 1, tuning).await;
-    let send_query = |client: &Client| {
-        let mut coordinator = connect_coordinator(client);
+    let coordinator = cluster.open_connection(ClientRole::Query).await;
+    let send_query = async || {
         let request = proto::GetRecordsRequest {
             keys: vec![vec![0; 32].into(); MAX_QUERY_KEYS],
             height: Some(0),
         };
-        async move { coordinator.get_records(request).await }
+        coordinator.clone().get_records(request).await
     };
-    // No query finishes while a partition's answers are discarded.
     let nodes: Vec<_> = cluster.cluster.config.nodes.keys().copied().collect();
-    let block_peers = |peers| cluster.block_peers(STATE, &[], peers);
-    let are_all_answered = async || {
-        block_peers(&nodes).await.unwrap();
-        let mut queries: FuturesUnordered<_> =
-            (0..100).map(|_| send_query(&cluster.query)).collect();
+    let block_peers = async |peers| cluster.block_peers(STATE, &[], peers).await.unwrap();
+    // Returns the 64 admitted ones of `query_count` queries. No query finishes while a partition's
+    // answers are discarded.
+    let fill_queue = async |query_count| {
+        block_peers(&nodes).await;
+        let mut queries = FuturesUnordered::from_iter((0..query_count).map(|_| send_query()));
         while queries.len() > 64 {
-            let refusal = queries.next().await.unwrap().unwrap_err();
-            if refusal.is_transient() {
-                return false;
-            }
+            let result = timeout(TIMEOUT, queries.next()).await.unwrap();
+            let refusal = result.unwrap().unwrap_err();
             assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
         }
         assert!(cluster.count_pending_requests().await <= 2);
-
-        // The abandoned queries give up their permits although the machine has answered none.
-        drop(queries);
-        let mut queries = FuturesUnordered::new();
-        // A refusal ends a query at once. It is possible until the cancellations have arrived.
-        wait_until("no query is refused", async || {
-            queries = (0..32).map(|_| send_query(&cluster.query)).collect();
-            timeout(Duration::from_secs(1), queries.next())
-                .await
-                .is_err()
-        })
-        .await;
-        assert!(cluster.count_pending_requests().await <= 2);
-        block_peers(&[]).await.unwrap();
-        let results: Vec<_> = queries.collect().await;
-        // On a slow host, a refusal can take longer than that second. The scenario is then repeated.
-        for refusal in results.iter().filter_map(|result| result.as_ref().err()) {
-            assert!(
-                refusal.code() == Code::ResourceExhausted || refusal.is_transient(),
-                "{refusal}"
-            );
-        }
-        results.iter().all(Result::is_ok)
+        queries
     };
-    wait_until("every waiting query is answered", are_all_answered).await;
+    drop(fill_queue(100).await);
+    assert!(cluster.count_pending_requests().await <= 2);
+    block_peers(&[]).await;
+    // Turns are granted in order, so no abandoned query remains once a later one has its answer.
+    wait_until("a query is answered", async || send_query().await.is_ok()).await;
+
+    // Each leaked permit would cause a further refusal.
+    let queries = fill_queue(65).await;
+    block_peers(&[]).await;
+    for result in queries.collect::<Vec<_>>().await {
+        result.unwrap();
+    }
     let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(1, &[])]).await;
     assert_eq!(heights, [1], "{error:?}");
-}
-
-/// A second timeout, which began with the query's turn, would end in `partition_unavailable`.
-/// Sends a query `delay` after two that hold every turn for 2 s, and requires `expected` in its error.
-async fn assert_queued_query_fails(delay: Duration, expected: &str) {
-    let options = NodeOptions {
-        is_fault_control_enabled: true,
-        ..NodeOptions::default()
-    };
-    let mut tuning = Tuning::default();
-    (tuning.apply_assignment("coordinator.request_timeout=2s")).unwrap();
-    let cluster = TestCluster::start_with(options, 1, tuning).await;
-    let nodes: Vec<_> = cluster.cluster.config.nodes.keys().copied().collect();
-    cluster.block_peers(STATE, &[], &nodes).await.unwrap();
-    let send_query = async |delay| {
-        tokio::time::sleep(delay).await;
-        let request = proto::GetRecordsRequest {
-            keys: vec![vec![0; 32].into(); MAX_QUERY_KEYS],
-            height: None,
-        };
-        let mut coordinator = connect_coordinator(&cluster.query);
-        coordinator
-            .get_records(request)
-            .await
-            .unwrap_err()
-            .message()
-            .to_owned()
-    };
-    // On a slow host, the third query can find no queue. The scenario is then repeated.
-    wait_until("the queued query gets the expected error", async || {
-        let queries = [Duration::ZERO, Duration::ZERO, delay].map(&send_query);
-        let messages = futures::future::join_all(queries).await;
-        messages[0].contains("no quorum") && messages[2].contains(expected)
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn wait_for_a_turn_counts_against_the_timeout_of_a_query() {
-    assert_queued_query_fails(Duration::from_secs(1), &ApiError::Timeout.to_string()).await;
-}
-
-#[tokio::test]
-async fn query_whose_turn_would_come_too_late_to_run_gets_busy() {
-    assert_queued_query_fails(Duration::from_millis(200), "query keys").await;
 }

@@ -1,13 +1,16 @@
 //! Checks of the messages between nodes.
 
 use kiroa_protocol::{
-    Body, Envelope, HeartbeatId, Leadership, LiveAttempt, LiveAttempts, Message, Phase,
+    Assignment, Body, Envelope, HeartbeatId, Leadership, LiveAttempt, LiveAttempts, Message, Phase,
     RECEIPT_PARTITION, ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
 };
 use kiroa_types::{Hash, KeyList, NodeId, ValueList, limits::MAX_LIVE_SESSIONS};
 
 use super::{Checker, identify_read};
 use crate::report::{CheckResult, require};
+
+/// Runs are cut by bytes, so a block with fewer transactions can have fewer runs than shards.
+const LARGE_BLOCK_TRANSACTIONS_PER_SHARD: u32 = 8;
 
 impl Checker {
     /// Checks a message that the node `from` produced.
@@ -55,9 +58,25 @@ impl Checker {
         }
     }
 
+    /// Counts whether every shard hosts a slice of a block that has enough transactions for that.
+    fn count_assignment(&mut self, assignment: &Assignment) {
+        let (placements, shard_count) = (&assignment.placements, self.topology.shard_count);
+        let transaction_count: u32 = placements.iter().map(|it| it.transaction_count).sum();
+        if transaction_count >= LARGE_BLOCK_TRANSACTIONS_PER_SHARD * u32::from(shard_count) {
+            let is_host = |shard| placements.iter().any(|it| it.shard == shard);
+            (self.coverage).count_event(match (0..shard_count).all(is_host) {
+                true => "run.large_block_on_all_shards",
+                false => "run.large_block_omits_shard",
+            });
+        }
+    }
+
     /// P2: a reply holds the reference's values at the version that it and its request name.
     fn check_envelope(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) -> CheckResult {
         self.record_read_request(from, to, envelope);
+        if let (_, Body::Assign(assignment)) = envelope.inspect_content() {
+            self.count_assignment(assignment);
+        }
         if let (
             tag,
             Body::Failed {

@@ -1,0 +1,54 @@
+//! Without a fault, no node is suspected or replaced, and no work is refused or repeated.
+
+use kiroa_simulator::{Coverage, Scenario, Workload};
+
+use crate::support::{SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, millis};
+
+/// Returns 10 s of blocks of up to 200 transactions, from a client that follows the leader.
+pub(crate) fn build_healthy_scenario(coordinator_count: u16, shard_count: u16) -> Scenario {
+    let topology = build_topology(coordinator_count, shard_count, 2, 3);
+    let mut scenario = build_scenario(topology, millis(10_000), Vec::new());
+    if let Workload::Generated(profile) = &mut scenario.workload {
+        (profile.account_count, profile.max_transactions) = (400, 200);
+    }
+    scenario.client.interval = millis(300);
+    scenario.client.leader_poll_interval = Some(millis(25));
+    scenario.client.query_probability = 0.0;
+    scenario
+}
+
+/// Runs `scenario`, in which `counter` must occur. Also returns the kinds of error that follow its
+/// first phase, in which the client submits before any coordinator leads.
+pub(crate) fn collect_errors(scenario: Scenario, counter: &str) -> (Coverage, Vec<String>) {
+    let mut startup = scenario.clone();
+    startup.phases.truncate(1);
+    let initial = assert_scenario_passes(startup, &[]);
+    let coverage = assert_scenario_passes(scenario, &[counter]);
+    let errors = (coverage.iter_counts())
+        .filter(|&(name, count)| count > initial.get_count(name))
+        .filter_map(|(name, _)| Some(name.strip_prefix("error.")?.to_owned()))
+        .collect();
+    (coverage, errors)
+}
+
+#[test]
+fn healthy_cluster_uses_every_shard_without_a_suspicion_or_a_second_election() {
+    for (coordinator_count, shard_count) in [(1, 2), (2, 2), (2, 8)] {
+        for upload_probability in [0.0, 1.0] {
+            let mut scenario = build_healthy_scenario(coordinator_count, shard_count);
+            scenario.client.upload_probability = upload_probability;
+            let (coverage, errors) = collect_errors(scenario, "run.large_block_on_all_shards");
+            let counts = ["shard_suspicions", "attempt_retries", "elections"]
+                .map(|name| coverage.get_count(&format!("node.{name}")));
+            let case = format!(
+                "{coordinator_count} coordinators, {shard_count} shards, upload_probability {upload_probability}"
+            );
+            assert_eq!((counts, errors), ([0, 0, SEED_COUNT], vec![]), "{case}");
+            // The simulated client cuts and places some of its uploads at random.
+            if upload_probability == 0.0 {
+                let omission_count = coverage.get_count("run.large_block_omits_shard");
+                assert_eq!(omission_count, 0, "{case}");
+            }
+        }
+    }
+}
