@@ -57,6 +57,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         promise_incarnation: Some(0),
         generations: Default::default(),
         log_epoch: EPOCH,
+        announced_version: None,
         is_leader_silent: false,
         leader_latency: Default::default(),
         headers: vec![create_genesis()],

@@ -14,6 +14,8 @@ pub(crate) struct Epochs {
     durable_promise: u64,
     /// Present once the owner of `promise` leads.
     leader: Option<Leader>,
+    /// The watermark of the last leader, which outlasts its epoch.
+    announced_version: Option<StateVersion>,
     /// From the leader's last heartbeat.
     adopted_builds: Vec<AdoptedBuild>,
     best_log_epoch: u64,
@@ -52,6 +54,10 @@ impl Epochs {
         self.leader
     }
 
+    pub(crate) fn announced_version(&self) -> Option<StateVersion> {
+        self.announced_version
+    }
+
     /// Promises `epoch`, and returns whether it is new.
     pub(crate) fn raise_promise(&mut self, epoch: u64) -> bool {
         let is_new = epoch > self.promise;
@@ -85,6 +91,7 @@ impl Epochs {
             admission_height: None,
         });
         leader.committed = leader.committed.max(committed);
+        self.announced_version = Some(leader.committed);
         leader.admission_height =
             is_admitted.then(|| leader.admission_height.unwrap_or(leader.committed.height));
     }

@@ -47,6 +47,8 @@ impl StatusSources<'_> {
             promise_incarnation: (self.promisees).get_incarnation(self.epochs.durable_promise()),
             generations: self.generations.clone(),
             log_epoch,
+            announced_version: (self.epochs.announced_version())
+                .filter(|_| self.epochs.leader().is_none()),
             is_leader_silent: self.lease.is_expired(),
             leader_latency: self.lease.leader_latency(),
             headers: Vec::new(),

@@ -78,10 +78,48 @@ impl Coordinator {
             coordinator_active = status.is_active.into(), "1 if this coordinator leads the cluster.";
             coordinator_ready = status.problem.is_none().into(), "1 if this coordinator can take blocks, and pending ones make progress.";
             coordinator_stalled = self.find_stall().is_some().into(), "1 if pending blocks have made no progress for 1.5 s.";
-            divergence = self.commits.divergence().is_some().into(), "1 if commits are stopped because results disagree.";
+            divergence = matches!(status.problem, Some(ApiError::Divergence { .. })).into(), "1 if commits are stopped because results disagree.";
             usable_shards = status.usable_shards.len() as u64, "Shards that receive work.";
             pending_requests = self.requests.count_waiters() as u64, "Client requests that await a response.";
         }
         self.pipeline.collect_metrics(metrics);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_protocol::{Build, ReplicaStatus};
+
+    use super::*;
+    use crate::{
+        CoordinatorOptions,
+        test_support::{EPOCH, create_genesis, create_report, create_status, create_topology},
+    };
+
+    #[test]
+    fn divergence_that_an_election_finds_sets_the_gauge() {
+        let (build, options) = (Build::default(), CoordinatorOptions::default());
+        let mut coordinator =
+            Coordinator::new(create_topology(), 0, create_genesis(), 0, build, options);
+        for sequence in 1..5 {
+            let heartbeat = coordinator.heartbeats.issue_id(coordinator.now);
+            for (node, byte) in create_topology().list_state_nodes().zip(0..) {
+                let mut report = create_report(&[1]);
+                report.outcome.as_mut().unwrap().write_set_digest.0[0] = byte;
+                let status = ReplicaStatus {
+                    heartbeat,
+                    sequence,
+                    promised_epoch: coordinator.election.epoch().max(EPOCH),
+                    ..create_status(Some(report))
+                };
+                coordinator.handle_replica_status(node, status);
+            }
+            let (election, context) = &mut coordinator.borrow_election();
+            election.advance(context);
+        }
+        assert_eq!(coordinator.commits.divergence(), None);
+        let mut metrics = Metrics::default();
+        coordinator.add_metrics(&mut metrics);
+        assert_eq!(metrics.sum_values("divergence"), 1);
     }
 }

@@ -1,5 +1,5 @@
-//! The committed versions that the other coordinators and the shards hold in memory. They are the
-//! only evidence against an election or an admission on old disks.
+//! The committed versions that other nodes hold in memory. They are the only evidence against an
+//! election or an admission on old disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,9 @@ pub(super) enum QuorumKind {
     Verified,
     /// Every replica has state. The operator may have restored all of them on purpose.
     Complete,
+    /// Every replica has state, but none has followed a leader. This is the first start, or the
+    /// replicas have loaded the base state again by unused markers.
+    Initial,
     /// The quorum needs a replica that is trusted, is empty, or has not caught up since it was.
     Assumed,
 }
@@ -25,7 +28,7 @@ pub(super) enum QuorumKind {
 impl QuorumKind {
     /// Returns whether a quorum of this kind must hold the version that `node` knows.
     fn is_bound_by(self, node: NodeId) -> bool {
-        self == Self::Assumed || matches!(node, NodeId::Coordinator(_))
+        self >= Self::Initial || matches!(node, NodeId::Coordinator(_))
     }
 }
 
@@ -47,8 +50,10 @@ pub(super) fn classify_quorums<'a>(
             QuorumKind::Verified
         } else if statuses().any(is_assumed) {
             QuorumKind::Assumed
-        } else {
+        } else if has_had_leader {
             QuorumKind::Complete
+        } else {
+            QuorumKind::Initial
         };
         (replicas.has_quorum(partition, &select)).then_some((kind, index))
     };
@@ -137,7 +142,9 @@ impl KnownHeights {
     pub(super) fn list_awaited_nodes(&self, now: Timestamp, kind: QuorumKind) -> Vec<NodeId> {
         let is_waiting = match kind {
             QuorumKind::Verified => false,
-            QuorumKind::Complete => now < self.started_at + HEIGHT_REPORT_TIMEOUT,
+            QuorumKind::Complete | QuorumKind::Initial => {
+                now < self.started_at + HEIGHT_REPORT_TIMEOUT
+            }
             QuorumKind::Assumed => true,
         };
         let silent = self.members.difference(&self.answered).copied();
@@ -146,12 +153,23 @@ impl KnownHeights {
         )
     }
 
-    /// Iterates over the versions that a quorum of `kind` must hold, with their nodes.
+    /// Iterates over the versions that a quorum of `kind` in `epoch` must hold, with their nodes.
     pub(super) fn iter_bounds(
         &self,
         kind: QuorumKind,
+        (replicas, epoch): (&Replicas, u64),
     ) -> impl Iterator<Item = (NodeId, KnownVersion)> {
+        let find_announcement = move |replica: &Replica| {
+            let status = replica.status().filter(|it| it.promised_epoch == epoch)?;
+            let known = KnownVersion {
+                version: status.announced_version?,
+                sequence: replica.promise_sequence(),
+                epoch,
+            };
+            Some((replica.node(), known))
+        };
         let entries = self.versions.iter().map(|(&node, &known)| (node, known));
-        entries.filter(move |&(node, _)| kind.is_bound_by(node))
+        (entries.chain(replicas.iter().filter_map(find_announcement)))
+            .filter(move |&(node, _)| kind.is_bound_by(node))
     }
 }

@@ -542,7 +542,7 @@ impl Election {
         match selection {
             Ok((prefix, roots)) => {
                 let history = context.commits.history();
-                let missing = (self.known_heights.iter_bounds(kind))
+                let missing = (self.known_heights.iter_bounds(kind, (replicas, epoch)))
                     .filter(|(_, known)| !contains_version(history, &prefix, known.version))
                     .max_by_key(|(_, known)| known.version);
                 if let Some((

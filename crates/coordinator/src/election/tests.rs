@@ -255,3 +255,26 @@ fn collected_versions_end_when_another_coordinator_wins() {
     fixture.run_seconds(5);
     assert!(fixture.election.is_active());
 }
+
+#[test]
+fn version_that_only_a_replica_has_heard_of_binds_a_quorum_with_an_empty_replica() {
+    for standings in [ONE_EMPTY, RESTARTED] {
+        let mut fixture = Fixture::new(standings);
+        let lagging = fixture.statuses.values_mut().next().unwrap();
+        lagging.announced_version = Some(create_session().derive_version());
+        if standings == ONE_EMPTY {
+            fixture.assert_stale_refusal();
+        } else {
+            fixture.run_seconds(1);
+            assert!(fixture.election.is_active());
+        }
+    }
+}
+
+#[test]
+fn replicas_that_never_followed_a_leader_are_bound_by_the_version_of_a_shard() {
+    let mut fixture = Fixture::new(RESTARTED);
+    (fixture.statuses.values_mut()).for_each(|status| status.log_epoch = 0);
+    fixture.announce_first_block(SHARD, EPOCH);
+    fixture.assert_stale_refusal();
+}

@@ -10,7 +10,7 @@ use kiroa_types::NodeId;
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) const REFUSAL_ADVICE: &str = "start the missing replicas with their disks, or give those blocks up: stop all coordinators and shards, then start them";
+pub(super) const REFUSAL_ADVICE: &str = "start the missing replicas with their disks, or give those blocks up: stop all nodes, start them, and run this command again";
 
 pub(super) enum Outcome {
     /// A coordinator leads, and has a majority of every partition.
