@@ -15,8 +15,6 @@ quorum needs a trusted or an empty replica, it waits up to 2 s for them, and ref
 **Tests.** `election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby_knows`,
 `recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag`.
 
-**Remains.** If every node that knew the height has restarted or is silent for 2 s, no evidence exists (K5). A shard's
-height lags by up to one heartbeat. If all replicas have state, the election does not wait, and only a coordinator's
-answer that has arrived binds it.
+**Later.** [K5](k05-old-disks-without-evidence.md) replaced the heights with versions, and removed the timeout.
 
 **Cost.** Two messages and one status field (protocol 5). Such an election takes 2 s longer if a node is down.

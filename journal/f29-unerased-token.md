@@ -14,7 +14,7 @@ revocation of a trusted replica, because trust bypasses the admission rule of F1
 **Tests.** `recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped`,
 `recover_refuses_a_replica_with_a_revoked_key_until_the_silent_peer_is_stopped`.
 
-**Remains.** `kiroa node --trust-disk` makes neither check. A firewall that rejects connections looks like a stopped
+**Remains.** A firewall that rejects connections looks like a stopped
 node. A stopped peer that returns without the revocation can still accept the old process.
 
 **Cost.** In these two cases, a peer whose host is off needs the flag.

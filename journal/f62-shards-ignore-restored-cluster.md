@@ -12,7 +12,6 @@ above it.
 
 **Test.** `running_shard_follows_a_cluster_that_was_restored_from_old_copies`.
 
-**Remains.** A shard that followed the same epoch number, knows no higher height, and answers only after the election
-is not recognized.
+**Later.** [A shard that answers late](n-late-shard-ignores-restored-cluster.md) is recognized too.
 
 **Cost.** One more election after such a restore.

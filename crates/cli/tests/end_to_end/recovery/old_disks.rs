@@ -158,8 +158,8 @@ fn recover_reports_denied_calls_instead_of_unreachable_replicas() {
     assert!(output.stdout.is_empty());
 }
 
-#[test]
-fn recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped() {
+/// Stops `LAGGING`, and then `RESTORED` with a token of `MISSING`, which it pauses.
+fn stop_with_paused_holder() -> Fixture {
     let mut fixture = Fixture::start("dense", REPLICATED);
     fixture.supervisor.kill_node(LAGGING).unwrap();
     wait_until("the leader has lost the replica", || {
@@ -169,6 +169,23 @@ fn recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped() {
     fixture.supervisor.stop_nodes([RESTORED]).unwrap();
     assert!(fixture.get_data_path(RESTORED, "shutdown").exists());
     fixture.supervisor.pause_node(MISSING).unwrap();
+    fixture
+}
+
+#[test]
+fn trust_disk_waits_until_the_holder_of_a_token_is_stopped() {
+    let mut fixture = stop_with_paused_holder();
+    for node in [RESTORED, LAGGING] {
+        (fixture.supervisor.start_node_with(node, &["--trust-disk"])).unwrap();
+    }
+    fixture.wait_for_refusal("state-0-0 has restarted and is not verified, state-0-1 is up");
+    fixture.supervisor.kill_node(MISSING).unwrap();
+    fixture.submit_prefix(8);
+}
+
+#[test]
+fn recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped() {
+    let mut fixture = stop_with_paused_holder();
     fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
     wait_until_unverified(&fixture, [RESTORED, LAGGING]);
     let cause = "state-0-2 is not known to be stopped, and may hold a token";
