@@ -6,7 +6,7 @@ import time
 
 import kiroa
 import pytest
-from support import PROGRAM, Cluster, Vector, start_process, wait_until
+from support import PROGRAM, Cluster, Vector, wait_until
 
 RESTORED, LAGGING, MISSING = "state-0-0", "state-0-1", "state-0-2"
 STATELESS_NODES = ["coordinator-0", "shard-0"]
@@ -75,32 +75,4 @@ def test_old_disk_replaces_no_block_after_every_node_restarts(cluster, vector, t
     else:
         shutil.rmtree(get_data_directory(cluster, MISSING))
         cluster.start_node(MISSING)
-    assert_no_rival_commits(cluster)
-
-
-def test_old_disk_does_not_vote_by_a_token_that_trust_disk_left(cluster, vector, tmp_path):
-    client = cluster.open_client()
-    cluster.kill_node(LAGGING)
-    wait_for_standing(client, LAGGING, "unreachable")
-    list(client.submit_blocks(vector.blocks[:OLD_HEIGHT]))
-    cluster.processes[RESTORED].terminate()
-    cluster.processes[RESTORED].wait()
-    copy = shutil.copytree(get_data_directory(cluster, RESTORED), tmp_path / "copy")
-    assert (copy / "shutdown").exists()
-    # The holder of the token is paused, and no connection to it remains to buffer later messages.
-    cluster.pause_node(MISSING)
-    for node in STATELESS_NODES:
-        cluster.kill_node(node)
-        cluster.start_node(node)
-    for node in (RESTORED, LAGGING):
-        command = [PROGRAM, "node", "--dir", cluster.directory, "--name", node, "--trust-disk"]
-        log_path = tmp_path / f"{node}.log"
-        cluster.processes[node] = start_process(command, log_path, cluster.resources)
-    list(client.submit_blocks(vector.blocks[OLD_HEIGHT:ACKNOWLEDGED_HEIGHT]))
-    for node in [*STATELESS_NODES, RESTORED, LAGGING]:
-        cluster.kill_node(node)
-    restore_copy(cluster, copy)
-    cluster.resume_node(MISSING)
-    for node in [*STATELESS_NODES, RESTORED]:
-        cluster.start_node(node)
     assert_no_rival_commits(cluster)

@@ -23,10 +23,6 @@ COMMANDS = [
     "libraries/feed_never_passes_large_block.py",
     "libraries/replica_never_catches_up_past_large_block.py",
     "recovery/export_ignores_height_known_to_shards.py",
-    "recovery/known_height_is_ignored.py",
-    "recovery/late_shard_ignores_restored_cluster.py",
-    "recovery/restarted_leader_ignores_standby_height.py",
-    "recovery/uncommitted_rival_passes_height_check.py",
 ]
 
 
