@@ -25,3 +25,13 @@
   acknowledged upload that started no earlier. Three runs then added at most 0.2 s; at 7 Mbit/s the factor stayed 1.4.
 - **Test.** `upload_to_a_slow_shard_is_late_unless_other_shards_are_as_slow`.
 - **Cost.** On a slow client link, a sole upload is copied until two shards receive bytes.
+
+## A paused shard looked as if it advanced
+
+- **Found by** the same test.
+- **Symptom.** On a client link of 100 Mbit/s, a shard that was paused during an upload delayed its block by 1.5 to 3.5 s.
+- **Cause.** Its kernel acknowledged the run's bytes, which excluded a copy for at least 1 s.
+- **Fix.** Delivered bytes count only until an upload that started no earlier is acknowledged within 1 s. This also
+  replaces the comparison with that upload's rate.
+- **Test.** `delivered_bytes_delay_no_copy_once_another_upload_has_ended_in_time`.
+- **Cost.** The wait for a failed shard, at least 1 s, remains on links that need over 1 s for a block anyway.

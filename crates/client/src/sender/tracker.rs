@@ -2,7 +2,8 @@
 //!
 //! The evidence against an upload is that others which started no earlier are acknowledged, as in
 //! TCP's RACK (RFC 8985). When all uploads are slow, no shard is avoided until one times out.
-//! An upload that gets its share of the client's link is never late: a copy would only compete with it.
+//! While the client's link needs over a second for an upload, one that gets its share of that link is
+//! never late: a copy would only compete with it.
 
 #[cfg(test)]
 mod tests;
@@ -154,8 +155,8 @@ pub(super) struct UploadTracker {
     last_acknowledged_at: Timestamp,
     /// The latest start of any acknowledged upload.
     acknowledged_start: Option<Timestamp>,
-    /// The size and the latency of the last acknowledged upload with that start.
-    acknowledged_transfer: (usize, Duration),
+    /// The latency of the last acknowledged upload with that start.
+    acknowledged_latency: Duration,
     repeat_credit: isize,
     sample: TransferSample,
 }
@@ -175,7 +176,7 @@ impl UploadTracker {
             hedging_until: Timestamp::ZERO,
             last_acknowledged_at: Timestamp::ZERO,
             acknowledged_start: None,
-            acknowledged_transfer: Default::default(),
+            acknowledged_latency: Duration::ZERO,
             repeat_credit: MAX_REPEAT_CREDIT,
             sample: TransferSample::default(),
         }
@@ -304,21 +305,19 @@ impl UploadTracker {
             .map_or(Timestamp::ZERO, |link| link.delivered_at)
     }
 
-    /// Extends the deadline of `upload` if its shard got its share of the last sample.
+    /// Extends the deadline of `upload` if its shard got its share of the last sample of a slow link.
     pub(super) fn apply_sample(&self, upload: &mut Upload) {
+        // The link has room for a copy, and delivered bytes do not show that the shard runs.
+        if self.get_peer_age(upload).is_some() && self.acknowledged_latency < MIN_TIMEOUT {
+            upload.advancing_until = Timestamp::ZERO;
+            return;
+        }
         let sample = &self.sample;
         if sample.started_at < upload.started_at {
             return;
         }
         let has_other_shard = sample.byte_counts.keys().any(|&it| it != upload.shard);
-        // An upload to a fast shard can end before the first whole sample.
-        let peer_bytes = self.get_peer_age(upload).map(|_| {
-            let (byte_count, latency) = self.acknowledged_transfer;
-            let sample_count = latency.div_duration_f64(sample.ended_at - sample.started_at);
-            (byte_count as f64 / sample_count.max(1.0)) as u64
-        });
-        let shared_bytes = has_other_shard.then_some(sample.total_bytes);
-        upload.peak_bytes = upload.peak_bytes.max(shared_bytes).max(peer_bytes);
+        upload.peak_bytes = (upload.peak_bytes).max(has_other_shard.then_some(sample.total_bytes));
         if let Some(byte_count) = sample.byte_counts.get(&upload.shard)
             && let Some(peak_bytes) = upload.peak_bytes
             && byte_count * sample.busy_count * MIN_SHARE_RATIO >= peak_bytes
@@ -423,7 +422,7 @@ impl UploadTracker {
         let has_new_evidence = self.acknowledged_start < Some(upload.started_at);
         if self.acknowledged_start <= Some(upload.started_at) {
             self.acknowledged_start = Some(upload.started_at);
-            self.acknowledged_transfer = (upload.byte_count, age);
+            self.acknowledged_latency = age;
         }
         has_new_evidence || self.open_count <= self.tail_count
     }

@@ -214,7 +214,7 @@ fn upload_to_a_slow_shard_is_late_unless_other_shards_are_as_slow() {
         (1, Some(millis(5)), true),
         (2, Some(millis(5)), true),
         (2, None, false),
-        (1, Some(millis(5_000)), false),
+        (2, Some(millis(5_000)), false),
     ] {
         let mut tracker = create_tracker(SHARD_COUNT);
         let sizes = Vec::from_iter((0..slow_count).map(|shard| (shard, RUN_BYTES)));
@@ -236,4 +236,24 @@ fn upload_to_a_slow_shard_is_late_unless_other_shards_are_as_slow() {
             "{slow_count}, {peer_latency:?}"
         );
     }
+}
+
+/// The kernel of a paused shard still acknowledges the bytes of a whole run.
+#[test]
+fn delivered_bytes_delay_no_copy_once_another_upload_has_ended_in_time() {
+    let mut tracker = create_tracker(SHARD_COUNT);
+    let mut uploads = start_block(&mut tracker, millis(0));
+    let mut last = uploads.pop().unwrap();
+    tracker.record_sample(
+        millis(200),
+        (0..SHARD_COUNT).map(|it| (it, 150_000)).collect(),
+    );
+    tracker.apply_sample(&mut last);
+    for upload in uploads {
+        tracker.finish_upload(millis(290), upload, true);
+    }
+    tracker.apply_sample(&mut last);
+    let step = escalate_at_deadline(&mut tracker, &mut last);
+    assert_eq!(step, (362, Escalation::Repeat));
+    assert!(!last.is_on_time(millis(362)));
 }
