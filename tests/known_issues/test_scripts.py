@@ -8,7 +8,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from support import REPOSITORY
 
 from processes import run_process_group
 
@@ -17,11 +16,7 @@ SETUP_ERROR_STATUS = 2
 COMMANDS = [
     "clients/rust_client_repeats_runs_on_slow_link.py",
     "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
-    "history/feeders_are_slow_at_descriptor_limit.py",
     "history/host_shutdown_with_two_partitions_needs_operator.py",
-    "libraries/block_with_large_output_never_commits.py",
-    "libraries/feed_never_passes_large_block.py",
-    "libraries/replica_never_catches_up_past_large_block.py",
     "recovery/export_ignores_height_known_to_shards.py",
 ]
 
@@ -30,8 +25,7 @@ COMMANDS = [
 def test_script_shows_no_issue(command):
     path, *arguments = command.split()
     command_line = [sys.executable, SCRIPT_DIRECTORY / path, *arguments]
-    target_directory = str(REPOSITORY / "target/known-issues")
-    status, output = run_process_group(command_line, 900, CARGO_TARGET_DIR=target_directory)
+    status, output = run_process_group(command_line, 900)
     if status == SETUP_ERROR_STATUS:
         pytest.skip(f"the set-up failed: {output.strip()[-300:]}")
     assert status == 0, output

@@ -7,12 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, future::try_join_all, stream};
-use kiroa_api::{
-    MAX_MESSAGE_BYTES,
-    proto::{self, state_client::StateClient},
-};
+use kiroa_api::proto::{self, state_client::StateClient};
 use kiroa_protocol::api::BlockResult;
-use kiroa_types::{Hash, Header, Key, NodeId, StateVersion};
+use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_OUTPUT_BYTES};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, ClientError, error::parse_response, nodes::call_node, task::run_in_task};
@@ -63,8 +60,8 @@ impl PartitionFeed {
             partition: self.partition,
             replica: self.replica,
         };
-        let mut service = StateClient::new(client.get_channel(node)?)
-            .max_decoding_message_size(2 * MAX_MESSAGE_BYTES);
+        let mut service =
+            StateClient::new(client.get_channel(node)?).max_decoding_message_size(MAX_OUTPUT_BYTES);
         let call = async move {
             let call = service.get_changes(proto::GetChangesRequest { start_height });
             call_node(node, timeout, call).await

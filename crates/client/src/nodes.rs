@@ -163,7 +163,7 @@ impl Client {
         payload: bytes::Bytes,
     ) -> Result<bytes::Bytes, ClientError> {
         let mut service = StateClient::new(self.get_channel(node)?)
-            .max_decoding_message_size(2 * MAX_MESSAGE_BYTES);
+            .max_decoding_message_size(kiroa_types::limits::MAX_OUTPUT_BYTES);
         let call = service.get_snapshot_piece(proto::GetSnapshotPieceRequest { payload });
         let response = call_node(node, self.shared.options.timeout, call).await?;
         Ok(response.payload)

@@ -22,6 +22,6 @@ pub use chain_program::{AccessMarks, ChainProgram};
 pub use fingerprint::{CellIdentity, FINGERPRINT_BITS, Fingerprinter};
 pub use plan::{Plan, PlanError, plan_block};
 pub use program::{Deferral, Export, Program, ProgramError, RELOCATION_ROUND, TaskId};
-pub use summary::{encode_summary, is_valid_summary};
+pub use summary::{check_access_count, encode_oversized_summary, encode_summary, is_valid_summary};
 pub use window_buffer::{WindowQueue, ZeroedArray};
 pub use window_index::MAX_WINDOW_ENTRIES;

@@ -1,7 +1,7 @@
 //! The planner's entry point and the assembly of programs.
 
 use bytes::Bytes;
-use kiroa_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_SLICES};
+use kiroa_types::limits::{MAX_BLOCK_ACCESSES, MAX_BLOCK_TRANSACTIONS, MAX_SLICES};
 
 use crate::{
     Program, RELOCATION_ROUND, TaskId,
@@ -9,9 +9,6 @@ use crate::{
     ownership::{Draft, Ownership},
     summary::Summary,
 };
-
-/// Bound on the summary entries of a block, 30 times the most that the payment ledger declares.
-const MAX_BLOCK_ENTRIES: usize = 1 << 26;
 
 /// The execution programs of one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +40,7 @@ pub(crate) fn parse_summaries(encoded: &[Bytes]) -> Result<(Vec<Summary<'_>>, us
         entry_count += summary.entries.len() + summary.common.len();
         if usize::from(slice) >= MAX_SLICES
             || transaction_count > MAX_BLOCK_TRANSACTIONS
-            || entry_count > MAX_BLOCK_ENTRIES
+            || entry_count > MAX_BLOCK_ACCESSES
         {
             let cause = "the block exceeds the limit of slices, transactions or accesses";
             return Err(PlanError { slice, cause });

@@ -4,8 +4,11 @@
 //! transaction's entry count as bytes that add up, where 255 means that another byte follows.
 
 use bytes::Bytes;
-use kiroa_types::{AccessMode, AccessSets, limits::MAX_BLOCK_TRANSACTIONS};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, little_endian::U32};
+use kiroa_types::{
+    AccessMode, AccessSets, BlockError,
+    limits::{MAX_BLOCK_ACCESSES, MAX_BLOCK_TRANSACTIONS},
+};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, little_endian::U32};
 
 /// Maximum number of entries that apply to every transaction of a slice.
 pub(crate) const MAX_COMMON_ENTRIES: usize = 4;
@@ -37,8 +40,26 @@ pub(crate) fn get_fingerprint(entry: u32) -> u32 {
 #[repr(C)]
 struct SummaryHeader {
     transaction_count: U32,
-    common_count: U32,
+    /// The number of common entries, and above [`COMMON_COUNT_BITS`] that of the declared accesses.
+    /// Unlike the entries, the accesses of a block have the same sum for any slices.
+    packed_counts: U32,
     entry_count: U32,
+}
+
+const COMMON_COUNT_BITS: u32 = 3;
+
+fn pack_counts(access_count: usize, common_count: usize) -> U32 {
+    U32::new((access_count << COMMON_COUNT_BITS | common_count) as u32)
+}
+
+impl SummaryHeader {
+    fn get_common_count(&self) -> usize {
+        self.packed_counts.get() as usize % (1 << COMMON_COUNT_BITS)
+    }
+
+    fn get_access_count(&self) -> usize {
+        self.packed_counts.get() as usize >> COMMON_COUNT_BITS
+    }
 }
 
 /// Selects the reads and credits that most transactions make, such as the configuration and the
@@ -85,7 +106,7 @@ pub fn encode_summary(sets: &AccessSets, fingerprints: &[u32]) -> Bytes {
     }
     let header = SummaryHeader {
         transaction_count: (sets.ends.len() as u32).into(),
-        common_count: (common.len() as u32).into(),
+        packed_counts: pack_counts(sets.accesses.len(), common.len()),
         entry_count: (listed.len() as u32).into(),
     };
     let common: Vec<U32> = common.into_iter().map(U32::new).collect();
@@ -97,6 +118,36 @@ pub fn encode_summary(sets: &AccessSets, fingerprints: &[u32]) -> Bytes {
     ]
     .concat()
     .into()
+}
+
+/// Encodes the summary of a slice that alone exceeds [`MAX_BLOCK_ACCESSES`]. It has no entries.
+pub fn encode_oversized_summary() -> Bytes {
+    let mut header = SummaryHeader::new_zeroed();
+    header.packed_counts = pack_counts(MAX_BLOCK_ACCESSES + 1, 0);
+    Bytes::copy_from_slice(header.as_bytes())
+}
+
+/// Fails if the well-formed ones among a block's `summaries` exceed [`MAX_BLOCK_ACCESSES`].
+pub fn check_access_count<'a>(
+    summaries: impl Iterator<Item = &'a Bytes> + Clone,
+) -> Result<(), BlockError> {
+    let count_accesses = |bytes: &Bytes| {
+        SummaryHeader::ref_from_prefix(bytes).map_or(0, |it| it.0.get_access_count())
+    };
+    let (unit, limit) = ("accesses", MAX_BLOCK_ACCESSES);
+    // Validation reads a whole summary, so it only confirms an excess.
+    if summaries.clone().map(count_accesses).sum::<usize>() <= limit {
+        return Ok(());
+    }
+    let valid = summaries.filter(|bytes| is_valid_summary(bytes));
+    match valid.map(count_accesses).sum() {
+        actual if actual > limit => Err(BlockError::TooLarge {
+            unit,
+            actual,
+            limit,
+        }),
+        _ => Ok(()),
+    }
 }
 
 /// Returns whether `bytes` are a well-formed summary.
@@ -119,9 +170,8 @@ impl<'a> Summary<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, &'static str> {
         let (header, rest) =
             SummaryHeader::ref_from_prefix(bytes).map_err(|_| "the header is truncated")?;
-        let (common, rest) =
-            <[U32]>::ref_from_prefix_with_elems(rest, header.common_count.get() as usize)
-                .map_err(|_| "common_count exceeds the data")?;
+        let (common, rest) = <[U32]>::ref_from_prefix_with_elems(rest, header.get_common_count())
+            .map_err(|_| "common_count exceeds the data")?;
         let (entries, counts) =
             <[U32]>::ref_from_prefix_with_elems(rest, header.entry_count.get() as usize)
                 .map_err(|_| "entry_count exceeds the data")?;

@@ -44,6 +44,10 @@ impl Envelope {
         (&self.tag, &self.body)
     }
 
+    pub(crate) fn get_attempt(&self) -> kiroa_types::AttemptId {
+        self.tag.attempt
+    }
+
     pub(crate) fn is_within_limits(&self) -> bool {
         self.body.is_within_limits()
     }

@@ -12,10 +12,13 @@
 //! gets indexes.
 
 use bytes::Bytes;
-use kiroa_types::{Hash, Key, KeyList, Update, UpdateListBuilder, Value, limits::MAX_VALUE_BYTES};
+use kiroa_types::{
+    Hash, Key, KeyList, Update, UpdateListBuilder, Value,
+    limits::{MAX_BLOCK_ACCESSES, MAX_VALUE_BYTES},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Contribution, MAX_MESSAGE_BYTES};
+use crate::Contribution;
 
 const INDEX_FLAG: u8 = 0x80;
 const FIRST_COUNTER_TAG: u8 = MAX_VALUE_BYTES as u8 + 1;
@@ -106,7 +109,7 @@ impl PackedContribution {
             UpdateListBuilder::with_capacity(self.updates.len() / MIN_UPDATE_BYTES + keys.len());
         let mut rest = &self.updates[..];
         // Indexes expand, so the size of the message does not bound that of the result.
-        for _ in 0..MAX_MESSAGE_BYTES / MIN_UPDATE_BYTES {
+        for _ in 0..=MAX_BLOCK_ACCESSES {
             let Some(&tag) = rest.split_off_first() else {
                 let (slice, receipts) = (self.slice, self.receipts.clone());
                 return Some(Contribution {

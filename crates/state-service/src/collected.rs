@@ -7,6 +7,7 @@ use kiroa_types::{StateVersion, limits::MAX_LIVE_SESSIONS};
 
 use crate::{chain::span_height, contributions::CompleteOutput};
 
+/// The bound is twice the largest output if that is more.
 const MAX_COLLECTED_BYTES: usize = 1 << 30;
 const MAX_COLLECTED_OUTPUTS: usize = 3 * MAX_LIVE_SESSIONS;
 
@@ -44,13 +45,20 @@ impl CollectedOutputs {
             byte_count,
             output: Some(output),
         });
-        while self.output_count > MAX_COLLECTED_OUTPUTS || self.byte_count > MAX_COLLECTED_BYTES {
+        while self.is_above_limit() {
             let (_, entries) = self
                 .by_version
                 .pop_first()
                 .expect("the totals count only entries");
             self.subtract_entries(entries);
         }
+    }
+
+    fn is_above_limit(&self) -> bool {
+        let mut entries = self.by_version.values().flatten();
+        self.output_count > MAX_COLLECTED_OUTPUTS
+            || (self.byte_count > MAX_COLLECTED_BYTES
+                && entries.all(|entry| self.byte_count > 2 * entry.byte_count))
     }
 
     fn subtract_entries(&mut self, entries: Vec<Entry>) {
@@ -164,6 +172,18 @@ mod tests {
         );
         collected.remove_through(3);
         assert_eq!((collected.output_count, collected.byte_count), (0, 0));
+    }
+
+    #[test]
+    fn output_above_the_limit_in_bytes_stays_beside_a_later_one() {
+        let mut collected = CollectedOutputs::default();
+        for (height, byte_count) in [(1, 2 * MAX_COLLECTED_BYTES), (2, 1)] {
+            collected.insert_output(CompleteOutput {
+                byte_count,
+                ..create_complete_output(height)
+            });
+        }
+        assert_eq!(collected.output_count, 2);
     }
 
     #[test]

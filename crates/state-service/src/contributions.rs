@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kiroa_protocol::{Contribution, LiveAttempt, PackedContribution, RECEIPT_PARTITION, Tag};
 use kiroa_trie::GroupedUpdates;
-use kiroa_types::{BuildId, KeyList, Partitioning};
+use kiroa_types::{BuildId, KeyList, Partitioning, limits::MAX_OUTPUT_BYTES};
 
 use crate::error::{ReplicaError, Result};
 
-/// Bound on the bytes of all contributions. The lowest attempt alone may also have this many.
+/// Bound on the bytes of all contributions. The lowest attempt has its own bound.
 const MAX_CONTRIBUTION_BYTES: usize = 1 << 30;
+/// Bound on the bytes of the lowest attempt: the read keys and the output of the largest block.
+const MAX_ATTEMPT_BYTES: usize = 2 * MAX_OUTPUT_BYTES;
 
 /// All contributions of one attempt, in slice order.
 pub(crate) struct CompleteOutput {
@@ -145,12 +147,12 @@ impl Contributions {
         let is_lowest = (self.by_tag.keys().next())
             .is_none_or(|lowest| tag.session.height <= lowest.session.height);
         let attempt = self.by_tag.entry(tag).or_default();
-        let used_bytes = if is_lowest {
-            attempt.byte_count
+        let (used_bytes, max_bytes) = if is_lowest {
+            (attempt.byte_count, MAX_ATTEMPT_BYTES)
         } else {
-            self.byte_count
+            (self.byte_count, self.max_bytes)
         };
-        if used_bytes + byte_count > self.max_bytes {
+        if used_bytes + byte_count > max_bytes {
             return None;
         }
         self.byte_count += byte_count;
@@ -269,6 +271,15 @@ mod tests {
         assert!(matches!(insertion, Ok(Insertion::Complete(output)) if output.updates.len() == 2));
         contributions.retain_attempts(|_| false);
         assert_eq!(contributions.byte_count, 0);
+    }
+
+    #[test]
+    fn lowest_attempt_has_room_for_the_largest_block() {
+        let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+        let [lowest, next] = [1, 2].map(|height| create_live_attempt(height).get_tag());
+        let is_reserved = [lowest, lowest, next]
+            .map(|tag| contributions.reserve_bytes(tag, MAX_OUTPUT_BYTES).is_some());
+        assert_eq!(is_reserved, [true, true, false]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A bound on connections that idle ones cannot exhaust.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -32,8 +32,14 @@ impl<K: Ord + Clone> Connections<K> {
 
     /// Selects the connection that makes room for one of `group`.
     fn select_victim(&self, group: &K) -> Option<(K, u64)> {
-        let rank_group = |(key, entries): &(&K, &BTreeMap<_, _>)| {
-            (entries.len() + usize::from(*key == group), *key == group)
+        // Among equal groups the oldest one loses, whatever its key.
+        let rank_group = |(key, entries): &(&K, &BTreeMap<u64, _>)| {
+            let first_id = entries.keys().next().copied();
+            (
+                entries.len() + usize::from(*key == group),
+                *key == group,
+                Reverse(first_id),
+            )
         };
         let (largest, entries) = self.groups.iter().max_by_key(rank_group)?;
         let (&id, entry) =
@@ -179,6 +185,16 @@ mod tests {
         assert_eq!(budget.count_connections(), 4);
         drop(connections);
         assert_eq!(budget.count_connections(), 1);
+    }
+
+    #[test]
+    fn newest_connection_outlasts_older_groups_of_its_size() {
+        let budget = ConnectionBudget::new(3);
+        let connections = ['a', 'b', 'z', 'c', 'd'].map(|group| connect(&budget, group).unwrap());
+        assert_eq!(
+            list_evictions(&connections),
+            [true, true, false, false, false]
+        );
     }
 
     #[test]

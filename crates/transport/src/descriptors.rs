@@ -10,12 +10,21 @@ const FULL_DESCRIPTOR_LIMIT: u64 = 8192;
 /// One in this many descriptors, the highest ones, is never held by an accepted connection.
 const RESERVE_DIVISOR: u64 = 8;
 
+fn get_descriptor_limit() -> u64 {
+    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    limit.min(FULL_DESCRIPTOR_LIMIT)
+}
+
 /// Returns `connection_limit`, reduced in proportion if the hard `RLIMIT_NOFILE` is below 8,192, so
-/// that clients leave more than half of the descriptors to peers and files.
+/// that such connections take at most a third of the descriptors.
 pub fn scale_connection_limit(connection_limit: usize) -> usize {
-    let descriptor_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    (connection_limit as u64 * descriptor_limit.min(FULL_DESCRIPTOR_LIMIT))
-        .div_ceil(FULL_DESCRIPTOR_LIMIT) as usize
+    (connection_limit as u64 * get_descriptor_limit()).div_ceil(FULL_DESCRIPTOR_LIMIT) as usize
+}
+
+/// Returns `connection_limit` for the connections that carry blocks, reduced to a third of the hard
+/// `RLIMIT_NOFILE`. The last third remains for peers and files.
+pub fn cap_connection_limit(connection_limit: usize) -> usize {
+    connection_limit.min(get_descriptor_limit() as usize / 3)
 }
 
 /// Returns whether `stream` has a reserved descriptor. The kernel assigns the lowest free number, so

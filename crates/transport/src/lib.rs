@@ -24,7 +24,7 @@ mod transport;
 
 pub use budget::{Admission, ConnectionBudget, ConnectionUse};
 pub use connect::{ApiConnection, ServerStream};
-pub use descriptors::scale_connection_limit;
+pub use descriptors::{cap_connection_limit, scale_connection_limit};
 pub use dial::Dialer;
 pub use faults::{Faults, Stall};
 pub use listen::create_listener;

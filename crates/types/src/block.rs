@@ -44,7 +44,7 @@ pub enum BlockError {
     /// A count or size is above its limit.
     #[error("block has at least {actual} {unit}, above the limit of {limit}")]
     TooLarge {
-        /// `bytes`, `batches` or `transactions`.
+        /// `bytes`, `batches`, `transactions` or `accesses`.
         unit: &'static str,
         /// The value found.
         actual: usize,

@@ -6,6 +6,10 @@ pub const MAX_BLOCK_BATCHES: usize = 65_536;
 pub const MAX_BLOCK_TRANSACTIONS: usize = 500_000;
 /// Maximum encoded size of a block.
 pub const MAX_BLOCK_BYTES: usize = 64 << 20;
+/// Maximum number of accesses that the transactions of a block declare, repeated keys included.
+pub const MAX_BLOCK_ACCESSES: usize = 1 << 24;
+/// Bound on any encoding of a block's reads or changes. A key with its value has at most 97 bytes.
+pub const MAX_OUTPUT_BYTES: usize = 128 * MAX_BLOCK_ACCESSES - 1;
 /// Maximum size of a state value: one BLAKE3 block.
 pub const MAX_VALUE_BYTES: usize = 64;
 /// Maximum number of key-prefix partitions.

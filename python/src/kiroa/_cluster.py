@@ -11,7 +11,6 @@ from typing import Any, Literal
 
 import grpc
 
-from kiroa._block import MAX_BLOCK_BYTES
 from kiroa._encoding import compute_digest
 from kiroa._errors import CallError, ConfigurationError, KiroaError, convert_rpc_error
 from kiroa._keys import read_private_file
@@ -30,8 +29,8 @@ _CHECKSUM_PREFIX = "# checksum of revision and credentials: "
 _CONFIG_VERSIONS = (1, 2)
 _RELOAD_INTERVAL_SECONDS = 0.25
 _CHANNEL_OPTIONS = (
-    # The changes of a block can be slightly larger than the block.
-    ("grpc.max_receive_message_length", 2 * MAX_BLOCK_BYTES),
+    # An answer of the change feed holds a whole block's changes, which have under 2 GiB.
+    ("grpc.max_receive_message_length", 2**31 - 1),
     # The default backoff of 1 s to 2 min would delay the return of a restarted coordinator.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 200),

@@ -125,6 +125,11 @@ impl Attempt {
         check_block_bytes(self.run_bytes.values().copied())
     }
 
+    /// Fails once the summaries declare more accesses than a block may.
+    pub(super) fn check_access_count(&self) -> Result<(), ApiError> {
+        Ok(kiroa_planner::check_access_count(self.summaries.values())?)
+    }
+
     /// Returns the total size of the summarized runs.
     pub(super) fn count_run_bytes(&self) -> usize {
         self.run_bytes.values().map(|&count| count as usize).sum()

@@ -32,7 +32,7 @@ pub(crate) struct Planned {
 pub(super) enum Event {
     /// Shards hold every run.
     Confirmed(SessionId),
-    /// The runs are larger than their sender stated, and than a block may be.
+    /// The runs have more bytes or accesses than a block may have.
     Refused(SessionId, ApiError),
     Failed {
         session: SessionId,
@@ -362,6 +362,9 @@ impl Attempts {
                             false => report_failure(slice, SliceFailure::Divergence),
                         },
                     );
+                }
+                if let Err(error) = attempt.check_access_count() {
+                    return Some(Event::Refused(session, error));
                 }
                 let summaries = attempt.collect_summaries().filter(|_| !was_complete)?;
                 if attempt.live().chain_id.is_none() {

@@ -12,7 +12,9 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use kiroa_config::ClientRole;
-use kiroa_transport::{Admission, ConnectionBudget, ConnectionUse, scale_connection_limit};
+use kiroa_transport::{
+    Admission, ConnectionBudget, ConnectionUse, cap_connection_limit, scale_connection_limit,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
@@ -54,11 +56,15 @@ pub(super) struct RoleBudgets {
     runs: MessageBudget,
 }
 
-impl Default for RoleBudgets {
-    fn default() -> Self {
+impl RoleBudgets {
+    pub(super) fn new(role: ClientRole) -> Self {
+        let max_call_connections = match role {
+            ClientRole::Admin => cap_connection_limit(MAX_CONNECTIONS),
+            ClientRole::Query => scale_connection_limit(MAX_CONNECTIONS),
+        };
         Self {
             unused: ConnectionBudget::new(scale_connection_limit(MAX_CONNECTIONS)),
-            calls: ConnectionBudget::new(scale_connection_limit(MAX_CONNECTIONS)),
+            calls: ConnectionBudget::new(max_call_connections),
             scrapes: ConnectionBudget::new(scale_connection_limit(MAX_SCRAPES)),
             runs: MessageBudget::default(),
         }

@@ -22,6 +22,8 @@ const MAX_RUNNING_KEYS: usize = 2 * MAX_QUERY_KEYS;
 const MAX_PENDING_KEYS: usize = 64 * MAX_QUERY_KEYS;
 /// A query with fewer keys counts as this many.
 const MIN_QUERY_KEYS: usize = 32;
+/// This many bytes of a response count as a key, so one client's unread ones hold about 1 GiB.
+const RESPONSE_BYTES_PER_KEY: usize = (1 << 30) / MAX_PENDING_KEYS;
 /// Bound on one client's calls that wait for a commit.
 const MAX_LONG_POLLS: usize = 2048;
 
@@ -47,7 +49,7 @@ fn weigh_query(key_count: usize) -> usize {
 /// A response extension that the server drops once the response is sent.
 #[derive(Clone)]
 pub(super) struct ResponsePermit {
-    _permit: Arc<OwnedSemaphorePermit>,
+    _permits: Vec<Arc<OwnedSemaphorePermit>>,
 }
 
 /// One client's limits.
@@ -88,8 +90,20 @@ impl QueryLimits {
         let count = weigh_query(key_count);
         let permit = take_permits(&self.pending_keys, count, MAX_PENDING_KEYS, "query keys")?;
         Ok(ResponsePermit {
-            _permit: permit.into(),
+            _permits: vec![permit.into()],
         })
+    }
+
+    /// Adds the weight of a response of `byte_count` to its `permit`, or fails at once.
+    pub(super) fn admit_response(
+        &self,
+        mut permit: ResponsePermit,
+        byte_count: usize,
+    ) -> Result<ResponsePermit, Status> {
+        let count = (byte_count / RESPONSE_BYTES_PER_KEY).min(MAX_PENDING_KEYS / 4);
+        let added = take_permits(&self.pending_keys, count, MAX_PENDING_KEYS, "query keys")?;
+        permit._permits.push(added.into());
+        Ok(permit)
     }
 
     /// Admits a call that waits for a commit, or fails at once.
@@ -231,6 +245,21 @@ mod tests {
         let (error, duration) = run_queued_query(TIMEOUT / 10).await;
         assert!(matches!(error, ApiError::Busy { .. }), "{error}");
         assert_eq!(duration, TIMEOUT * 3 / 4);
+    }
+
+    #[test]
+    fn unread_responses_of_one_client_are_bounded_in_bytes() {
+        for (byte_count, expected_count) in [(0, 64), (64 << 20, 12), (2 << 30, 3)] {
+            let limits = QueryLimits::new(TIMEOUT);
+            let admit_response = || {
+                let permit = limits.admit_query(MAX_QUERY_KEYS).ok()?;
+                limits.admit_response(permit, byte_count).ok()
+            };
+            assert_eq!(
+                Vec::from_iter(std::iter::from_fn(admit_response)).len(),
+                expected_count
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -139,7 +139,7 @@ impl<M: Role> ApiServer<M> {
             service: service.derive_role(),
             max_request_bytes,
             window_bytes,
-            budgets: RoleBudgets::default(),
+            budgets: RoleBudgets::new(role),
             clients: Mutex::default(),
         };
         Self {

@@ -107,7 +107,7 @@ impl State for Service<Replica> {
             first_height: start_height,
             last_height: u64::MAX,
         });
-        // A response is about as large as that of the largest query.
+        // A usual response is about as large as that of the largest query.
         let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;
         let response = self.run_admitted_query(request, MAX_QUERY_KEYS).await?;
         let ReplicaResponse::Piece(TransferPiece::Blocks {
@@ -118,6 +118,11 @@ impl State for Service<Replica> {
         else {
             return Err(report_mismatch());
         };
+        let byte_count = blocks
+            .iter()
+            .map(|(record, _)| record.write_set.len())
+            .sum();
+        let permit = self.limits.admit_response(permit, byte_count)?;
         let changes = convert_changes(start_height, retained_height, &blocks);
         let mut response = Response::new(changes.map_err(encode_status)?);
         response.extensions_mut().insert(permit);

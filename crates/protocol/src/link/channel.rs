@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::{
     LinkCounters, Route,
-    queue::{MAX_MESSAGE_BYTES, MessageQueue, Payload},
+    queue::{MAX_PENDING_BYTES, MessageQueue, Payload},
 };
 use crate::{Connection, Frame, Message, Timestamp};
 
@@ -138,7 +138,7 @@ impl Channel {
 
     /// Queues `message`, and returns the number of older messages that it displaced.
     pub(super) fn queue_message(&mut self, now: Timestamp, message: Message, bytes: usize) -> u64 {
-        let max_bytes = MAX_MESSAGE_BYTES - self.payload_bytes;
+        let max_bytes = MAX_PENDING_BYTES - self.payload_bytes;
         self.queue.push_message(now, message, bytes, max_bytes)
     }
 

@@ -2,12 +2,17 @@
 
 use std::{collections::VecDeque, ops::Range};
 
+use kiroa_types::AttemptId;
 use postcard::ser_flavors::{Flavor, Size};
 
 use crate::{Fragment, Message, Timestamp};
 
 /// Bound on the encoding of a message: a slice that is a whole block, or its reads or output.
-pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+pub const MAX_MESSAGE_BYTES: usize = kiroa_types::limits::MAX_OUTPUT_BYTES;
+/// Bound on the bytes of a channel's messages, except as [`MessageQueue::push_message`] says.
+pub(super) const MAX_PENDING_BYTES: usize = 256 << 20;
+/// Bound on the bytes of the waiting messages of one attempt: its reads, dependencies and output.
+const MAX_ATTEMPT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// A larger message is split. Its transfer then shows progress, and a resend repeats only a part.
 pub(super) const FRAGMENT_BYTES: usize = 256 << 10;
 /// Bound on the number of waiting messages.
@@ -73,6 +78,13 @@ impl Flavor for RangeWriter {
 }
 
 impl Entry {
+    fn get_attempt(&self) -> Option<AttemptId> {
+        match &self.message {
+            Message::Session(envelope) => Some(envelope.get_attempt()),
+            _ => None,
+        }
+    }
+
     fn take_fragment(&mut self) -> Fragment {
         let (offset, length) = (
             self.remainder.start,
@@ -109,7 +121,8 @@ impl MessageQueue {
 
     /// Appends `message`, whose encoding has `byte_count` bytes. Drops the oldest other messages
     /// until at most `max_bytes` wait, and returns their number. A partly sent message stays: if
-    /// each were displaced before its last fragment, the link would deliver none.
+    /// each were displaced before its last fragment, the link would deliver none. So do the messages
+    /// of the oldest one's attempt, which may alone exceed `max_bytes` and needs them all.
     pub(super) fn push_message(
         &mut self,
         now: Timestamp,
@@ -118,9 +131,19 @@ impl MessageQueue {
         max_bytes: usize,
     ) -> u64 {
         let is_started = (self.entries.front()).is_some_and(|entry| entry.remainder.start > 0);
-        let drop_count = self.drop_messages(is_started.into(), |queue, _| {
-            queue.byte_count + byte_count > max_bytes || queue.entries.len() >= MAX_QUEUED_MESSAGES
+        let mut drop_count = self.drop_messages(is_started.into(), |queue, _| {
+            queue.byte_count + byte_count > MAX_ATTEMPT_BYTES
+                || queue.entries.len() >= MAX_QUEUED_MESSAGES
         });
+        let kept_attempt = self.entries.front().and_then(Entry::get_attempt);
+        let mut index = is_started.into();
+        while self.byte_count + byte_count > max_bytes && index < self.entries.len() {
+            drop_count += self.drop_messages(index, |queue, entry| {
+                queue.byte_count + byte_count > max_bytes
+                    && (kept_attempt.is_none() || entry.get_attempt() != kept_attempt)
+            });
+            index += 1;
+        }
         self.next_message_id += 1;
         self.byte_count += byte_count;
         self.entries.push_back(Entry {
@@ -173,7 +196,10 @@ impl MessageQueue {
 
 #[cfg(test)]
 mod tests {
+    use kiroa_types::{Hash, SessionId};
+
     use super::*;
+    use crate::{Body, Envelope, Tag};
 
     #[test]
     fn full_queue_keeps_the_message_that_is_partly_sent() {
@@ -190,5 +216,30 @@ mod tests {
             (second.message_id, second.offset),
             (first.message_id, FRAGMENT_BYTES)
         );
+    }
+
+    #[test]
+    fn full_queue_keeps_every_message_of_the_oldest_attempt() {
+        let mut queue = MessageQueue::new(0);
+        let mut push_message = |sequence| {
+            let session = SessionId {
+                height: 1,
+                base_version: Default::default(),
+                block_hash: Hash::ZERO,
+            };
+            let attempt = AttemptId {
+                epoch: 1,
+                sequence,
+                plan_hash: Hash::ZERO,
+            };
+            let envelope = Envelope::new(Tag { session, attempt }, Body::Verified { slice: 0 });
+            queue.push_message(Timestamp::ZERO, envelope.into(), 100, 200)
+        };
+        assert_eq!(
+            [1, 2, 1, 1, 2, 3, 1].map(&mut push_message),
+            [0, 0, 1, 0, 0, 1, 1]
+        );
+        let sequences = queue.entries.iter().filter_map(Entry::get_attempt);
+        assert!(sequences.map(|it| it.sequence).eq([1; 4]));
     }
 }

@@ -166,6 +166,7 @@ impl Sender {
     ) {
         let byte_count = count_message_bytes(&message);
         if byte_count > MAX_MESSAGE_BYTES {
+            tracing::error!(peer = %self.peer, byte_count, limit = MAX_MESSAGE_BYTES, "dropping an oversized message");
             context.counters.drops += 1;
             return;
         }

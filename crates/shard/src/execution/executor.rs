@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiroa_planner::{ChainProgram, ProgramError, TaskId, encode_summary};
+use kiroa_planner::{ChainProgram, ProgramError, TaskId, encode_oversized_summary, encode_summary};
 use kiroa_protocol::{Contribution, SliceProgress};
-use kiroa_types::{Key, KeyList, ValueList};
+use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
     SERIAL_SLICE, SliceContext,
@@ -237,6 +237,10 @@ impl SliceExecutor {
 
     fn declare_accesses(&mut self, progress: &mut Progress) -> Phase {
         let declared = DeclaredTransactions::new(&self.context, self.transactions.clone());
+        if declared.sets.accesses.len() > MAX_BLOCK_ACCESSES {
+            progress.summary = Some(encode_oversized_summary());
+            return Phase::Finished;
+        }
         let layout;
         (layout, progress.reads) = ReadLayout::new(&declared, self.context.partitioning);
         progress.summary = Some(encode_summary(&declared.sets, &declared.fingerprints));

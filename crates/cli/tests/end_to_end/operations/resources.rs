@@ -9,9 +9,34 @@ use std::{
 use kiroa_node::UNAVAILABLE_EXIT_CODE;
 use kiroa_types::NodeId;
 
-use crate::fixture::{Fixture, PROGRAM, Process, assert_refused, wait_until};
+use crate::fixture::{Fixture, PROGRAM, Process, assert_refused, get_diagnostics, wait_until};
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
+
+fn start_limited_node(fixture: &Fixture, node: NodeId, descriptor_limit: usize) -> Process {
+    let script =
+        format!(r#"ulimit -n {descriptor_limit} && exec "$0" node --dir "$1" --name {node}"#);
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", &script, PROGRAM])
+        .arg(&fixture.cluster.directory);
+    Process(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// A feeder has up to five connections to a coordinator.
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_of_60_feeders_stay_open_with_1024_descriptors() {
+    const CONNECTION_COUNT: usize = 5 * 60;
+    let fixture = Fixture::create("tiny", LAYOUT);
+    let node = NodeId::Coordinator(0);
+    let process = start_limited_node(&fixture, node, 1024);
+    let clients = Vec::from_iter((0..CONNECTION_COUNT).map(|_| fixture.open_client()));
+    for client in &clients {
+        get_diagnostics(client, node).await;
+    }
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", process.0.id())).unwrap();
+    assert!(descriptors.count() > CONNECTION_COUNT);
+}
 
 #[test]
 fn idle_connections_leave_descriptors_for_files_and_peers() {
@@ -21,13 +46,7 @@ fn idle_connections_leave_descriptors_for_files_and_peers() {
         &format!("{LAYOUT} --set replica.scrub_pass_interval=1s"),
     );
     let node: NodeId = "state-0-0".parse().unwrap();
-    let script =
-        format!(r#"ulimit -n {DESCRIPTOR_LIMIT} && exec "$0" node --dir "$1" --name {node}"#);
-    let mut command = Command::new("sh");
-    command
-        .args(["-c", &script, PROGRAM])
-        .arg(&fixture.cluster.directory);
-    let mut process = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    let mut process = start_limited_node(&fixture, node, DESCRIPTOR_LIMIT);
     let peers = [NodeId::Coordinator(0), NodeId::Shard(0)];
     fixture.supervisor.start_nodes(peers).unwrap();
     fixture.wait_until_healthy();
