@@ -1,16 +1,80 @@
 //! The metrics of a node that belong to no component.
 
 use std::{
-    path::PathBuf,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
 };
 
 use kiroa_protocol::Metrics;
+use parking_lot::{Condvar, Mutex};
 
 use crate::log_writer;
 
+/// After this time, a scrape reports the previous sample of the data directory.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy)]
+struct DirectorySample {
+    quarantined_file_count: u64,
+    /// The free and the total bytes of the volume.
+    volume_bytes: Option<(u64, u64)>,
+}
+
+fn sample_directory(path: &Path) -> DirectorySample {
+    let volume = rustix::fs::statvfs(path).ok();
+    DirectorySample {
+        quarantined_file_count: kiroa_storage::count_quarantined_files(path),
+        volume_bytes: volume.map(|volume| {
+            let count_bytes = |block_count: u64| block_count.saturating_mul(volume.f_frsize);
+            (count_bytes(volume.f_bavail), count_bytes(volume.f_blocks))
+        }),
+    }
+}
+
+/// Runs system calls that a hung disk blocks, on at most one thread of its own.
+struct Sampler<T> {
+    /// The last sample, and whether a thread is taking the next.
+    state: Mutex<(T, bool)>,
+    completion: Condvar,
+}
+
+impl<T: Copy + Send + 'static> Sampler<T> {
+    fn new(first_sample: T) -> Arc<Self> {
+        Arc::new(Self {
+            state: Mutex::new((first_sample, false)),
+            completion: Condvar::new(),
+        })
+    }
+
+    /// Returns the result of `take_sample`, or the last sample if that takes longer than `timeout`
+    /// or an earlier call is still running.
+    fn refresh_sample(
+        self: &Arc<Self>,
+        timeout: Duration,
+        take_sample: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (mut state, sampler) = (self.state.lock(), self.clone());
+        if !state.1 {
+            let store_sample = move || {
+                let sample = take_sample();
+                *sampler.state.lock() = (sample, false);
+                sampler.completion.notify_all();
+            };
+            state.1 = thread::Builder::new().spawn(store_sample).is_ok();
+            (self.completion).wait_while_for(&mut state, |(_, is_running)| *is_running, timeout);
+        }
+        state.0
+    }
+}
+
 pub(crate) struct ProcessMetrics {
     data_directory: PathBuf,
+    directory_sampler: Arc<Sampler<DirectorySample>>,
     versions: Vec<(&'static str, String)>,
     revision: AtomicU64,
     /// The settings that the node started with.
@@ -26,6 +90,7 @@ impl ProcessMetrics {
         tuning: String,
     ) -> Self {
         Self {
+            directory_sampler: Sampler::new(sample_directory(&data_directory)),
             data_directory,
             versions,
             revision: revision.into(),
@@ -44,8 +109,11 @@ impl ProcessMetrics {
             .store(has_failure, Ordering::Relaxed);
     }
 
-    /// Makes a system call on the data directory, so it must not run on an I/O thread.
+    /// Blocks for up to [`SAMPLE_TIMEOUT`], so it must not run on an I/O thread.
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
+        let path = self.data_directory.clone();
+        let sample = (self.directory_sampler)
+            .refresh_sample(SAMPLE_TIMEOUT, move || sample_directory(&path));
         let help = "1, with the versions of the node's program as labels.";
         metrics.add_gauge("build_info", help, 1).labels = self.versions.clone();
         metrics.add_gauge(
@@ -63,7 +131,7 @@ impl ProcessMetrics {
         metrics.add_gauge(
             "quarantined_files",
             "Files in the data directory that were renamed to damaged.* at a start.",
-            kiroa_storage::count_quarantined_files(&self.data_directory),
+            sample.quarantined_file_count,
         );
         metrics.add_counter(
             "dropped_log_lines",
@@ -77,17 +145,37 @@ impl ProcessMetrics {
                 1,
             )
             .add_label("backend", kiroa_ed25519::Backend::get_selected().as_str());
-        if let Ok(volume) = rustix::fs::statvfs(&self.data_directory) {
+        if let Some((free_bytes, size_bytes)) = sample.volume_bytes {
             metrics.add_gauge(
                 "disk_free_bytes",
                 "Space that the node may still use on the volume of its data directory.",
-                volume.f_bavail.saturating_mul(volume.f_frsize),
+                free_bytes,
             );
             metrics.add_gauge(
                 "disk_size_bytes",
                 "Size of the volume of the data directory.",
-                volume.f_blocks.saturating_mul(volume.f_frsize),
+                size_bytes,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn hung_sample_blocks_no_scrape_and_starts_no_second_thread() {
+        let (sampler, long_timeout) = (Sampler::new(0), Duration::from_secs(3600));
+        assert_eq!(sampler.refresh_sample(long_timeout, || 1), 1);
+        let (sender, receiver) = mpsc::channel();
+        let wait_for_disk = move || receiver.recv().unwrap();
+        assert_eq!(sampler.refresh_sample(SAMPLE_TIMEOUT, wait_for_disk), 1);
+        assert_eq!(sampler.refresh_sample(long_timeout, || 3), 1);
+        sender.send(2).unwrap();
+        (sampler.completion).wait_while(&mut sampler.state.lock(), |(_, is_running)| *is_running);
+        assert_eq!(sampler.refresh_sample(long_timeout, || 4), 4);
     }
 }
