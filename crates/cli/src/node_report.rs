@@ -20,6 +20,8 @@ pub(crate) struct NodeReport {
     pub(crate) has_reload_failure: bool,
     /// The label of `kiroa_tuning_info`; `None` for a build without it.
     pub(crate) tuning: Option<String>,
+    /// Whether the volume of the data directory lacks space for a log segment of the default size.
+    pub(crate) is_disk_full: bool,
 }
 
 /// Opens a client that only queries. If `admin` is revoked, it has the query credentials of
@@ -59,18 +61,24 @@ pub(crate) async fn is_replica_voting(client: &Client, node: NodeId) -> bool {
 }
 
 async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
-    let diagnostics = fetch_diagnostics(client, node).await?;
+    Ok(parse_report(&fetch_diagnostics(client, node).await?))
+}
+
+pub(crate) fn parse_report(diagnostics: &NodeDiagnostics) -> NodeReport {
+    let segment_bytes = kiroa_storage::Options::default().log_segment_bytes;
     let samples = diagnostics.samples.iter();
     let labels = (samples.filter(|sample| sample.name == "build_info"))
         .flat_map(|sample| sample.labels.clone());
-    Ok(NodeReport {
+    NodeReport {
         versions: labels.collect(),
         revision: diagnostics.sum_values("config_revision"),
         has_reload_failure: diagnostics.sum_values("config_reload_failure") > 0,
         tuning: (diagnostics.samples.iter())
             .find(|sample| sample.name == "tuning_info")
             .and_then(|sample| sample.labels.get("settings").cloned()),
-    })
+        is_disk_full: (diagnostics.samples.iter())
+            .any(|sample| sample.name == "disk_free_bytes" && sample.value < segment_bytes),
+    }
 }
 
 /// Asks every node once.

@@ -37,6 +37,12 @@ pub(crate) struct Arguments {
     wait: Option<Duration>,
 }
 
+/// An idle replica does not notice a full disk, so only its metrics show that.
+fn is_disk_full(reports: &Reports, replica: NodeId) -> bool {
+    (reports.iter())
+        .any(|(node, report)| *node == replica && report.as_ref().is_ok_and(|it| it.is_disk_full))
+}
+
 fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -> Value {
     let nodes = reports.iter().map(|(node, report)| {
         let report = report.as_ref().ok();
@@ -52,6 +58,7 @@ fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -
             "standing": format_voting_status(replica.standing),
             "durable_height": replica.durable_height,
             "damage": replica.damage,
+            "is_disk_full": is_disk_full(reports, replica.node),
         })
     });
     let problem = status.problem.as_ref().map(proto::Error::from);
@@ -77,6 +84,7 @@ fn write_text(
     coordinator: NodeId,
     status: &ClusterStatus,
     shard_count: usize,
+    reports: &Reports,
 ) -> io::Result<()> {
     let activity = if status.is_active {
         "active"
@@ -113,6 +121,9 @@ fn write_text(
             "{:18}{standing}, durable height {}",
             replica.node, replica.durable_height
         )?;
+        if is_disk_full(reports, replica.node) {
+            writeln!(output, "{:18}its disk is full, so a write can stop it", "")?;
+        }
         (replica.damage.iter())
             .try_for_each(|damage| writeln!(output, "{:18}{}", "", damage.escape_debug()))
     })
@@ -122,7 +133,11 @@ fn write_text(
 fn write_versions(output: &mut impl Write, reports: &Reports) -> io::Result<()> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (node, report) in reports {
-        let nodes = groups.entry(report.as_ref().ok()).or_default();
+        let report = report.as_ref().ok().map(|report| NodeReport {
+            is_disk_full: false,
+            ..report.clone()
+        });
+        let nodes = groups.entry(report).or_default();
         nodes.push(node.to_string());
     }
     let mut groups = Vec::from_iter(groups);
@@ -173,12 +188,62 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         true => writeln!(output, "{}", format_json(coordinator, &status, &reports))?,
         false => {
             let shard_count = client.cluster().config.list_shards().len();
-            write_text(&mut output, coordinator, &status, shard_count)?;
+            write_text(&mut output, coordinator, &status, shard_count, &reports)?;
             write_versions(&mut output, &reports)?;
         }
     }
     match status.problem {
         None => Ok(()),
         Some(problem) => bail!("the cluster cannot take blocks: {problem}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_protocol::api::ReplicaSummary;
+    use kiroa_types::{Hash, Header};
+
+    use super::*;
+    use crate::node_report::parse_report;
+
+    #[test]
+    fn replica_without_space_for_a_log_segment_is_named() {
+        let node = NodeId::State {
+            partition: 0,
+            replica: 0,
+        };
+        let status = ClusterStatus {
+            is_active: true,
+            epoch: 1,
+            committed: Header::from_genesis_root(Hash::ZERO),
+            problem: None,
+            usable_shards: Vec::new(),
+            awaited_nodes: Vec::new(),
+            replicas: vec![ReplicaSummary {
+                node,
+                standing: None,
+                durable_height: 0,
+                damage: None,
+            }],
+        };
+        for (free_bytes, expected) in [(None, false), (Some(4096), true), (Some(1 << 30), false)] {
+            let create_sample = |value| proto::MetricSample {
+                name: "disk_free_bytes".to_owned(),
+                value,
+                ..Default::default()
+            };
+            let diagnostics = proto::NodeDiagnostics {
+                samples: Vec::from_iter(free_bytes.map(create_sample)),
+                ..Default::default()
+            };
+            let (reports, mut text) = ([(node, Ok(parse_report(&diagnostics)))], Vec::new());
+            write_text(&mut text, NodeId::Coordinator(0), &status, 0, &reports).unwrap();
+            assert_eq!(
+                String::from_utf8(text).unwrap().contains("disk is full"),
+                expected
+            );
+            let json = format_json(NodeId::Coordinator(0), &status, &reports);
+            assert_eq!(json["replicas"][0]["is_disk_full"], expected);
+        }
     }
 }
