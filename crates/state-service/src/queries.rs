@@ -142,6 +142,7 @@ fn build_log_tail(state: &LoadedState) -> LogTail {
             block_hash: staged.output().session().block_hash,
             subtree_root: outcome.root,
             receipts_root: outcome.receipts_root,
+            builds: staged.create_report().builds,
         })
     };
     LogTail {

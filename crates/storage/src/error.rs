@@ -70,6 +70,12 @@ pub enum StorageError {
     /// Transferred state failed verification. The receiver has restarted the transfer.
     #[error("transferred state is invalid: {0}")]
     InvalidTransfer(String),
+    /// An export needs old values that neither a checkpoint nor the block of this height has.
+    #[error(
+        "block {0} was logged by release 0.1.0, which kept no old values, and the checkpoint includes it; \
+         the lowest height that this partition can export is {0}"
+    )]
+    IrreversibleBlock(u64),
     /// An earlier write or fsync failed, or a transfer replaced the handle's files.
     #[error("storage in {path} is closed: {cause}")]
     Closed {

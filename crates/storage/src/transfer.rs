@@ -53,11 +53,13 @@ pub enum TransferRequest {
     },
     /// Asks for the end of the durable log.
     LogTail,
-    /// As [`Self::Segments`], but from the checkpoint if the watermark is above `max_height`.
+    /// As [`Self::Segments`], but from the checkpoint if the watermark is above `max_height`. If
+    /// the checkpoint is above it too, the caller must undo the blocks between them, so the answer
+    /// is empty unless the first of those is retained.
     SegmentsUpTo {
         /// Index of the first segment.
         first_index: usize,
-        /// Upper bound of the segments' heights.
+        /// The height of the state that the caller builds.
         max_height: u64,
     },
     /// Asks the source of a [`TransferPiece::Fragment`] for the next one. See [`PieceAssembler`].
@@ -156,7 +158,11 @@ impl Storage {
                 first_index,
                 max_height,
             } if committed.height > max_height => {
-                self.read_checkpoint_piece(first_index, max_height)?
+                let can_undo = self.find_retained_height(max_height) <= max_height + 1;
+                self.read_checkpoint_piece(
+                    first_index,
+                    if can_undo { u64::MAX } else { max_height },
+                )?
             }
             TransferRequest::Segments { first_index }
             | TransferRequest::SegmentsUpTo { first_index, .. } => {

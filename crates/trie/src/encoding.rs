@@ -287,6 +287,11 @@ fn convert_entries<'a>(
     Ok(groups)
 }
 
+/// Returns whether the format of the write set `encoded` guarantees that it can be undone.
+pub fn is_reversible(encoded: &[u8]) -> bool {
+    encoded.first() == Some(&FORMAT_VERSION)
+}
+
 /// Converts the result of [`WriteSet::encode_self_contained`](crate::WriteSet::encode_self_contained)
 /// to the preimage of its digest: each change as `key, length u8, new value`. Fails for a write set
 /// that depends on its base version.

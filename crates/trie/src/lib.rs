@@ -56,7 +56,7 @@ mod workers;
 mod write_set;
 
 pub use builder::StoreBuilder;
-pub use encoding::extract_changes;
+pub use encoding::{extract_changes, is_reversible};
 pub use error::StoreError;
 pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
 pub use prefetch::PrefetchedValues;

@@ -2,7 +2,7 @@
 
 mod outcome;
 mod silent_peers;
-mod witnesses;
+pub(super) mod witnesses;
 
 use std::{
     io::{self, BufRead, Write},
@@ -17,7 +17,7 @@ use kiroa_types::NodeId;
 
 use self::{
     outcome::{Outcome, REFUSAL_ADVICE, wait_for_outcome},
-    witnesses::{Witness, collect_witnesses},
+    witnesses::{Witness, collect_witnesses, describe_silence},
 };
 
 /// Let restarted replicas vote when their partition cannot verify them
@@ -151,10 +151,6 @@ fn ask_for_confirmation(
         "the answer was not yes, so nothing was changed"
     );
     Ok(())
-}
-
-fn describe_silence(node: &NodeId) -> String {
-    format!("{node} is not known to be stopped, and may know later blocks")
 }
 
 /// Handles a cluster in which no disk needs to be trusted. Fails unless a coordinator uses its quorums.

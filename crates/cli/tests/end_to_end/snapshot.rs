@@ -27,7 +27,7 @@ const SHORT_LOG: &str = "--set storage.retained_block_count=1 \
     --set storage.log_segment_bytes=4096";
 
 pub(crate) struct ExportedFile {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     summary: Value,
 }
 

@@ -80,6 +80,8 @@ pub(super) struct Spool<'a> {
     /// Whether a replica had another segment count, so that requests must name this one. Nodes of
     /// earlier releases do not know that request.
     has_count_conflict: bool,
+    /// The snapshot's height, if segments must come from a checkpoint, which has fewer blocks to undo.
+    max_checkpoint_height: Option<u64>,
     segments: Vec<SpoolEntry>,
     /// The blocks that follow [`Self::get_lowest_height`].
     blocks: Vec<SpoolEntry>,
@@ -102,6 +104,7 @@ impl<'a> Spool<'a> {
             length: 0,
             segment_count: None,
             has_count_conflict: false,
+            max_checkpoint_height: None,
             segments: Vec::new(),
             blocks: Vec::new(),
         })
@@ -182,7 +185,12 @@ impl<'a> Spool<'a> {
     /// Returns the height below which no segment is accepted.
     fn get_lowest_height(&self) -> u64 {
         match (self.target, self.segments.first()) {
-            (ExportTarget::Exact(_), _) | (_, None) => self.get_start_height(),
+            (_, None) if self.max_checkpoint_height.is_some() => 0,
+            (_, None) => self.get_start_height(),
+            (ExportTarget::Exact(height), Some(segment)) => segment.height.min(height),
+            (ExportTarget::Selected(header), Some(segment)) => {
+                segment.height.min(header.version.height)
+            }
             (_, Some(segment)) => segment.height,
         }
     }
@@ -197,6 +205,23 @@ impl<'a> Spool<'a> {
                 if *committed_height >= self.get_start_height())
         };
         self.fetch_piece(request, is_current).map(drop)
+    }
+
+    /// Sets `max_checkpoint_height` if the blocks above the target may be missing or irreversible.
+    fn select_segment_source(&mut self) -> Result<(), SnapshotError> {
+        self.max_checkpoint_height = match self.target {
+            ExportTarget::Selected(header) => Some(header.version.height),
+            ExportTarget::Exact(height) => {
+                let is_irreversible = self.fetch_blocks(false)?
+                    && !kiroa_trie::is_reversible(&self.read_entry(&self.blocks[0])?);
+                is_irreversible.then_some(height)
+            }
+            _ => None,
+        };
+        if self.max_checkpoint_height.is_some() {
+            self.blocks.clear();
+        }
+        Ok(())
     }
 
     fn get_highest_segment_height(&self) -> u64 {
@@ -214,24 +239,24 @@ impl<'a> Spool<'a> {
     fn fetch_segments(&mut self) -> Result<(), SnapshotError> {
         let first_index = self.segments.len();
         let lowest_height = self.get_lowest_height();
-        let request = match (self.target, self.segment_count) {
-            (ExportTarget::Selected(header), _) => TransferRequest::SegmentsUpTo {
-                first_index,
-                max_height: header.version.height,
-            },
+        let request = match (self.max_checkpoint_height, self.segment_count) {
             (_, Some(segment_count)) if self.has_count_conflict => {
                 TransferRequest::SegmentsOfCount {
                     first_index,
                     segment_count,
                 }
             }
+            (Some(max_height), _) => TransferRequest::SegmentsUpTo {
+                first_index,
+                max_height,
+            },
             _ => TransferRequest::Segments { first_index },
         };
         let piece = self.fetch_piece(request, |piece| match piece {
             TransferPiece::Segments { segment_count, .. }
                 if self.is_other_count(*segment_count) =>
             {
-                matches!(request, TransferRequest::Segments { .. })
+                !self.has_count_conflict
             }
             TransferPiece::Segments { segments, .. } => {
                 (segments.first()).is_some_and(|segment| segment.height >= lowest_height)
@@ -341,7 +366,12 @@ impl<'a> Spool<'a> {
             .filter(|block| block.height <= highest_height)
         {
             let is_ahead = |index: usize| self.segments[index].height >= block.height;
-            builder.undo_write_set(&self.read_entry(block)?, is_ahead)?;
+            let write_set = self.read_entry(block)?;
+            let result = builder.undo_write_set(&write_set, is_ahead);
+            result.map_err(|error| match kiroa_trie::is_reversible(&write_set) {
+                true => error.into(),
+                false => StorageError::IrreversibleBlock(block.height),
+            })?;
         }
         for block in earlier_blocks {
             let is_behind = |index: usize| self.segments[index].height < block.height;
@@ -362,6 +392,7 @@ pub(super) fn download_partitions(
         heights.max().unwrap_or(0)
     };
     spools.par_iter().try_for_each(Spool::wait_for_replica)?;
+    (spools.par_iter_mut()).try_for_each(Spool::select_segment_source)?;
     while !spools.iter().all(Spool::has_all_segments) {
         let height = get_highest_height(spools);
         spools.par_iter_mut().try_for_each(|spool| {
@@ -384,12 +415,7 @@ pub(super) fn download_partitions(
             }
             spools[0].fetch_header(height)?
         }
-        ExportTarget::Exact(height) => {
-            for spool in &mut *spools {
-                spool.fetch_blocks_through(spool.get_highest_segment_height())?;
-            }
-            spools[0].fetch_header(height)?
-        }
+        ExportTarget::Exact(height) => spools[0].fetch_header(height)?,
         ExportTarget::Selected(header) => header,
         // Without a coordinator, a partition never learns a header that only another logged.
         ExportTarget::Logged { .. } | ExportTarget::Unknown => {
@@ -400,6 +426,10 @@ pub(super) fn download_partitions(
         }
     };
     for spool in spools {
+        let segment_height = spool.get_highest_segment_height();
+        if segment_height > header.version.height {
+            spool.fetch_blocks_through(segment_height)?;
+        }
         spool.fetch_logged_blocks(header.version)?;
     }
     Ok(header)

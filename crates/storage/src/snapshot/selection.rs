@@ -1,7 +1,7 @@
 //! The election's Select rule, for an export from a cluster that cannot elect a coordinator.
 
 use kiroa_trie::fold_roots;
-use kiroa_types::{Hash, Header, StateVersion, SubtreeRoot};
+use kiroa_types::{BuildId, Hash, Header, StateVersion, SubtreeRoot};
 use serde::{Deserialize, Serialize};
 
 use super::{PieceSource, SnapshotError};
@@ -19,7 +19,7 @@ pub struct LogTail {
 }
 
 /// One partition's part of the header of a durable block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TailBlock {
     /// The version that the block produces.
     pub version: StateVersion,
@@ -29,6 +29,14 @@ pub struct TailBlock {
     pub subtree_root: SubtreeRoot,
     /// Digest of the partition's receipts. Only partition 0 stores receipts.
     pub receipts_root: Hash,
+    /// The builds that the log names as producers of this outcome.
+    pub builds: Vec<BuildId>,
+}
+
+impl TailBlock {
+    fn has_same_outcome(&self, other: &Self) -> bool {
+        (self.subtree_root, self.receipts_root) == (other.subtree_root, other.receipts_root)
+    }
 }
 
 impl LogTail {
@@ -70,6 +78,9 @@ pub struct Selection {
     pub header: Header,
     /// The highest watermark. If it is above `header`, a partition has lost committed blocks.
     pub committed_height: u64,
+    /// Whether the block after `header` may have committed, but equally recent logs of a partition
+    /// have different outcomes for it.
+    pub is_next_block_disputed: bool,
     /// For each partition, the index of its best log.
     pub best_indices: Vec<usize>,
 }
@@ -88,6 +99,36 @@ pub(super) fn fetch_header(
     let piece = source.fetch_piece(partition, request, &|piece| find_header(piece).is_some());
     let header = piece.and_then(|piece| find_header(&piece).ok_or("the header is missing".into()));
     header.map_err(|reason| SnapshotError::Partition { partition, reason })
+}
+
+/// Returns whether one build produced the outcomes of `version` in all `best_logs`. A commit needs
+/// that, and the outcomes of several builds can form a state that no build computes (P1).
+fn has_common_build(
+    version: StateVersion,
+    best_logs: &[&LogTail],
+    partitions: &[Vec<LogTail>],
+) -> bool {
+    let list_builds = |(best, tails): (&&LogTail, &Vec<LogTail>)| {
+        let expected = best.find_block(version);
+        let blocks = tails.iter().filter_map(|tail| tail.find_block(version));
+        let blocks = blocks.filter(|block| expected.is_some_and(|it| it.has_same_outcome(block)));
+        Vec::from_iter(blocks.flat_map(|block| block.builds.iter().copied()))
+    };
+    let build_lists = Vec::from_iter(best_logs.iter().zip(partitions).map(list_builds));
+    (build_lists[0].iter()).any(|build| build_lists.iter().all(|list| list.contains(build)))
+}
+
+/// Returns whether all `best_logs` have `version`, and another log of the same epoch has another
+/// outcome for it. Nothing then shows which of them counted in a commit.
+fn is_disputed(version: StateVersion, best_logs: &[&LogTail], partitions: &[Vec<LogTail>]) -> bool {
+    let has_dispute = |(best, tails): (&&LogTail, &Vec<LogTail>)| {
+        let expected = best.find_block(version)?;
+        let peers = tails.iter().filter(|tail| tail.log_epoch >= best.log_epoch);
+        let mut blocks = peers.filter_map(|tail| tail.find_block(version));
+        Some(blocks.any(|block| !block.has_same_outcome(expected)))
+    };
+    let disputes: Option<Vec<_>> = best_logs.iter().zip(partitions).map(has_dispute).collect();
+    disputes.is_some_and(|disputes| disputes.contains(&true))
 }
 
 /// Selects the longest prefix that the best logs of all partitions share. `partitions` lists the
@@ -127,7 +168,6 @@ pub fn select_header(
         best_indices.push(index);
         best_logs.push(&tails[index]);
     }
-    // A version's lineage covers its ancestors, so the last shared version ends a shared prefix.
     let compute_header = |block: &TailBlock| {
         let find_root = |tail: &&LogTail| Some(tail.find_block(block.version)?.subtree_root);
         let roots: Vec<_> = best_logs.iter().map(find_root).collect::<Option<_>>()?;
@@ -138,16 +178,25 @@ pub fn select_header(
             receipts_root: block.receipts_root,
         })
     };
-    let header = if shared_height < committed_height {
-        fetch_committed(shared_height)?
+    let (mut header, mut is_next_block_disputed) = (committed, false);
+    if shared_height < committed_height {
+        header = fetch_committed(shared_height)?;
     } else {
-        let blocks = best_logs[0].blocks.iter().rev();
-        let mut uncommitted = blocks.take_while(|block| block.version.height > committed_height);
-        uncommitted.find_map(compute_header).unwrap_or(committed)
-    };
+        let blocks = best_logs[0].blocks.iter();
+        for block in blocks.filter(|block| block.version.height > committed_height) {
+            is_next_block_disputed = is_disputed(block.version, &best_logs, partitions);
+            let is_usable =
+                !is_next_block_disputed && has_common_build(block.version, &best_logs, partitions);
+            match compute_header(block).filter(|_| is_usable) {
+                Some(next_header) => header = next_header,
+                None => break,
+            }
+        }
+    }
     Ok(Selection {
         header,
         committed_height,
+        is_next_block_disputed,
         best_indices,
     })
 }
@@ -197,6 +246,7 @@ mod tests {
                     block_hash,
                     subtree_root: SubtreeRoot::Empty,
                     receipts_root: Hash::ZERO,
+                    builds: vec![BuildId(1)],
                 });
             }
         }
@@ -220,6 +270,38 @@ mod tests {
         for (other_chain, expected) in [("abcd", "abcd"), ("abc", "abc"), ("abxd", "ab")] {
             let tails = [create_tail(1, "abcd", 1), create_tail(1, other_chain, 2)];
             assert_selection(&tails.map(|tail| vec![tail]), expected, [0, 0]);
+        }
+    }
+
+    /// Returns the log `abc` in which build 2 has given block `b` another outcome.
+    fn create_rebuilt_tail(log_epoch: u64) -> LogTail {
+        let mut tail = create_tail(log_epoch, "abc", 0);
+        tail.blocks[1].builds = vec![BuildId(2)];
+        tail.blocks[1].subtree_root = SubtreeRoot::Internal(Hash::digest(b"other"));
+        tail
+    }
+
+    #[test]
+    fn prefix_ends_before_a_block_without_a_common_build_p1() {
+        let original = create_tail(1, "abc", 0);
+        let mut partitions = [vec![original.clone()], vec![create_rebuilt_tail(1)]];
+        assert_selection(&partitions, "a", [0, 0]);
+        // An older log shows that build 2 gave partition 0 the same outcome.
+        partitions[0].push(LogTail {
+            log_epoch: 0,
+            ..original
+        });
+        partitions[0][1].blocks[1].builds.push(BuildId(2));
+        assert_selection(&partitions, "abc", [0, 0]);
+    }
+
+    #[test]
+    fn different_outcomes_are_a_dispute_only_in_logs_of_the_best_epoch_p1() {
+        for (log_epoch, expected) in [(1, (3, false)), (2, (1, true))] {
+            let tails = vec![create_rebuilt_tail(log_epoch), create_tail(2, "abc", 0)];
+            let selection = select_header(&CommittedChain, &[tails]).unwrap();
+            let height = selection.header.version.height;
+            assert_eq!((height, selection.is_next_block_disputed), expected);
         }
     }
 

@@ -9,9 +9,9 @@ use super::silent_peers::is_stopped;
 
 /// A version that `node` knows to be committed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Witness {
-    pub(super) height: u64,
-    pub(super) node: NodeId,
+pub(crate) struct Witness {
+    pub(crate) height: u64,
+    pub(crate) node: NodeId,
     lineage_prefix: u64,
 }
 
@@ -30,17 +30,21 @@ impl Witness {
     }
 
     /// Returns the watermark of a replica that has state.
-    pub(super) fn from_evidence(node: NodeId, evidence: &DiskEvidence) -> Option<Self> {
+    pub(crate) fn from_evidence(node: NodeId, evidence: &DiskEvidence) -> Option<Self> {
         find_version(evidence, evidence.committed_height).map(|it| Self::new(node, it))
     }
 
     /// Returns whether the disk has this version, or is too far ahead of it for a comparison.
-    pub(super) fn is_held_by(&self, evidence: &DiskEvidence) -> bool {
+    pub(crate) fn is_held_by(&self, evidence: &DiskEvidence) -> bool {
         match find_version(evidence, self.height) {
             Some(version) => version.get_lineage_prefix() == self.lineage_prefix,
             None => self.height < evidence.committed_height,
         }
     }
+}
+
+pub(crate) fn describe_silence(node: &NodeId) -> String {
+    format!("{node} is not known to be stopped, and may know later blocks")
 }
 
 async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
@@ -58,7 +62,7 @@ async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
 
 /// Asks every coordinator and shard. Returns the versions above height 0, and the nodes that
 /// neither answer nor are stopped.
-pub(super) async fn collect_witnesses(client: &Client) -> (Vec<Witness>, Vec<NodeId>) {
+pub(crate) async fn collect_witnesses(client: &Client) -> (Vec<Witness>, Vec<NodeId>) {
     let mut nodes = client.get_config().list_nodes();
     nodes.retain(|node| !matches!(node, NodeId::State { .. }));
     let inspect_node = async |node| {

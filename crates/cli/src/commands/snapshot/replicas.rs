@@ -18,6 +18,7 @@ use kiroa_types::NodeId;
 use tokio::{runtime::Runtime, time::timeout};
 
 use super::heights::{HeightRange, ReplicaHeights};
+use crate::commands::recover::witnesses::{Witness, collect_witnesses, describe_silence};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time for which an export without a coordinator waits for replicas that do not listen yet.
@@ -25,6 +26,8 @@ const STARTUP_GRACE: Duration = Duration::from_secs(2);
 
 /// Limit on the wait for a replica's heights while an active coordinator supplies the target.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+
+const TRUST_REMEDY: &str = "start and trust every replica that has its disk";
 
 /// What the operator asked for.
 pub(super) struct ReplicaOptions {
@@ -34,6 +37,10 @@ pub(super) struct ReplicaOptions {
     pub(super) is_loss_accepted: bool,
     /// The exported partitions.
     pub(super) partitions: Vec<u16>,
+}
+
+fn warn_of_loss(loss: &str) {
+    eprintln!("warning: {loss}; consensus must submit the later blocks again");
 }
 
 /// The state nodes of a running cluster.
@@ -70,8 +77,11 @@ impl Replicas {
     ) -> Result<TransferPiece, ClientError> {
         let payload = postcard::to_stdvec(&request).expect("a request has a known length");
         let call = self.client.get_snapshot_piece(node, payload.into());
-        postcard::from_bytes(&call.await?)
-            .map_err(|error| ClientError::InvalidResponse(error.to_string()))
+        postcard::from_bytes(&call.await?).map_err(|error| {
+            ClientError::InvalidResponse(format!(
+                "{error}; if {node} runs another version than this program, export with that version"
+            ))
+        })
     }
 
     async fn request_heights(&self, node: NodeId) -> Option<HeightRange> {
@@ -140,13 +150,45 @@ impl Replicas {
             let reason = format!("{loss}; {remedy}, or pass --accept-data-loss");
             return Err(SnapshotError::Behind(reason));
         }
-        eprintln!("warning: {loss}; consensus must submit them again");
+        warn_of_loss(loss);
         Ok(())
+    }
+
+    /// Extends `range`, down to `min_height` at most, by the consecutive intact blocks that a repair
+    /// has left before the log of `node`. Only a read shows whether such a block is intact.
+    async fn add_salvaged_blocks(&self, node: NodeId, range: &mut HeightRange, min_height: u64) {
+        let (mut lowest_height, mut checked_height) = (min_height, min_height);
+        while checked_height < range.lowest_height {
+            let request = TransferRequest::Blocks {
+                first_height: checked_height + 1,
+                last_height: range.lowest_height,
+            };
+            let Ok(TransferPiece::Blocks {
+                retained_height,
+                blocks,
+                ..
+            }) = self.request_piece(node, request).await
+            else {
+                return;
+            };
+            checked_height += blocks.len() as u64;
+            if blocks.is_empty() {
+                checked_height = retained_height.saturating_sub(1).max(checked_height + 1);
+                lowest_height = checked_height;
+            }
+        }
+        range.lowest_height = range.lowest_height.min(lowest_height);
     }
 
     /// Fails if, in an exported partition, no replica that answers retains the blocks after `height`.
     fn check_retention(&self, height: u64) -> Result<(), String> {
-        let heights = self.survey_replicas(self.options.timeout);
+        let mut heights = self.survey_replicas(self.options.timeout);
+        let calls = (heights.0.iter_mut())
+            .filter(|((partition, _), _)| self.options.partitions.contains(partition))
+            .map(|(&(partition, replica), range)| {
+                self.add_salvaged_blocks(NodeId::State { partition, replica }, range, height)
+            });
+        self.runtime.block_on(join_all(calls));
         match heights.find_lowest_height(&self.options.partitions, height) {
             lowest_height if lowest_height > height => Err(format!(
                 "height {height} is not retained by the replicas that answer; the lowest is {lowest_height}"
@@ -232,6 +274,36 @@ impl Replicas {
         Ok(Some(selection))
     }
 
+    /// Checks that the logs of `selection` have the block that each of `witnesses` knows, and no rival.
+    fn check_lineages(
+        &self,
+        selection: &Selection,
+        witnesses: &[Witness],
+    ) -> Result<(), SnapshotError> {
+        let height = selection.header.version.height;
+        for (partition, &index) in (0..).zip(&selection.best_indices) {
+            let replica = NodeId::State {
+                partition,
+                replica: index as u16,
+            };
+            let evidence = self
+                .runtime
+                .block_on(self.client.get_disk_evidence(replica));
+            let evidence = evidence.map_err(|error| SnapshotError::Partition {
+                partition,
+                reason: error.to_string(),
+            })?;
+            let is_replaced = |it: &&Witness| it.height <= height && !it.is_held_by(&evidence);
+            if let Some(Witness { node, height, .. }) = witnesses.iter().find(is_replaced) {
+                let loss = format!(
+                    "{node} knows another committed block at height {height} than {replica}"
+                );
+                return self.check_loss(&loss, TRUST_REMEDY);
+            }
+        }
+        Ok(())
+    }
+
     /// Accepts `selection` unless it ends below `known_height`, and prefers its replicas.
     fn accept_selection(
         &self,
@@ -245,7 +317,13 @@ impl Replicas {
                 "height {committed_height} was committed, but the trusted replicas of a partition \
                  lack the blocks above height {height}"
             );
-            self.check_loss(&loss, "start and trust every replica that has its disk")?;
+            self.check_loss(&loss, TRUST_REMEDY)?;
+        } else if selection.is_next_block_disputed {
+            let loss = format!(
+                "the block above height {height} may have committed, but the trusted replicas of a \
+                 partition have logged different outcomes for it"
+            );
+            self.check_loss(&loss, "stop the replicas that have the wrong one")?;
         }
         for (preferred, replica) in self.preferred_replicas.iter().zip(selection.best_indices) {
             preferred.store(replica as u16, Relaxed);
@@ -269,10 +347,11 @@ impl PieceSource for Replicas {
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
         let (mut is_active, mut coordinator_height) = self.query_coordinators();
         let (exact_height, mut selection) = (self.options.exact_height, None);
-        let mut highest_disk = None;
+        let (mut highest_disk, mut witnesses, mut silent_nodes) = (None, Vec::new(), Vec::new());
         if !is_active && exact_height.is_none() {
             selection = self.select_header()?;
             highest_disk = self.find_highest_disk();
+            (witnesses, silent_nodes) = self.runtime.block_on(collect_witnesses(&self.client));
             // A coordinator may have become active meanwhile.
             let (is_active_now, height) = self.query_coordinators();
             (is_active, coordinator_height) = (is_active_now, coordinator_height.max(height));
@@ -287,6 +366,7 @@ impl PieceSource for Replicas {
         }
         let (logged_height, partition) = heights.find_highest_header().unwrap_or_default();
         let committed_height = coordinator_height.max(logged_height);
+        let witness_height = witnesses.iter().max().map_or(0, |it| it.height);
         match (exact_height, selection) {
             (Some(height), _) if is_active && committed_height < height => {
                 Err(SnapshotError::NotCommitted {
@@ -298,7 +378,14 @@ impl PieceSource for Replicas {
             _ if is_active => Ok(ExportTarget::Committed(committed_height)),
             (_, Some(selection)) => {
                 let disk_height = highest_disk.map_or(0, |(height, _)| height);
-                self.accept_selection(selection, committed_height.max(disk_height))
+                if let Some(node) = silent_nodes.first() {
+                    self.check_loss(&describe_silence(node), "restart or stop it")?;
+                }
+                self.check_lineages(&selection, &witnesses)?;
+                self.accept_selection(
+                    selection,
+                    committed_height.max(disk_height).max(witness_height),
+                )
             }
             (_, None) => {
                 if let Some((height, node)) =
@@ -315,6 +402,22 @@ impl PieceSource for Replicas {
                      --trust-disk, so the snapshot may lack the last acknowledged blocks; see \
                      docs/operations.md"
                 );
+                let mut committed_height = committed_height;
+                if witness_height > committed_height {
+                    let lag = format!(
+                        "a shard knows that height {witness_height} is committed, but no voting \
+                         replica has logged a header above height {logged_height}"
+                    );
+                    if self.options.is_loss_accepted {
+                        warn_of_loss(&lag);
+                    } else {
+                        // During a takeover, the next leader supplies the header.
+                        eprintln!(
+                            "{lag}; waiting for a coordinator, unless you pass --accept-data-loss"
+                        );
+                        committed_height = witness_height;
+                    }
+                }
                 Ok(match committed_height > logged_height {
                     true => ExportTarget::Committed(committed_height),
                     false => ExportTarget::Logged {
@@ -361,7 +464,12 @@ impl PieceSource for Replicas {
                 }) => {
                     format!("{node} lacks a header; its committed height is {committed_height}")
                 }
-                Ok(_) => format!("{node} has no data for {request:?}"),
+                Ok(_) => match request {
+                    TransferRequest::SegmentsUpTo { max_height, .. } => format!(
+                        "{node} has neither a checkpoint up to height {max_height} nor the blocks above it"
+                    ),
+                    _ => format!("{node} has no data for {request:?}"),
+                },
                 Err(error) if error.is_permission_denied() => return Err(error.to_string()),
                 Err(error) => error.to_string(),
             };

@@ -218,6 +218,55 @@ fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header(
     assert_eq!(ExportedFile::export_from(&fixture).get_height(), 7);
 }
 
+#[test]
+fn export_from_an_old_disk_reaches_the_height_that_a_shard_knows_or_fails() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let (node, shard) = (name_replica(0, 0), NodeId::Shard(0));
+    fixture.submit_prefix(3);
+    let copy = fixture.stop_and_read_files(node);
+    fixture.supervisor.start_node(node).unwrap();
+    fixture.submit_prefix(8);
+    wait_until("the shard knows the committed height", || {
+        fixture.read_metric(shard, "announced_height") == Some(8)
+    });
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    fixture.stop_and_replace_files(node, &copy);
+    restart_trusted(&mut fixture, node);
+    let mut export = crate::snapshot::create_export_command(&fixture);
+    crate::fixture::assert_refused(&mut export, "height 8 was committed, but");
+    fixture.supervisor.pause_node(shard).unwrap();
+    crate::fixture::assert_refused(&mut export, "shard-0 is not known to be stopped");
+    fixture.supervisor.resume_node(shard).unwrap();
+    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
+    assert_eq!(exported.get_height(), 3);
+}
+
+#[test]
+fn stale_survivor_is_exported_beside_newer_checkpoints() {
+    let layout = "--shards 1 --partitions 2 --replicas 3 --set storage.min_checkpoint_log_bytes=1 \
+        --set storage.checkpoint_log_percent=0";
+    let mut fixture = Fixture::start("dense", layout);
+    let (intact_node, survivor) = (name_replica(0, 0), name_replica(1, 2));
+    fixture.submit_prefix(2);
+    fixture.wait_for_logged_header(survivor, 2);
+    fixture.supervisor.kill_node(survivor).unwrap();
+    // A checkpoint files the headers, so the third of these began above height 2.
+    for height in 3..=5 {
+        fixture.submit_prefix(height);
+        fixture.wait_for_filed_header(intact_node, height);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for node in [intact_node, survivor] {
+        restart_trusted(&mut fixture, node);
+    }
+    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
+    assert_eq!(exported.get_height(), 2);
+    exported.assert_import_continues(REPLICATED);
+}
+
 /// The intact partition has committed later blocks, so it serves its checkpoint and log.
 #[test]
 fn export_ends_at_the_last_block_of_a_stale_survivor() {

@@ -82,3 +82,24 @@ fn new_cluster_is_refused_over_the_data_directory_of_each_release() {
         }
     }
 }
+
+/// The stored checkpoints have height 2. Only 0.1.0 logged block 2 without its old values.
+#[test]
+fn every_height_that_the_files_of_a_release_determine_is_exported() {
+    for (release, lowest_height) in RELEASES.into_iter().zip([2, 1]) {
+        let mut fixture = Fixture::create("tiny", LAYOUT);
+        fixture.adopt_stored_cluster(&get_release_path(release, "used"));
+        fixture.start_all_nodes();
+        for height in 1..lowest_height {
+            let mut export = crate::snapshot::create_export_command(&fixture);
+            export.args(["--height", &height.to_string()]);
+            crate::fixture::assert_refused(&mut export, "this partition can export is 2");
+        }
+        for height in lowest_height..=STORED_HEIGHT {
+            let arguments = format!("--height {height}");
+            let exported = crate::snapshot::ExportedFile::export_with(&fixture, &arguments);
+            assert_eq!(exported.get_height(), height);
+            fs::remove_file(exported.path).unwrap();
+        }
+    }
+}

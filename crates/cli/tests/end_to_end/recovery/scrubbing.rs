@@ -46,11 +46,30 @@ impl Fixture {
             self.submit_empty_blocks(first_height..=height);
             first_height = height + 1;
             for &node in nodes {
-                wait_until("the header is in its file", || {
-                    self.read_headers(node).len() > height as usize * SLOT_BYTES
-                });
+                self.wait_for_filed_header(node, height as usize);
             }
         }
+    }
+
+    pub(super) fn wait_for_filed_header(&self, node: NodeId, height: usize) {
+        wait_until("the header is in its file", || {
+            self.read_headers(node).len() > height * SLOT_BYTES
+        });
+    }
+
+    /// Overwrites the hash in the log record of block `height`, and waits for the repair of the log.
+    fn corrupt_block(&self, node: NodeId, height: usize) {
+        let path = self.get_data_path(node, FIRST_SEGMENT);
+        let (bytes, block_hash) = (
+            fs::read(&path).unwrap(),
+            self.vector.blocks[height - 1].compute_hash(),
+        );
+        let offset = bytes.windows(32).position(|it| it == block_hash.0).unwrap();
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0; 32], offset as u64).unwrap();
+        wait_until("the log is repaired", || {
+            self.read_log(node).contains("repaired the damaged files")
+        });
     }
 
     /// Flips a bit of the header of `height` in the header file of `node`.
@@ -106,4 +125,26 @@ fn status_names_a_damaged_header_that_no_peer_can_supply() {
     });
     let text = fixture.create_command("status").output().unwrap().stdout;
     assert!(String::from_utf8_lossy(&text).contains(expected));
+}
+
+const SHORT_PASSES: &str =
+    "--set replica.scrub_step_interval=1ms --set replica.scrub_pass_interval=50ms";
+
+#[test]
+fn refused_export_names_the_lowest_height_above_a_lost_block() {
+    let fixture = Fixture::start(
+        "dense",
+        &format!("--shards 1 --partitions 1 {SHORT_PASSES}"),
+    );
+    let node = name_replica(0, 0);
+    // Separate frames keep the damage from reaching the next block.
+    for height in [3, 8] {
+        fixture.submit_prefix(height);
+        fixture.wait_for_logged_header(node, height);
+    }
+    fixture.corrupt_block(node, 3);
+    let mut export = crate::snapshot::create_export_command(&fixture);
+    crate::fixture::assert_refused(export.args(["--height", "1"]), "the lowest is 3");
+    let exported = crate::snapshot::ExportedFile::export_with(&fixture, "--height 3");
+    assert_eq!(exported.get_height(), 3);
 }
