@@ -8,10 +8,24 @@ went into the directory of a running node.
 **Cause.** A sole replica without state kept running and reported that it was empty.
 
 **Fix.** If its earlier credentials are revoked and its directory has neither a manifest nor a marker, it exits with
-78 before it writes, and `up` retries. The manual asks for a copy under another name, since a start cannot tell that a
-copy is in progress.
+78 before it writes, and `up` retries.
 
 **Tests.** `moved_sole_replica_writes_nothing_until_its_directory_has_followed`.
 
 **Cost.** After a key revocation, a sole replica that loses its disk exits with that error, so clients time out
 instead of getting `stale_partition`.
+
+## A partly copied directory
+
+**Symptom.** `up` started the node while the log was half copied. Recovery took the rest for a torn tail and cut the file, and
+commits stopped.
+
+**Fix.** A sole replica that stops on a signal or a move writes `inventory`, with each file's length and the digests of the
+two files whose older content would pass recovery. Its first start after a move compares the files with it. A running `up` also
+waits while there is no inventory, since nothing else shows that the copy has ended; a start by the operator does not. Waiting
+for the directory to be quiet was rejected, because a copy can pause for any time.
+
+**Tests.** `up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy`,
+`moved_replica_refuses_an_unused_marker_and_each_incomplete_file`.
+
+**Cost.** The stop hashes up to one log segment. After a killed old process, `up` needs a restart or a confirmation.

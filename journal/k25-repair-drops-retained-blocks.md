@@ -18,5 +18,14 @@ at its height.
 `power_loss_at_every_operation_of_a_repair_leaves_the_damage_or_every_other_block`,
 `old_headers_are_restored_from_the_retained_log_without_a_peer`.
 
-**Cost.** One more kind of file in format 3. The kept files are not scrubbed, and a refused `export --height` names
-the start of the log as the lowest height, although the kept blocks export too.
+**Second fix.** The damaged block stayed lost on that replica, so repairs of all replicas in turn could lose its receipts, and a
+refused `export --height` named the start of the log. Each pass now reads the salvaged blocks. The replica requests the unreadable
+ones from its peers in turn, and stores each in a file `block-HEIGHT` if its header equals the replica's own. Rewriting the
+damaged sectors was rejected: a peer's record can have another length, and the sector may be bad. A missing segment no longer
+counts as expired. The export reads the salvaged blocks before it names a height. Without a peer, the block's receipts and write
+set are in no other file, and only their digests remain.
+
+**Tests.** `lost_block_is_restored_only_with_its_own_header_and_expires_with_its_segment`,
+`repaired_replicas_restore_every_lost_block_that_a_peer_has`, `refused_export_names_the_lowest_height_above_a_lost_block`.
+
+**Cost.** Two more kinds of file in format 3. A block that no peer has costs one request a second until it expires.

@@ -37,30 +37,47 @@ impl Cluster {
         }
     }
 
-    /// Fails if `node` may have run on another data directory since it used this one.
-    pub fn check_move_count(&self, node: NodeId) -> Result<(), ConfigError> {
-        let (path, move_count) = (
-            self.get_move_count_path(node),
-            self.config.get_move_count(node),
-        );
-        if move_count == 0 {
-            return Ok(());
-        }
-        let stored_count: u32 = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+    fn read_move_count(&self, node: NodeId) -> Result<u32, ConfigError> {
+        let path = self.get_move_count_path(node);
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
             result => (result
                 .map_err(ConfigError::wrap_io("read", &path))?
                 .trim()
                 .parse())
-            .map_err(|error| ConfigError::reject_file(&path, error))?,
-        };
+            .map_err(|error| ConfigError::reject_file(&path, error)),
+        }
+    }
+
+    /// Returns whether `node` is a sole replica that has not run on its data directory since a move.
+    pub fn has_unrecorded_move(&self, node: NodeId) -> Result<bool, ConfigError> {
+        let move_count = self.config.get_move_count(node);
+        Ok(move_count > 0 && self.read_move_count(node)? < move_count)
+    }
+
+    /// Says how the operator confirms that the data directory of `node` is current.
+    pub fn describe_move_confirmation(&self, node: NodeId) -> String {
+        let (path, move_count) = (
+            self.get_move_count_path(node),
+            self.config.get_move_count(node),
+        );
+        format!("write {move_count} to {}", path.display())
+    }
+
+    /// Fails if `node` may have run on another data directory since it used this one.
+    pub fn check_move_count(&self, node: NodeId) -> Result<(), ConfigError> {
+        let move_count = self.config.get_move_count(node);
+        if move_count == 0 {
+            return Ok(());
+        }
+        let stored_count = self.read_move_count(node)?;
         if stored_count < move_count - 1 {
             return Err(ConfigError::InvalidParameter(format!(
                 "{} has move_count {stored_count}, but cluster.toml has {move_count}, so it may lack \
                  committed blocks; replace that directory with the one from the host where {node} ran \
-                 last, or, if it is that one, write {move_count} to {}",
+                 last, or, if it is that one, {}",
                 self.get_data_directory(node).display(),
-                path.display()
+                self.describe_move_confirmation(node)
             )));
         }
         Ok(())

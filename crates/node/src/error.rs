@@ -48,6 +48,20 @@ pub enum NodeError {
         .0.display()
     )]
     MissingState(PathBuf),
+    /// The only replica of a partition was moved, and its directory is not the one that it left.
+    #[error(
+        "{} may not be a complete copy of the directory that the node used before its move: {cause}; \
+         copy that directory from the old host, or, if this one is complete, {confirmation}",
+        directory.display()
+    )]
+    IncompleteCopy {
+        /// The data directory.
+        directory: PathBuf,
+        /// What is missing or different.
+        cause: String,
+        /// How the operator accepts the directory.
+        confirmation: String,
+    },
     /// The process that started the node has ended.
     #[error("the supervisor with process id {0} has ended")]
     SupervisorEnded(i32),

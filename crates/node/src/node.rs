@@ -28,13 +28,14 @@ use crate::{
     driver::{Driver, Resources, StopCause},
     get_storage_identity, list_versions,
     log_writer::FLUSH_TIMEOUT,
+    moved_state::{check_moved_state, compare_inventory},
     own_host::check_own_host,
     pools::Pools,
     priority::Priority,
     process_metrics::ProcessMetrics,
-    reload::Reloader,
+    reload::{Departure, Reloader},
     settings::Settings,
-    signals::stop_on_signal,
+    signals::{CleanStop, stop_on_signal},
     stopped_peers::{report_stopped_nodes, trust_beside_stopped_peers},
     supervisor::{bind_to_supervisor, restore_process_name},
     telemetry::Telemetry,
@@ -91,9 +92,9 @@ pub fn run_node(
     .map_err(|error| NodeError::Resource(error.into()))?;
     let cluster = Cluster::open(directory)?;
     let node = Node::start(&cluster, node, runtime, genesis, options)?;
-    if let Some(replica) = node.replica.clone() {
+    if let Some(clean_stop) = node.clean_stop.clone() {
         let _context = node.api_runtime.handle.enter();
-        stop_on_signal(replica).map_err(NodeError::Resource)?;
+        stop_on_signal(clean_stop).map_err(NodeError::Resource)?;
     }
     Err(node.wait_for_failure())
 }
@@ -110,7 +111,9 @@ pub struct Node {
     _upload_runtime: Option<Executor>,
     _disk: Arc<FileDisk>,
     reloader_guard: Option<mpsc::Sender<()>>,
-    replica: Option<Arc<Driver<Replica>>>,
+    /// `None` unless the node is a replica.
+    clean_stop: Option<Arc<CleanStop>>,
+    has_sole_replicas: bool,
 }
 
 /// A tokio runtime that may be dropped within another one.
@@ -197,6 +200,7 @@ impl Node {
         check_moved_state(cluster, node)?;
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
         cluster.check_move_count(node)?;
+        compare_inventory(cluster, node, disk.clone())?;
         // Otherwise the reloader records it, once a peer has confirmed the address.
         if is_host_local {
             cluster.record_move_count(node)?;
@@ -267,7 +271,8 @@ impl Node {
             _upload_runtime: upload_runtime,
             _disk: disk.clone(),
             reloader_guard: None,
-            replica: None,
+            clean_stop: None,
+            has_sole_replicas: config.topology.replica_count == 1,
         };
         let launch = Launch {
             cluster,
@@ -343,7 +348,7 @@ impl Node {
                         let task = trust_beside_stopped_peers(driver.clone(), partition);
                         started.api_runtime.handle.spawn(task);
                     }
-                    started.replica = Some(driver)
+                    started.clean_stop = Some(CleanStop::new(driver))
                 })
             }
         }?;
@@ -379,11 +384,15 @@ impl Node {
 
     /// Blocks until the state machine stops the node, and returns the cause.
     pub fn wait_for_failure(self) -> NodeError {
-        NodeError::Stopped(
-            self.stop_receiver
-                .recv()
-                .expect("`resources` holds the sender"),
-        )
+        let cause = (self.stop_receiver.recv()).expect("`resources` holds the sender");
+        // The directory of a moved sole replica must follow it, with the inventory of a clean stop.
+        let is_copy_due = self.has_sole_replicas && cause.is::<Departure>();
+        if let Some(clean_stop) = self.clean_stop.clone().filter(|_| is_copy_due) {
+            let task =
+                (self.api_runtime.handle).spawn(async move { clean_stop.stop_replica().await });
+            drop(futures::executor::block_on(task));
+        }
+        NodeError::Stopped(cause)
     }
 }
 
@@ -406,23 +415,6 @@ fn wait_for_release<T, E>(
             }
             result => return result,
         }
-    }
-}
-
-/// Fails if `node` is a sole replica that may have been moved, and its state has not followed. It
-/// would otherwise run without state, in the directory that the copy is meant for.
-fn check_moved_state(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
-    let (config, directory) = (&cluster.config, cluster.get_data_directory(node));
-    let is_missing = matches!(node, NodeId::State { .. })
-        && config.topology.replica_count == 1
-        && config
-            .get_credential_record(&node.to_string())
-            .min_generation
-            > 0
-        && !kiroa_storage::has_state_source(&directory);
-    match is_missing {
-        true => Err(NodeError::MissingState(directory)),
-        false => Ok(()),
     }
 }
 

@@ -8,12 +8,10 @@ mod peers;
 mod serve;
 mod transfer;
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use kiroa_protocol::{Backlogs, Message, Metrics, Timestamp};
-use kiroa_storage::{
-    AcceptOutcome, Identity, StorageError, TransferPiece, TransferReceiver, TransferRequest,
-};
+use kiroa_storage::{AcceptOutcome, Identity, StorageError, TransferReceiver, TransferRequest};
 use kiroa_types::{NodeId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
 use peers::Peers;
@@ -33,7 +31,7 @@ use crate::{
 
 /// Bound on the number of requests that are served at once.
 const MAX_SERVED_REQUESTS: usize = 8;
-/// The id of every request for the repair of headers, which is independent of the outstanding one.
+/// The id of every request for a repair, which is independent of the outstanding one.
 const REPAIR_REQUEST_ID: u64 = 0;
 /// Bounds of the time for which a replica waits for the late contributions of a committed block.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(2);
@@ -80,8 +78,10 @@ pub(crate) struct CatchUp {
     epoch: u64,
     peers: Peers,
     transfer: Transfer,
-    /// The other replicas; the first gets the next request for a repair.
-    repair_peers: VecDeque<NodeId>,
+    /// The other replicas.
+    repair_peers: Vec<NodeId>,
+    /// The indexes in `repair_peers` for the next request for headers and for blocks.
+    repair_indexes: [usize; 2],
     /// Moving average of the time by which late outputs followed their block's commit.
     lateness: Duration,
     serving_count: usize,
@@ -108,6 +108,7 @@ impl CatchUp {
             max_reply_bytes: options.catch_up_reply_bytes,
             epoch: 0,
             repair_peers: nodes.clone().collect(),
+            repair_indexes: [0; 2],
             peers: Peers::new(nodes.collect(), incarnation, options.peer_timeout),
             transfer: Transfer::default(),
             lateness: Duration::ZERO,
@@ -232,9 +233,9 @@ impl CatchUp {
                     self.counters.byte_count += bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
                 } else if let (REPAIR_REQUEST_ID, Some(state)) = (id, state)
-                    && let Ok(Reply::Piece(TransferPiece::Headers { headers, .. })) = reply
+                    && let Ok(Reply::Piece(piece)) = reply
                 {
-                    state.repair_headers(headers);
+                    state.accept_repair(piece);
                 }
             }
             Ok(CatchUpMessage::StateQuery { id }) => {
@@ -394,16 +395,16 @@ impl CatchUp {
         self.actions.push(CatchUpAction::Send(peer, message.into()));
     }
 
-    /// Asks the next peer for the headers from `first_height` on, if its log holds `target`.
-    pub(crate) fn request_repair(&mut self, first_height: u64, target: StateVersion) {
-        let Some(&peer) = self.repair_peers.front() else {
+    /// Sends `request` to the next peer, which answers if its log holds `target`. Headers and blocks
+    /// each have their own rotation, because their requests may alternate.
+    pub(crate) fn request_repair(&mut self, request: TransferRequest, target: StateVersion) {
+        let is_for_blocks = matches!(request, TransferRequest::Blocks { .. });
+        let index = &mut self.repair_indexes[usize::from(is_for_blocks)];
+        let Some(&peer) = self.repair_peers.get(*index) else {
             return;
         };
-        self.repair_peers.rotate_left(1);
-        let (id, body) = (
-            REPAIR_REQUEST_ID,
-            Request::Piece(TransferRequest::Headers { first_height }),
-        );
+        *index = (*index + 1) % self.repair_peers.len();
+        let (id, body) = (REPAIR_REQUEST_ID, Request::Piece(request));
         let message = CatchUpMessage::Request { id, target, body }.into();
         self.actions
             .push(CatchUpAction::Send(peer, Box::new(message)));

@@ -1,7 +1,7 @@
 //! The work that no block waits for: pruning, checkpoints and scrubbing.
 
 use kiroa_protocol::{JobClass, Metrics, Timestamp};
-use kiroa_storage::{CheckpointProgress, CommittedHeader, Storage, StorageError};
+use kiroa_storage::{CheckpointProgress, Storage, StorageError, TransferPiece, TransferRequest};
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::StateVersion;
 
@@ -29,9 +29,8 @@ pub(crate) enum MaintenanceAction {
     Run(JobClass, MaintenanceJob),
     /// The unrepaired damage has changed.
     ReportDamage,
-    /// A peer that holds the version must supply the headers from the height on, for
-    /// [`Maintenance::repair_headers`].
-    RequestHeaders(u64, StateVersion),
+    /// A peer that holds the version must answer the request, for [`Maintenance::accept_repair`].
+    RequestRepair(TransferRequest, StateVersion),
 }
 
 pub(crate) struct Maintenance {
@@ -89,8 +88,16 @@ impl Maintenance {
         self.pruning = create_pruning(chain, &self.options);
     }
 
-    pub(crate) fn repair_headers(&mut self, headers: Vec<CommittedHeader>) {
-        self.scrubber.insert_headers(headers);
+    pub(crate) fn accept_repair(&mut self, piece: TransferPiece) {
+        match piece {
+            TransferPiece::Headers { headers, .. } => self.scrubber.insert_headers(headers),
+            TransferPiece::Blocks {
+                first_height,
+                retained_height,
+                blocks,
+            } => (self.scrubber).insert_blocks(first_height, retained_height, blocks),
+            _ => {}
+        }
     }
 
     pub(crate) fn handle_event(
@@ -167,11 +174,17 @@ impl Maintenance {
             match recent.is_empty() {
                 true => {
                     let target = self.scrubber.select_target(storage, chain.get_watermark());
-                    self.actions
-                        .push(MaintenanceAction::RequestHeaders(height, target))
+                    let request = TransferRequest::Headers {
+                        first_height: height,
+                    };
+                    (self.actions).push(MaintenanceAction::RequestRepair(request, target))
                 }
-                false => self.repair_headers(recent),
+                false => self.scrubber.insert_headers(recent),
             }
+        }
+        if let Some(request) = self.scrubber.poll_block_request(deadlines, storage) {
+            let target = chain.get_watermark();
+            (self.actions).push(MaintenanceAction::RequestRepair(request, target));
         }
         if let Some(job) = self.scrubber.poll_job(deadlines) {
             self.run_job(JobClass::Background, |_, storage| {

@@ -15,7 +15,7 @@ use crate::{
     catch_up::{CatchUp, CatchUpEvent, TransferProgress},
     deadlines::Deadlines,
     epochs::Epochs,
-    error::Result,
+    error::{ReplicaError, Result},
     headers::is_header_chain,
     intake::Intake,
     lease::Lease,
@@ -502,9 +502,15 @@ impl Machine for Replica {
     type Completion = Completion;
 
     fn handle_input(&mut self, now: Timestamp, input: Input<Self>, outbox: &mut Outbox<Self>) {
-        if let Err(error) = self.dispatch_input(now, input, outbox) {
-            tracing::error!(%error, "replica stops");
-            outbox.stop_node(error);
+        match self.dispatch_input(now, input, outbox) {
+            Ok(()) => {}
+            // The stop has closed the storage under a job. A failed write reports its own error.
+            Err(ReplicaError::Storage(StorageError::Closed { .. }))
+                if self.restart.is_stopping() => {}
+            Err(error) => {
+                tracing::error!(%error, "replica stops");
+                outbox.stop_node(error);
+            }
         }
     }
 

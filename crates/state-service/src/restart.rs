@@ -370,10 +370,13 @@ impl Restart {
         let holders = Vec::from_iter(tokens.iter().map(|(holder, _)| holder));
         tracing::info!(token_holders = ?holders, "stopping");
         let tokens = self.mask_tokens(&tokens);
-        let storage = storage.filter(|_| !tokens.is_empty()).cloned();
-        let write_tokens =
-            move || storage.map_or(Ok(()), |storage| storage.write_shutdown_tokens(tokens));
+        let (storage, has_peers) = (storage.cloned(), !self.peers.is_empty());
+        let record_stop = move || match storage {
+            Some(storage) if !has_peers => storage.write_inventory(),
+            Some(storage) if !tokens.is_empty() => storage.write_shutdown_tokens(tokens),
+            _ => Ok(()),
+        };
         self.actions
-            .push(RestartAction::RecordStop(stop.id, Box::new(write_tokens)));
+            .push(RestartAction::RecordStop(stop.id, Box::new(record_stop)));
     }
 }

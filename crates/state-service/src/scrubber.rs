@@ -1,15 +1,17 @@
-//! The pacing of the passes that check the stored files, and of the repair of damaged headers from
-//! peers. See `journal/scrubbing.md`.
+//! The pacing of the passes that check the stored files, and of the repair of damaged headers and
+//! blocks from peers. See `journal/scrubbing.md`.
 
 use std::time::Duration;
 
 use kiroa_protocol::{Metrics, Timestamp};
-use kiroa_storage::{CommittedHeader, ScrubCursor, Storage, StorageError};
+use kiroa_storage::{
+    BlockRecord, CommittedHeader, ScrubCursor, Storage, StorageError, TransferRequest,
+};
 use kiroa_types::StateVersion;
 
 use crate::deadlines::Deadlines;
 
-/// Time after which a request for headers goes to the next peer.
+/// Time after which a request for a repair goes to the next peer.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Number of consecutive requests with one kind of target, enough for each peer to get one.
@@ -18,6 +20,7 @@ const REQUESTS_PER_TARGET: u64 = 4;
 pub(crate) enum ScrubJob {
     Check(ScrubCursor),
     Repair(Vec<CommittedHeader>),
+    Restore(Vec<(BlockRecord, CommittedHeader)>),
 }
 
 pub(crate) enum ScrubResult {
@@ -25,6 +28,8 @@ pub(crate) enum ScrubResult {
     Checked(Option<ScrubCursor>),
     /// The number of headers that were replaced.
     Repaired(usize),
+    /// The number of blocks that were stored.
+    Restored(usize),
 }
 
 impl ScrubJob {
@@ -32,8 +37,22 @@ impl ScrubJob {
         match self {
             Self::Check(cursor) => storage.step_scrub(cursor).map(ScrubResult::Checked),
             Self::Repair(headers) => storage.repair_headers(&headers).map(ScrubResult::Repaired),
+            Self::Restore(blocks) => storage.restore_blocks(&blocks).map(ScrubResult::Restored),
         }
     }
+}
+
+/// The requests for lost blocks. They pass over the heights that no peer has, and then begin again.
+#[derive(Default)]
+struct BlockRequests {
+    next_request_at: Timestamp,
+    /// The first height of the last request.
+    height: u64,
+    /// Number of requests for `height` that have restored nothing.
+    request_count: u64,
+    /// The lowest height above `height` that a peer without that block retains.
+    retained_height: Option<u64>,
+    peer_blocks: Option<Vec<(BlockRecord, CommittedHeader)>>,
 }
 
 pub(crate) struct Scrubber {
@@ -46,6 +65,7 @@ pub(crate) struct Scrubber {
     next_request_at: Timestamp,
     request_count: u64,
     peer_headers: Option<Vec<CommittedHeader>>,
+    block_requests: BlockRequests,
     /// The descriptions of the unrepaired damage.
     damage: Vec<String>,
     found_count: u64,
@@ -63,6 +83,7 @@ impl Scrubber {
             next_request_at: Timestamp::ZERO,
             request_count: 0,
             peer_headers: None,
+            block_requests: BlockRequests::default(),
             damage: Vec::new(),
             found_count: 0,
             pass_count: 0,
@@ -95,10 +116,14 @@ impl Scrubber {
             return None;
         }
         let step_at = *(self.next_step_at).get_or_insert(deadlines.now() + self.pass_interval);
-        let job = match self.peer_headers.take() {
-            Some(headers) => Some(ScrubJob::Repair(headers)),
-            None => (deadlines.poll_deadline(step_at)).then_some(ScrubJob::Check(self.cursor)),
-        };
+        let job = (self.peer_headers.take().map(ScrubJob::Repair))
+            .or_else(|| {
+                self.block_requests
+                    .peer_blocks
+                    .take()
+                    .map(ScrubJob::Restore)
+            })
+            .or_else(|| (deadlines.poll_deadline(step_at)).then_some(ScrubJob::Check(self.cursor)));
         self.is_running = job.is_some();
         job
     }
@@ -115,8 +140,12 @@ impl Scrubber {
                 self.next_step_at = Some(now + self.pass_interval);
                 self.pass_count += 1;
             }
-            ScrubResult::Repaired(0) => {}
+            ScrubResult::Repaired(0) | ScrubResult::Restored(0) => {}
             ScrubResult::Repaired(_) => self.next_request_at = now,
+            ScrubResult::Restored(block_count) => {
+                tracing::info!(block_count, "restored damaged blocks from a peer");
+                self.block_requests.next_request_at = now;
+            }
         }
     }
 
@@ -132,6 +161,56 @@ impl Scrubber {
             deadlines.poll_deadline(self.next_request_at);
             height
         })
+    }
+
+    /// Returns the request for lost blocks, if one is due.
+    pub(crate) fn poll_block_request(
+        &mut self,
+        deadlines: &mut Deadlines,
+        storage: &Storage,
+    ) -> Option<TransferRequest> {
+        let requests = &mut self.block_requests;
+        let lowest_heights = storage.find_lost_heights(0)?;
+        if !deadlines.poll_deadline(requests.next_request_at) {
+            return None;
+        }
+        requests.next_request_at = deadlines.now() + REPAIR_INTERVAL;
+        deadlines.poll_deadline(requests.next_request_at);
+        let is_exhausted = requests.request_count >= REQUESTS_PER_TARGET;
+        let min_height = match is_exhausted {
+            true => requests.retained_height.unwrap_or(requests.height + 1),
+            false => requests.height,
+        };
+        let heights = storage.find_lost_heights(min_height);
+        let (first_height, last_height) = heights.unwrap_or(lowest_heights).into_inner();
+        if is_exhausted || first_height != requests.height {
+            (
+                requests.height,
+                requests.request_count,
+                requests.retained_height,
+            ) = (first_height, 0, None);
+        }
+        requests.request_count += 1;
+        Some(TransferRequest::Blocks {
+            first_height,
+            last_height,
+        })
+    }
+
+    /// Takes the answer to a request for the blocks from `first_height` on. The storage checks it.
+    pub(crate) fn insert_blocks(
+        &mut self,
+        first_height: u64,
+        retained_height: u64,
+        blocks: Vec<(BlockRecord, CommittedHeader)>,
+    ) {
+        let requests = &mut self.block_requests;
+        if !blocks.is_empty() {
+            requests.peer_blocks = Some(blocks);
+        } else if first_height == requests.height && retained_height > first_height {
+            let lowest_height = requests.retained_height.get_or_insert(retained_height);
+            *lowest_height = retained_height.min(*lowest_height);
+        }
     }
 
     /// Returns the version that a peer must hold in order to answer the next request. A lagging peer

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
-use kiroa_storage::{BlockRecord, CommittedHeader, Recovered, Storage, StorageError};
+use kiroa_storage::{
+    BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
+};
 use kiroa_trie::Store;
 use kiroa_types::{Header, SessionId, StateVersion, SubtreeRoot};
 
@@ -40,8 +42,8 @@ pub(crate) enum StateAction {
     RecordStage(SessionId, Stage),
     /// The leader may be waiting for what a status would now say.
     ReportProgress,
-    /// A peer that holds the version must supply headers from the height on, for [`LoadedState::repair_headers`].
-    RequestHeaders(u64, StateVersion),
+    /// A peer that holds the version must answer the request, for [`LoadedState::accept_repair`].
+    RequestRepair(TransferRequest, StateVersion),
     CountInvalidOutput,
     /// A fetched record was invalid, and all were dropped.
     RejectPeer,
@@ -540,16 +542,16 @@ impl LoadedState {
                     StateEvent::Maintained(job(store, storage))
                 }),
                 MaintenanceAction::ReportDamage => self.actions.push(StateAction::ReportProgress),
-                MaintenanceAction::RequestHeaders(height, target) => self
+                MaintenanceAction::RequestRepair(request, target) => self
                     .actions
-                    .push(StateAction::RequestHeaders(height, target)),
+                    .push(StateAction::RequestRepair(request, target)),
             }
         }
     }
 
-    /// Takes a peer's answer to [`StateAction::RequestHeaders`].
-    pub(crate) fn repair_headers(&mut self, headers: Vec<CommittedHeader>) {
-        self.maintenance.repair_headers(headers);
+    /// Takes a peer's answer to [`StateAction::RequestRepair`].
+    pub(crate) fn accept_repair(&mut self, piece: TransferPiece) {
+        self.maintenance.accept_repair(piece);
     }
 
     /// Describes damage in the stored files that is not repaired yet.

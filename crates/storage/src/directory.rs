@@ -89,6 +89,12 @@ impl Directory {
         }
     }
 
+    /// Makes the next read of `name` use the device. That read reports a missing file.
+    pub(crate) fn evict_file(&self, name: &str) -> Result<()> {
+        self.find_file(name)?
+            .map_or(Ok(()), |file| file.evict_cache())
+    }
+
     /// Opens `name`, creating it if necessary. Existing contents are kept.
     pub(crate) fn create_file(&self, name: &str) -> Result<NamedFile> {
         self.open_or_create(name, true)

@@ -12,7 +12,7 @@ mod writer;
 
 pub use entry::{BlockRecord, LogEntry};
 pub(crate) use index::{BlockLocation, LogIndex};
-pub(crate) use salvage::Salvage;
+pub(crate) use salvage::{Salvage, parse_restored_name};
 pub(crate) use scan::{read_logged_headers, scan_log};
 pub(crate) use scrub::{LogCheck, check_sectors, check_spare_sectors};
 pub(crate) use writer::{LogWriter, Spare};

@@ -11,9 +11,11 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
+    inventory::Inventory,
     log::{self, LogIndex, Salvage, scan_log},
     manifest::Manifest,
     replacement::has_replacement,
+    sealed::SealedFile,
     shutdown::{ShutdownToken, read_shutdown_tokens},
     storage::Context,
 };
@@ -112,6 +114,9 @@ pub(crate) fn recover(
 
     let shutdown_tokens = read_shutdown_tokens(directory, index.end)?;
     let salvage = Salvage::load_from(directory)?;
+    if directory.contains_file(Inventory::NAME)? {
+        directory.remove_files(|name| name == Inventory::NAME)?;
+    }
     let writer = tail.repair(directory, options, &salvage)?;
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
     let storage = Storage::new(

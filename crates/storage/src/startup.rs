@@ -12,7 +12,8 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::{HEADER_FILE_NAME, HeaderFile},
-    log::{LogWriter, Salvage, parse_segment_name},
+    inventory::Inventory,
+    log::{LogWriter, Salvage, parse_restored_name, parse_segment_name},
     manifest::Manifest,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
@@ -24,7 +25,7 @@ use crate::{
 
 /// An empty file that permits one load of the base state.
 pub(crate) const MARKER_NAME: &str = "bootstrap";
-const QUARANTINE_PREFIX: &str = "damaged.";
+pub(crate) const QUARANTINE_PREFIX: &str = "damaged.";
 /// No log shares the disk during a bootstrap, so its writes are large.
 const BOOTSTRAP_STEP_BYTES: usize = 64 << 20;
 
@@ -41,8 +42,10 @@ pub(crate) fn is_data_file(name: &str) -> bool {
     name == HEADER_FILE_NAME
         || name == ShutdownRecord::NAME
         || name == Salvage::NAME
+        || name == Inventory::NAME
         || CHECKPOINT_FILE_NAMES.contains(&name)
         || parse_segment_name(name).is_some()
+        || parse_restored_name(name).is_some()
 }
 
 fn is_state_file(name: &str) -> bool {
@@ -123,11 +126,14 @@ pub fn is_genesis_needed(path: &Path) -> bool {
     has_file(MARKER_NAME) && !has_file(Manifest::NAME) && !has_file(BASE_SNAPSHOT_NAME)
 }
 
+/// Returns whether the directory `path` has a manifest.
+pub fn has_manifest(path: &Path) -> bool {
+    path.join(Manifest::NAME).exists()
+}
+
 /// Returns whether the directory `path` has a manifest, or may load the base state.
 pub fn has_state_source(path: &Path) -> bool {
-    [Manifest::NAME, MARKER_NAME]
-        .iter()
-        .any(|name| path.join(name).exists())
+    has_manifest(path) || path.join(MARKER_NAME).exists()
 }
 
 /// Returns the number of files that [`quarantine_damaged_files`] has left in the directory `path`;

@@ -1,9 +1,11 @@
 //! The handle of a replica that has state.
 
 mod export;
+mod salvage;
 mod scrub;
 
 use std::{
+    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc, OnceLock,
@@ -25,6 +27,7 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::HeaderFile,
+    inventory::Inventory,
     log::{self, LogIndex, LogWriter, Salvage, Spare, parse_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
@@ -63,6 +66,8 @@ pub struct Storage {
     index: RwLock<LogIndex>,
     damage: Mutex<KnownDamage>,
     salvage: Mutex<Arc<Salvage>>,
+    /// The heights in `salvage` whose blocks were unreadable at their last check.
+    lost_heights: Mutex<BTreeSet<u64>>,
     /// One entry for each export that needs its version retained.
     pinned_heights: Mutex<Vec<u64>>,
     /// Why the handle is closed. Another job may report its failure before the one that caused it.
@@ -117,6 +122,7 @@ impl Storage {
             fragments: FragmentCache::default(),
             damage: Mutex::default(),
             salvage: Mutex::new(salvage.into()),
+            lost_heights: Mutex::default(),
             pinned_heights: Mutex::default(),
             close_cause: OnceLock::new(),
         }
@@ -190,49 +196,6 @@ impl Storage {
             result => result,
         };
         result.map_err(|error| self.convert_read_error(error))
-    }
-
-    /// Returns where to continue if the block at `height` is not retained: the next salvaged height,
-    /// or else the start of the log.
-    pub(crate) fn find_retained_height(&self, height: u64) -> u64 {
-        let log_start = self.get_block_heights().start;
-        (self.get_salvage().find_next_height(height)).map_or(log_start, |next| next.min(log_start))
-    }
-
-    fn get_salvage(&self) -> Arc<Salvage> {
-        self.salvage.lock().clone()
-    }
-
-    /// Durably lists the retained blocks that a repair of the log leaves before the start in the
-    /// new `manifest`, and removes the files of those that have expired.
-    fn update_salvage(&self, manifest: &Manifest, stored_log_start: u64) -> Result<()> {
-        let Context {
-            directory, options, ..
-        } = &self.context;
-        let previous = self.get_salvage();
-        let has_damage = self.damage.lock().get_log_position().is_some();
-        let extended =
-            has_damage.then(|| previous.add_blocks(&self.index.read(), manifest.log_start));
-        let (height, log_end) = (self.get_committed().get_height(), manifest.log_synced_end);
-        let salvage = (extended.as_ref().unwrap_or(&previous))
-            .remove_expired(directory, options, height, log_end)?;
-        if salvage == *previous {
-            return Ok(());
-        }
-        match salvage.is_empty() {
-            true => directory.remove_file(Salvage::NAME)?,
-            false => salvage.write_to(directory)?,
-        }
-        // A listed segment is still in the log if a crash interrupted its repair.
-        directory.remove_files(|name| {
-            parse_segment_name(name).is_some_and(|position| {
-                position < stored_log_start
-                    && previous.contains_segment(position)
-                    && !salvage.contains_segment(position)
-            })
-        })?;
-        *self.salvage.lock() = salvage.into();
-        Ok(())
     }
 
     /// Returns the receipts of the committed block at `height`, if it is retained.
@@ -453,6 +416,20 @@ impl Storage {
             .iter()
             .try_for_each(|name| directory.remove_file(name))?;
         Ok(manifest)
+    }
+
+    /// Waits for the writes in progress, durably lists the files for
+    /// [`check_inventory`](crate::check_inventory), and refuses later writes.
+    pub fn write_inventory(&self) -> Result<()> {
+        let (_checkpoints, mut writer) = (self.checkpoints.lock(), self.writer.lock());
+        let directory = &self.context.directory;
+        self.guard_write(|| {
+            writer.sync_frames()?;
+            Inventory::list_files(directory, writer.get_current_segment())?.write_to(directory)
+        })?;
+        self.close_cause
+            .get_or_init(|| "the node is stopping".to_owned());
+        Ok(())
     }
 
     /// Waits for the writes in progress, refuses later ones, and returns the promised epoch.

@@ -3,7 +3,12 @@
 mod local_nodes;
 
 use std::{
-    collections::BTreeMap, fmt::Display, io, path::PathBuf, process::ExitStatus, time::Duration,
+    collections::BTreeMap,
+    fmt::Display,
+    io,
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    time::Duration,
 };
 
 use anyhow::ensure;
@@ -79,8 +84,22 @@ impl Restart {
     }
 
     /// Only a failure of the first start ends the other nodes.
-    fn start_node(&mut self, supervisor: &mut Supervisor, node: NodeId) -> io::Result<()> {
+    fn start_node(
+        &mut self,
+        supervisor: &mut Supervisor,
+        directory: &Path,
+        node: NodeId,
+    ) -> io::Result<()> {
         self.started_at = Instant::now();
+        // No operator has requested a later start, so it may fall into the copy of a moved state.
+        if self.delay.is_some()
+            && let Ok(cluster) = Cluster::open(directory)
+            && let Err(error) = kiroa_node::check_copy_finished(&cluster, node)
+        {
+            let delay = self.schedule_start();
+            tracing::warn!(%node, %error, ?delay, "postponing the start of a moved node");
+            return Ok(());
+        }
         match supervisor.start_node(node) {
             Err(error) if self.delay.is_some() => self.schedule_restart(node, error),
             result => result?,
@@ -89,6 +108,12 @@ impl Restart {
     }
 
     fn schedule_restart(&mut self, node: NodeId, status: impl Display) {
+        let delay = self.schedule_start();
+        tracing::warn!(%node, %status, ?delay, "node exited; restarting it");
+    }
+
+    /// Schedules the next start, and returns its delay.
+    fn schedule_start(&mut self) -> Duration {
         let delay = match self
             .delay
             .filter(|_| self.started_at.elapsed() < STABLE_UPTIME)
@@ -96,14 +121,16 @@ impl Restart {
             Some(previous) => MAX_RESTART_DELAY.min(previous * 2),
             None => MIN_RESTART_DELAY,
         };
-        tracing::warn!(%node, %status, ?delay, "node exited; restarting it");
         (self.delay, self.due_at) = (Some(delay), Some(Instant::now() + delay));
+        delay
     }
 }
 
 async fn supervise_nodes(
     mut supervisor: Supervisor,
     mut local_nodes: LocalNodes,
+    directory: &Path,
+    has_sole_replicas: bool,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -132,7 +159,11 @@ async fn supervise_nodes(
             let address = local_nodes.get_address(node);
             // A process that started during a move may have loaded the new key.
             if address.is_some() && address != previous.as_ref() {
-                supervisor.kill_node(node)?;
+                // Only a clean stop lets the copy of a sole replica's directory be checked.
+                match node {
+                    NodeId::State { .. } if has_sole_replicas => supervisor.stop_nodes([node])?,
+                    _ => supervisor.kill_node(node)?,
+                }
             }
             if address != previous.as_ref() || !nodes.contains(&node) {
                 restarts.remove(&node);
@@ -150,7 +181,7 @@ async fn supervise_nodes(
                 .take_if(|due_at| *due_at <= Instant::now())
                 .is_some()
             {
-                restart.start_node(&mut supervisor, node)?;
+                restart.start_node(&mut supervisor, directory, node)?;
             }
         }
     }
@@ -161,6 +192,7 @@ async fn supervise_nodes(
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = Cluster::open(&arguments.directory)?;
     kiroa_node::check_tuning(&cluster.config.tuning)?;
+    let has_sole_replicas = cluster.config.topology.replica_count == 1;
     let local_nodes = LocalNodes::new(cluster, arguments.host);
     let nodes = local_nodes.list_nodes();
     ensure!(
@@ -185,5 +217,12 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         node_count = nodes.len(),
         "starting nodes; Ctrl-C stops them"
     );
-    supervise_nodes(Supervisor::new(&arguments.directory, options)?, local_nodes).await
+    let supervisor = Supervisor::new(&arguments.directory, options)?;
+    supervise_nodes(
+        supervisor,
+        local_nodes,
+        &arguments.directory,
+        has_sole_replicas,
+    )
+    .await
 }

@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md`.
 
+mod copies;
 mod full_disk;
 mod old_disks;
 mod quorum;

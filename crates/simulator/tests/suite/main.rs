@@ -14,6 +14,7 @@ mod partial_failures;
 mod preloading;
 mod production_cases;
 mod quorums;
+mod regressions;
 mod replication;
 mod restarts;
 mod seeds;

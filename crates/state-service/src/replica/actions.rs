@@ -38,8 +38,8 @@ impl Replica {
                     self.coordinators.record_progress(self.epochs.promise())
                 }
                 StateAction::CountInvalidOutput => self.counters.invalid_output_count += 1,
-                StateAction::RequestHeaders(height, target) => {
-                    self.catch_up.request_repair(height, target)
+                StateAction::RequestRepair(request, target) => {
+                    self.catch_up.request_repair(request, target)
                 }
                 StateAction::RejectPeer => self.catch_up.reject_peer(now),
                 StateAction::CountReplay => self.counters.replay_count += 1,

@@ -159,16 +159,57 @@ fn lagging_peer_supplies_a_damaged_header() {
     assert_eq!(counts, [1, 0]);
 }
 
+fn create_retaining_cluster() -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.scrub_step_interval = Duration::from_millis(1);
+    cluster.options.scrub_pass_interval = Duration::from_secs(1);
+    cluster.options.storage.retained_block_count = 1000;
+    cluster.options.storage.max_retained_bytes = 1 << 30;
+    cluster.start_nodes();
+    cluster.commit_blocks(20);
+    cluster
+}
+
+/// Returns the heights up to 20 whose blocks replica `index` does not serve.
+fn list_lost_heights(cluster: &mut Cluster, index: usize) -> Vec<u64> {
+    let is_lost = |&height: &u64| {
+        let request = ReplicaRequest::Transfer(TransferRequest::LoggedBlock { height });
+        let Ok(ReplicaResponse::Piece(TransferPiece::LoggedBlock(record))) =
+            cluster.send_request(index, request)
+        else {
+            panic!("expected a logged block");
+        };
+        record.is_none()
+    };
+    (1..=20).filter(is_lost).collect()
+}
+
+/// No replica has the first segment, and only replica 2 has the second.
+#[test]
+fn repaired_replicas_restore_every_lost_block_that_a_peer_has() {
+    let mut cluster = create_retaining_cluster();
+    for (index, segment_count) in [2, 2, 1].into_iter().enumerate() {
+        let disk = &cluster.nodes[index].disk;
+        let names = disk.export_files().into_keys();
+        for name in names
+            .filter(|name| name.starts_with("log-"))
+            .take(segment_count)
+        {
+            disk.remove_file(&name).unwrap();
+        }
+    }
+    cluster.run_heartbeats(20_000);
+    let expected = list_lost_heights(&mut cluster, 2);
+    assert!((1..10).contains(&expected.len()), "{expected:?}");
+    for index in 0..2 {
+        assert_eq!(list_lost_heights(&mut cluster, index), expected);
+    }
+}
+
 #[test]
 fn replaced_replica_copies_the_longest_history_of_its_peers() {
     for repaired_index in 0..2 {
-        let mut cluster = Cluster::create_stopped(3);
-        cluster.options.scrub_step_interval = Duration::from_millis(1);
-        cluster.options.scrub_pass_interval = Duration::from_secs(1);
-        cluster.options.storage.retained_block_count = 1000;
-        cluster.options.storage.max_retained_bytes = 1 << 30;
-        cluster.start_nodes();
-        cluster.commit_blocks(20);
+        let mut cluster = create_retaining_cluster();
         let disk = &cluster.nodes[repaired_index].disk;
         disk.remove_file("log-0000000000000000").unwrap();
         cluster.run_heartbeats(4000);

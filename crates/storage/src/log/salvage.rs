@@ -2,14 +2,53 @@
 //!
 //! Recovery needs a log without a gap, so a repair moves its start past the damage. The files
 //! before it stay, with a list of their committed blocks, until the retention policy ends them.
-//! No start depends on those files, and a block that cannot be read is not retained.
+//! No start depends on those files. A block that cannot be read is not retained until a peer has
+//! supplied it, and is then in a file of its own.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlockLocation, BlockRecord, LogIndex, format_segment_name, read_block};
-use crate::{Options, directory::Directory, error::Result, sealed::SealedFile};
+use super::{
+    BlockLocation, BlockRecord, LogIndex, format_segment_name, frame::FRAME_ALIGNMENT,
+    list_segments, read_block,
+};
+use crate::{
+    Options,
+    directory::Directory,
+    error::Result,
+    sealed::{SealedFile, seal_value, unseal_value},
+};
+
+const RESTORED_PREFIX: &str = "block-";
+const RESTORED_MAGIC: &[u8; 8] = b"KIROABLK";
+const RESTORED_VERSION: u32 = 1;
+
+fn format_restored_name(height: u64) -> String {
+    format!("{RESTORED_PREFIX}{height:016x}")
+}
+
+/// Returns the height of the restored block in the file `name`, or `None` for another kind of file.
+pub(crate) fn parse_restored_name(name: &str) -> Option<u64> {
+    let height = u64::from_str_radix(name.strip_prefix(RESTORED_PREFIX)?, 16).ok()?;
+    (format_restored_name(height) == name).then_some(height)
+}
+
+/// Reads `block` from its segment, or else from its own file; `None` if neither is intact.
+fn read_intact_block(directory: &Directory, block: &BlockLocation) -> Result<Option<BlockRecord>> {
+    let read_restored = || {
+        let file = directory.open_file(&format_restored_name(block.version.height))?;
+        unseal_value(RESTORED_MAGIC, RESTORED_VERSION, &file.read_all()?, &file)
+    };
+    let result = match read_block(directory, block) {
+        Err(error) if error.is_unreadable() => read_restored(),
+        result => result,
+    };
+    match result {
+        Err(error) if error.is_unreadable() => Ok(None),
+        result => Ok(Some(result?).filter(|record| record.version == block.version)),
+    }
+}
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Salvage {
@@ -38,8 +77,21 @@ impl Salvage {
 
     /// Returns the lowest listed height above `height`.
     pub(crate) fn find_next_height(&self, height: u64) -> Option<u64> {
-        let index = (self.blocks).partition_point(|block| block.version.height <= height);
-        self.blocks.get(index).map(|block| block.version.height)
+        let blocks = self.list_blocks_from(height.checked_add(1)?);
+        blocks.first().map(|block| block.version.height)
+    }
+
+    fn list_blocks_from(&self, height: u64) -> &[BlockLocation] {
+        &self.blocks[(self.blocks).partition_point(|block| block.version.height < height)..]
+    }
+
+    pub(crate) fn contains_height(&self, height: u64) -> bool {
+        (self.list_blocks_from(height).first()).is_some_and(|block| block.version.height == height)
+    }
+
+    /// Returns whether `name` is the file of a restored block that is not listed.
+    pub(crate) fn is_expired_file(&self, name: &str) -> bool {
+        parse_restored_name(name).is_some_and(|height| !self.contains_height(height))
     }
 
     pub(crate) fn contains_segment(&self, segment: u64) -> bool {
@@ -73,7 +125,9 @@ impl Salvage {
         let mut expired_count = 0;
         for blocks in (self.blocks).chunk_by(|left, right| left.segment == right.segment) {
             let last = &blocks[blocks.len() - 1];
-            if let Some(file) = directory.find_file(&format_segment_name(last.segment))?
+            // A missing segment is at least as old as the next one, and peers may have its blocks.
+            if let Some(&segment) = list_segments(directory, last.segment)?.first()
+                && let Some(file) = directory.find_file(&format_segment_name(segment))?
                 && log_end.saturating_sub(last.frame) <= options.max_retained_bytes
                 && (last.version.height > expired_height
                     || file.get_age()? < options.retained_duration)
@@ -94,19 +148,52 @@ impl Salvage {
         heights: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<BlockRecord>> {
-        let first_index =
-            (self.blocks).partition_point(|block| block.version.height < heights.start);
         let (mut records, mut byte_count) = (Vec::new(), 0);
-        for (block, height) in self.blocks[first_index..].iter().zip(heights) {
+        for (block, height) in self.list_blocks_from(heights.start).iter().zip(heights) {
             if block.version.height != height || byte_count >= max_bytes.max(1) {
                 break;
             }
-            match read_block(directory, block) {
-                Err(error) if error.is_unreadable() => break,
-                result => records.push(result?),
-            }
+            let Some(record) = read_intact_block(directory, block)? else {
+                break;
+            };
+            records.push(record);
             byte_count += block.range.len();
         }
         Ok(records)
+    }
+
+    /// Reads about `max_bytes` of the listed blocks from `first_height` on from the device, and
+    /// returns each height with whether its block is intact.
+    pub(crate) fn check_blocks(
+        &self,
+        directory: &Directory,
+        first_height: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<(u64, bool)>> {
+        let (mut results, mut byte_count) = (Vec::new(), 0);
+        let blocks = self.list_blocks_from(first_height);
+        let segment_blocks = blocks.chunk_by(|left, right| left.segment == right.segment);
+        for block in segment_blocks.take(1).flatten() {
+            if byte_count >= max_bytes.max(1) {
+                break;
+            } else if results.is_empty() {
+                directory.evict_file(&format_segment_name(block.segment))?;
+            }
+            let height = block.version.height;
+            directory.evict_file(&format_restored_name(height))?;
+            results.push((height, read_intact_block(directory, block)?.is_some()));
+            byte_count += block.range.len().next_multiple_of(FRAME_ALIGNMENT);
+        }
+        Ok(results)
+    }
+
+    /// Writes the file that replaces the listed block of the version of `record`. A crash may leave
+    /// it damaged, which the next check finds.
+    pub(crate) fn write_block(directory: &Directory, record: &BlockRecord) -> Result<()> {
+        let bytes = seal_value(RESTORED_MAGIC, RESTORED_VERSION, record);
+        let file = directory.create_file(&format_restored_name(record.version.height))?;
+        file.write_at(0, &bytes)?;
+        file.set_length(bytes.len() as u64)?;
+        file.sync_data()
     }
 }

@@ -183,6 +183,7 @@ impl LogTail {
         directory.remove_files(|name| {
             parse_segment_name(name)
                 .is_some_and(|position| position < log_start && !salvage.contains_segment(position))
+                || salvage.is_expired_file(name)
         })?;
         LogWriter::open(
             directory,

@@ -27,6 +27,9 @@ pub struct ScrubCursor(Stage);
 enum Stage {
     #[default]
     SealedFiles,
+    Salvage {
+        height: u64,
+    },
     Headers {
         height: u64,
     },
@@ -117,9 +120,9 @@ impl Storage {
                     self.scrub_sealed_file(&*salvage)?;
                 }
                 self.scrub_required_headers(required_headers)?;
-                let height = self.context.get_base_height();
-                Some(Stage::Headers { height })
+                Some(self.scrub_salvage(0)?)
             }
+            Stage::Salvage { height } => Some(self.scrub_salvage(height)?),
             Stage::Headers { height } => Some(self.scrub_headers(manifest, height)?),
             Stage::Checkpoint { index } => Some(self.scrub_checkpoint(manifest, index)?),
             Stage::UnfinishedCheckpoint { index } => {
@@ -137,7 +140,7 @@ impl Storage {
 
     fn scrub_sealed_file<T: SealedFile + PartialEq>(&self, expected: &T) -> Result<()> {
         let directory = &self.context.directory;
-        let stored = self
+        let stored = directory
             .evict_file(T::NAME)
             .and_then(|()| T::read_from(directory));
         match stored {
@@ -148,16 +151,19 @@ impl Storage {
         self.guard_write(|| expected.write_to(directory))
     }
 
-    fn evict_file(&self, name: &str) -> Result<()> {
-        // The read that follows reports a missing file.
-        let file = self.context.directory.find_file(name)?;
-        file.map_or(Ok(()), |file| file.evict_cache())
+    fn scrub_salvage(&self, height: u64) -> Result<Stage> {
+        Ok(match self.check_salvaged_blocks(height)? {
+            Some(height) => Stage::Salvage { height },
+            None => Stage::Headers {
+                height: self.context.get_base_height(),
+            },
+        })
     }
 
     /// Rewrites the consecutive headers `expected` unless the file has them, whatever other damage
     /// it has.
     fn scrub_required_headers(&self, expected: &[CommittedHeader]) -> Result<()> {
-        self.evict_file(HEADER_FILE_NAME)?;
+        self.context.directory.evict_file(HEADER_FILE_NAME)?;
         let start = expected[0].get_height();
         match (self.header_file).read_headers(start..start + expected.len() as u64) {
             Ok(stored) if stored == expected => return Ok(()),
@@ -313,7 +319,7 @@ impl Storage {
             directory, options, ..
         } = &self.context;
         if index == 0 {
-            self.evict_file(checkpoint.get_file_name())?;
+            directory.evict_file(checkpoint.get_file_name())?;
         }
         let segments = checkpoint.read_segments(directory, index, options.step_bytes)?;
         Ok(Some(index + segments.len()).filter(|&index| index < checkpoint.segments.len()))

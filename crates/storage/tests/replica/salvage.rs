@@ -1,5 +1,7 @@
 //! The repair of a log segment keeps the retained blocks that are intact.
 
+use std::ops::RangeInclusive;
+
 use kiroa_storage::*;
 
 use crate::{harness::*, scrub::run_scrub_pass};
@@ -132,4 +134,37 @@ fn transfer_continues_at_the_next_salvaged_block_after_an_expired_or_damaged_one
             _ => panic!("the answer to {request:?} is of another kind"),
         }
     }
+}
+
+fn list_blocks(heights: RangeInclusive<usize>) -> Vec<(BlockRecord, CommittedHeader)> {
+    Vec::from_iter(heights.map(|height| (CHAIN.blocks[height].clone(), CHAIN.headers[height])))
+}
+
+#[test]
+fn lost_block_is_restored_only_with_its_own_header_and_expires_with_its_segment() {
+    let (disk, replica) = create_damaged_replica();
+    repair_log(&replica).unwrap();
+    run_scrub_pass(&replica).unwrap();
+    let storage = &replica.0.storage;
+    assert_eq!(storage.find_lost_heights(0), Some(20..=20));
+    let mut foreign = list_blocks(20..=20);
+    foreign[0].1.subtree_root = CHAIN.headers[19].subtree_root;
+    assert_eq!(storage.restore_blocks(&foreign).unwrap(), 0);
+    assert_eq!(storage.restore_blocks(&list_blocks(19..=21)).unwrap(), 1);
+    assert_eq!(storage.find_lost_heights(0), None);
+
+    disk.lose_power(0);
+    let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+    let storage = &replica.0.storage;
+    assert_eq!(list_lost_heights(&replica), [0; 0]);
+    let name = "block-0000000000000014";
+    disk.corrupt_bit(name, 200);
+    corrupt_block(&disk, 10);
+    run_scrub_pass(&replica).unwrap();
+    assert_eq!(storage.restore_blocks(&list_blocks(1..=40)).unwrap(), 2);
+    assert_eq!(list_lost_heights(&replica), [0; 0]);
+
+    replica.commit_through(110).unwrap();
+    replica.complete_checkpoint();
+    assert!(!disk.export_files().contains_key(name));
 }

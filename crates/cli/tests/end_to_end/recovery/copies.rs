@@ -1,0 +1,116 @@
+//! The directory of a sole replica follows it to another host. Every test proves P3.
+
+use std::process::Stdio;
+
+use kiroa_config::Cluster;
+
+use super::*;
+use crate::fixture::{Process, run_successfully};
+
+const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
+const NODE: NodeId = name_replica(0, 0);
+const NEW_HOST: &str = "127.0.0.2";
+
+impl Fixture {
+    fn move_to_new_host(&mut self, node: NodeId) {
+        let arguments = format!("cluster move {node} --host {NEW_HOST}");
+        run_successfully(&mut self.create_command(&arguments));
+        self.cluster = Cluster::open(&self.cluster.directory).unwrap();
+    }
+
+    /// Moves the running replica, and returns the files that its process leaves.
+    fn move_running_replica(&mut self) -> Files {
+        self.move_to_new_host(NODE);
+        wait_until("the replica exits", || {
+            self.supervisor.collect_exits().unwrap();
+            self.supervisor.get_pid(NODE).is_none()
+        });
+        self.stop_and_read_files(NODE)
+    }
+}
+
+/// Returns the cluster at height 3, and the files of its replica before the first start.
+fn start_cluster() -> (Fixture, Files) {
+    let mut fixture = Fixture::create("tiny", LAYOUT);
+    let unused_files = fixture.stop_and_read_files(NODE);
+    fixture.start_all_nodes();
+    fixture.submit_prefix(3);
+    (fixture, unused_files)
+}
+
+#[test]
+fn moved_replica_refuses_an_unused_marker_and_each_incomplete_file() {
+    let (mut fixture, unused_files) = start_cluster();
+    let files = fixture.move_running_replica();
+    fixture.stop_and_replace_files(NODE, &unused_files);
+    fixture.assert_start_refused(NODE, "has only a bootstrap marker");
+    let edits: [fn(&mut Vec<u8>); 2] = [|log| log.truncate(8192), |log| log[8192..].fill(0)];
+    for edit_log in edits {
+        let mut partial_files = files.clone();
+        edit_log(partial_files.get_mut(FIRST_SEGMENT).unwrap());
+        fixture.stop_and_replace_files(NODE, &partial_files);
+        fixture.assert_start_refused(NODE, "may not be a complete copy");
+    }
+    fixture.restart_with_files(NODE, &files);
+    fixture.submit_prefix(4);
+}
+
+#[test]
+fn replica_that_moves_before_its_first_start_runs_after_a_confirmation() {
+    let mut fixture = Fixture::create("tiny", LAYOUT);
+    fixture.move_to_new_host(NODE);
+    let path = fixture.get_data_path(NODE, "move_count");
+    fixture.assert_start_refused(NODE, &format!("write 1 to {}", path.display()));
+    fs::write(path, "1\n").unwrap();
+    fixture.start_all_nodes();
+    fixture.submit_prefix(1);
+}
+
+#[test]
+fn up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy() {
+    let (mut fixture, _) = start_cluster();
+    fixture.move_to_new_host(NodeId::Shard(0));
+    let log_path = fixture.directory.path().join("up.log");
+    let mut command = fixture.create_command(&format!("up --host {NEW_HOST}"));
+    command
+        .stdout(Stdio::null())
+        .stderr(fs::File::create(&log_path).unwrap());
+    let _up = Process(command.spawn().unwrap());
+    fixture.submit_prefix(4);
+    fixture.supervisor.stop_nodes([NODE]).unwrap();
+    let files = fixture.stop_and_read_files(NODE);
+    let mut partial_files = files.clone();
+    partial_files.remove("inventory").unwrap();
+    partial_files.get_mut(FIRST_SEGMENT).unwrap().truncate(8192);
+    fixture.stop_and_replace_files(NODE, &partial_files);
+    fixture.move_to_new_host(NODE);
+    for (cause, next_name) in [
+        ("no file `inventory`", "inventory"),
+        (FIRST_SEGMENT, FIRST_SEGMENT),
+    ] {
+        wait_until("the start is postponed", || {
+            fs::read_to_string(&log_path).unwrap().contains(cause)
+        });
+        fs::write(fixture.get_data_path(NODE, next_name), &files[next_name]).unwrap();
+    }
+    fixture.submit_prefix(5);
+}
+
+/// The manual's "Replace a host", with the marker of the bundle left in the directory.
+#[test]
+fn unused_marker_starts_no_second_history_below_the_height_of_a_shard() {
+    let (mut fixture, unused_files) = start_cluster();
+    wait_until("the shard knows the committed height", || {
+        fixture.read_metric(NodeId::Shard(0), "announced_height") == Some(3)
+    });
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    fixture.restart_with_files(NODE, &unused_files);
+    fixture
+        .supervisor
+        .start_node(NodeId::Coordinator(0))
+        .unwrap();
+    fixture.wait_for_refusal("state-0-0 is at height 0, but height 3 is committed");
+}

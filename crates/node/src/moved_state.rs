@@ -1,0 +1,64 @@
+//! Checks that the state of a moved sole replica has followed it. No peer could supply or
+//! contradict that state, so a start from anything less would lose committed blocks (P3).
+
+use std::sync::Arc;
+
+use kiroa_config::Cluster;
+use kiroa_storage::{FileDisk, check_inventory, has_manifest, has_state_source};
+use kiroa_types::NodeId;
+
+use crate::NodeError;
+
+fn report_incomplete_copy(cluster: &Cluster, node: NodeId, cause: impl ToString) -> NodeError {
+    NodeError::IncompleteCopy {
+        directory: cluster.get_data_directory(node),
+        cause: cause.to_string(),
+        confirmation: cluster.describe_move_confirmation(node),
+    }
+}
+
+/// Fails if `node` is a sole replica that may have been moved, and its directory has no state. It
+/// would otherwise run without one, or from the base state, where the copy is meant to go.
+pub(crate) fn check_moved_state(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
+    let (config, directory) = (&cluster.config, cluster.get_data_directory(node));
+    let is_revoked_sole_replica = matches!(node, NodeId::State { .. })
+        && config.topology.replica_count == 1
+        && (config.get_credential_record(&node.to_string())).min_generation > 0;
+    if is_revoked_sole_replica && !has_state_source(&directory) {
+        return Err(NodeError::MissingState(directory));
+    }
+    // Every copy of the cluster directory or of a bundle has an unused marker.
+    if cluster.has_unrecorded_move(node)? && !has_manifest(&directory) {
+        let cause = "it has only a bootstrap marker, which is right only if the node has never run";
+        return Err(report_incomplete_copy(cluster, node, cause));
+    }
+    Ok(())
+}
+
+/// Fails if `node` has not run since a move and `disk` differs from its inventory. Returns false if
+/// it has not run and there is no inventory.
+pub(crate) fn compare_inventory(
+    cluster: &Cluster,
+    node: NodeId,
+    disk: Arc<FileDisk>,
+) -> Result<bool, NodeError> {
+    match cluster.has_unrecorded_move(node)? {
+        true => check_inventory(disk).map_err(|error| report_incomplete_copy(cluster, node, error)),
+        false => Ok(true),
+    }
+}
+
+/// Fails if `node` is a moved sole replica whose directory may still be arriving. An operator who
+/// starts the node knows that the copy has ended; a supervisor needs this check.
+pub fn check_copy_finished(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
+    if !cluster.has_unrecorded_move(node)? {
+        return Ok(());
+    }
+    check_moved_state(cluster, node)?;
+    let disk = FileDisk::open(cluster.get_data_directory(node)).map_err(NodeError::Storage)?;
+    let cause = "it has no file `inventory`, which the old process writes unless it is killed";
+    match compare_inventory(cluster, node, disk.into())? {
+        true => Ok(()),
+        false => Err(report_incomplete_copy(cluster, node, cause)),
+    }
+}

@@ -1,0 +1,113 @@
+//! Keeping the blocks before a repaired log, and restoring the damaged ones from a peer.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use super::{Context, Storage};
+use crate::{
+    BlockRecord, CommittedHeader,
+    error::Result,
+    log::{Salvage, parse_segment_name},
+    manifest::Manifest,
+    sealed::SealedFile,
+};
+
+/// Bound on the length of the result of [`Storage::find_lost_heights`].
+const MAX_REQUESTED_BLOCKS: u64 = 64;
+
+impl Storage {
+    /// Returns where to continue if the block at `height` is not retained: the next salvaged height,
+    /// or else the start of the log.
+    pub(crate) fn find_retained_height(&self, height: u64) -> u64 {
+        let log_start = self.get_block_heights().start;
+        (self.get_salvage().find_next_height(height)).map_or(log_start, |next| next.min(log_start))
+    }
+
+    pub(super) fn get_salvage(&self) -> Arc<Salvage> {
+        self.salvage.lock().clone()
+    }
+
+    /// Durably lists the retained blocks that a repair of the log leaves before the start in the
+    /// new `manifest`, and removes the files of those that have expired.
+    pub(super) fn update_salvage(&self, manifest: &Manifest, stored_log_start: u64) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let previous = self.get_salvage();
+        let has_damage = self.damage.lock().get_log_position().is_some();
+        let extended =
+            has_damage.then(|| previous.add_blocks(&self.index.read(), manifest.log_start));
+        let (height, log_end) = (self.get_committed().get_height(), manifest.log_synced_end);
+        let salvage = (extended.as_ref().unwrap_or(&previous))
+            .remove_expired(directory, options, height, log_end)?;
+        if salvage == *previous {
+            return Ok(());
+        }
+        match salvage.is_empty() {
+            true => directory.remove_file(Salvage::NAME)?,
+            false => salvage.write_to(directory)?,
+        }
+        // A listed segment is still in the log if a crash interrupted its repair.
+        directory.remove_files(|name| {
+            parse_segment_name(name).is_some_and(|position| {
+                position < stored_log_start
+                    && previous.contains_segment(position)
+                    && !salvage.contains_segment(position)
+            }) || salvage.is_expired_file(name)
+        })?;
+        (self.lost_heights.lock()).retain(|&height| salvage.contains_height(height));
+        *self.salvage.lock() = salvage.into();
+        Ok(())
+    }
+
+    /// Checks one step of the salvaged blocks from `first_height` on, and returns the height of the
+    /// next step, if there is one. The caller holds the lock of the checkpoints.
+    pub(super) fn check_salvaged_blocks(&self, first_height: u64) -> Result<Option<u64>> {
+        let (directory, max_bytes) = (&self.context.directory, self.context.options.step_bytes);
+        let results = (self.get_salvage()).check_blocks(directory, first_height, max_bytes)?;
+        let mut lost_heights = self.lost_heights.lock();
+        for &(height, is_intact) in &results {
+            match is_intact {
+                true => lost_heights.remove(&height),
+                false => lost_heights.insert(height),
+            };
+        }
+        Ok(results.last().map(|(height, _)| height + 1))
+    }
+
+    /// Returns the first consecutive heights from `min_height` on for which [`Self::restore_blocks`]
+    /// needs blocks. A scrubbing pass finds them. Does not block.
+    pub fn find_lost_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
+        let lost_heights = self.lost_heights.lock();
+        let first_height = *lost_heights.range(min_height..).next()?;
+        let consecutive = (lost_heights.range(first_height..))
+            .zip(first_height..first_height + MAX_REQUESTED_BLOCKS)
+            .take_while(|&(&height, expected)| height == expected);
+        Some(first_height..=consecutive.last()?.1)
+    }
+
+    /// Stores those of a peer's `blocks` that this replica has lost and whose headers equal its own,
+    /// and returns their number.
+    pub fn restore_blocks(&self, blocks: &[(BlockRecord, CommittedHeader)]) -> Result<usize> {
+        // The lock keeps the blocks from expiring.
+        let _checkpoints = self.checkpoints.lock();
+        let (directory, mut restored_count) = (&self.context.directory, 0);
+        for (record, header) in blocks {
+            let height = record.version.height;
+            let is_needed = self.lost_heights.lock().contains(&height)
+                && record.version == header.header.version
+                && record.version == record.base_version.derive_child(&record.block_hash)
+                && self
+                    .read_header(height)
+                    .is_ok_and(|own| own == Some(*header));
+            if is_needed {
+                self.guard_write(|| Salvage::write_block(directory, record))?;
+                self.lost_heights.lock().remove(&height);
+                restored_count += 1;
+            }
+        }
+        if restored_count > 0 {
+            self.guard_write(|| directory.sync_entries())?;
+        }
+        Ok(restored_count)
+    }
+}
