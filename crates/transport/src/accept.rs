@@ -19,7 +19,7 @@ use crate::{
 const API_ALPNS: [&[u8]; 2] = [HTTP2_ALPN, b"http/1.1"];
 
 /// Bound on the connections that have not yet authenticated.
-const MAX_HANDSHAKES: usize = 1024;
+pub(crate) const MAX_HANDSHAKES: usize = 1024;
 /// The pause after a failed `accept`, which usually means that file descriptors are exhausted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 

@@ -13,13 +13,19 @@ use kiroa_protocol::{
     Frame, MAX_FRAME_BYTES, Message, Metrics,
 };
 use kiroa_types::{Hash, Header, NodeId};
+use rustix::process::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
     runtime::Runtime,
+    sync::watch,
 };
 
-use crate::{ApiConnection, Faults, Handler, Transport, connect, dial::Dialer};
+use crate::{
+    ApiConnection, Faults, Handler, Transport, accept::MAX_HANDSHAKES, connect, dial::Dialer,
+    scale_connection_limit,
+};
 
 const DIALER: NodeId = NodeId::Coordinator(0);
 const LISTENER: NodeId = NodeId::Shard(0);
@@ -459,4 +465,37 @@ async fn listener_for_a_name_accepts_ipv4() {
     let listener = crate::create_listener("[::]:0".parse().unwrap()).unwrap();
     let address = ("127.0.0.1", listener.local_addr().unwrap().port());
     tokio::net::TcpStream::connect(address).await.unwrap();
+}
+
+/// Time stands still, so no handshake slot becomes free by a timeout.
+#[tokio::test(start_paused = true)]
+async fn first_connection_succeeds_while_strangers_hold_every_handshake_slot_p5() {
+    let (_end_sender, end) = mpsc::channel::<()>();
+    // Paused time does not advance while a blocking task runs.
+    tokio::task::spawn_blocking(move || end.recv_timeout(4 * TIMEOUT));
+    let start = tokio::time::Instant::now();
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let test_cluster = TestCluster::create();
+    let cluster = &test_cluster.cluster;
+    let load_credentials = |identity| cluster.load_credentials(identity).unwrap();
+    let credentials = load_credentials(Identity::Node(LISTENER));
+    let transport = Transport::new(&cluster.config, LISTENER, credentials, Faults::default());
+    let listener = test_cluster.listeners[&LISTENER].try_clone().unwrap();
+    let address = listener.local_addr().unwrap();
+    let handler = Arc::new(Recorder(mpsc::channel().0, mpsc::channel().0));
+    tokio::spawn((transport.unwrap()).accept_connections(listener.try_into().unwrap(), handler));
+
+    let mut strangers = Vec::new();
+    for _ in 0..=scale_connection_limit(MAX_HANDSHAKES) {
+        strangers.push(TcpStream::connect(address).await.unwrap());
+    }
+    // The eviction of the oldest one shows that the slots are full.
+    assert_eq!(strangers[0].read(&mut [0]).await.unwrap(), 0);
+    let credentials = watch::Sender::new(load_credentials(Identity::Client(ClientRole::Admin)));
+    let socket = TcpStream::connect(address).await.unwrap();
+    let handshake = connect::authenticate_server(socket, credentials.subscribe(), b"h2", LISTENER);
+    handshake.await.unwrap();
+    assert_eq!(start.elapsed(), Duration::ZERO);
 }

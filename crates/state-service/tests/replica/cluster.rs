@@ -27,6 +27,8 @@ pub(crate) struct Node {
     pub(crate) is_isolated: bool,
     /// The messages that it sent to coordinators and shards.
     pub(crate) sent_messages: Vec<(NodeId, Message)>,
+    /// The prefix of the last fragmented message for `sent_messages`.
+    sent_fragments: Vec<u8>,
     pub(crate) stages: Vec<(u64, Stage)>,
     pub(crate) responses: Vec<Result<ReplicaResponse, ReadRefusal>>,
     pub(crate) job_count: usize,
@@ -207,8 +209,14 @@ impl Cluster {
             ..Frame::default()
         };
         self.frames.push_back((peer, index, acknowledgement));
-        let messages = frame.message.map(|message| (peer, message));
-        self.nodes[index].sent_messages.extend(messages);
+        let node = &mut self.nodes[index];
+        let message = frame.message.or_else(|| {
+            let fragment = frame.fragment?;
+            node.sent_fragments.truncate(fragment.offset);
+            node.sent_fragments.extend_from_slice(&fragment.bytes);
+            postcard::from_bytes(&node.sent_fragments).ok()
+        });
+        node.sent_messages.extend(message.map(|it| (peer, it)));
     }
 
     pub(crate) fn advance_time(&mut self, milliseconds: u64) {

@@ -1,7 +1,7 @@
 //! The receipts and missing slices in statuses.
 
 use kiroa_protocol::{JobClass, Phase};
-use kiroa_types::{BuildId, Hash};
+use kiroa_types::{BuildId, Hash, StateVersion};
 
 use crate::cluster::Cluster;
 
@@ -29,6 +29,16 @@ fn receipts_are_sent_once_and_then_on_request() {
     }
 }
 
+/// Requests a status, and returns whether each of its versions has receipts.
+fn request_receipts(cluster: &mut Cluster, version: Option<StateVersion>) -> Vec<bool> {
+    let mut leadership = cluster.create_leadership(0);
+    leadership.is_status_requested = true;
+    leadership.requested_receipts = version;
+    cluster.send_phase(cluster.leader.get_node(), 0, Phase::Lead(leadership));
+    let reports = cluster.take_statuses(0).pop().unwrap().versions;
+    reports.iter().map(|it| it.receipts.is_some()).collect()
+}
+
 #[test]
 fn receipt_request_is_answered_once_and_from_its_version_on() {
     let mut cluster = Cluster::create_voting(1);
@@ -37,12 +47,29 @@ fn receipt_request_is_answered_once_and_from_its_version_on() {
         versions.push(cluster.execute_block(versions[index], 0, true).version);
     }
     cluster.take_statuses(0);
-    let mut leadership = cluster.create_leadership(0);
-    leadership.is_status_requested = true;
-    leadership.requested_receipts = Some(versions[2]);
-    cluster.send_phase(cluster.leader.get_node(), 0, Phase::Lead(leadership));
-    let reports = cluster.take_statuses(0).pop().unwrap().versions;
-    assert!((reports.iter().map(|it| it.receipts.is_some())).eq([false, true, true]));
+    assert_eq!(
+        request_receipts(&mut cluster, Some(versions[2])),
+        [false, true, true]
+    );
+    assert_eq!(request_receipts(&mut cluster, None), [false; 3]);
+}
+
+#[test]
+fn answer_to_a_receipt_request_ends_after_2_mib() {
+    let mut cluster = Cluster::create_voting(1);
+    let mut versions = vec![cluster.leader.get_committed()];
+    for index in 0..7 {
+        let mut attempt = cluster.leader.add_attempt(versions[index], 0, true);
+        attempt.contributions[1].receipts = vec![(1, vec![0; 499_999].into())];
+        let live = cluster.leader.live_attempts.attempts.last_mut().unwrap();
+        live.transaction_count = 500_000;
+        cluster.publish_live_attempts();
+        cluster.send_output(0, &attempt);
+        versions.push(attempt.version);
+    }
+    cluster.take_statuses(0);
+    let expected = [true, true, true, true, true, false, false];
+    assert_eq!(request_receipts(&mut cluster, Some(versions[1])), expected);
 }
 
 #[test]
