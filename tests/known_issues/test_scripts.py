@@ -17,7 +17,6 @@ COMMANDS = [
     "clients/rust_client_repeats_runs_on_slow_link.py",
     "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
     "history/host_shutdown_with_two_partitions_needs_operator.py",
-    "recovery/export_ignores_height_known_to_shards.py",
 ]
 
 

@@ -1,14 +1,14 @@
 //! One scenario for each defect that random seeds seldom reach. `benchmarks/mutations` has the
 //! defects. Every run checks P1 to P5.
 
-use kiroa_protocol::Stage;
+use kiroa_protocol::{JobClass, Stage};
 use kiroa_simulator::{
     DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, LatencyLimit, NodeSet, Scenario,
     Trigger,
 };
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+    assert_run_passes, assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
 };
 
 const CRASH: FaultKind = FaultKind::Crash(DiskOutcome::Intact);
@@ -94,4 +94,17 @@ fn backlog_of_uploaded_blocks_commits_promptly_after_all_shards_restart_p5() {
         is_between_commits: false,
     });
     assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+}
+
+#[test]
+fn block_129_gets_busy_while_no_block_commits_p5() {
+    for (window, is_busy) in [(128, false), (129, true)] {
+        let stall_log = FaultKind::StallJobs(Some(JobClass::Log));
+        let fault = Fault::new(millis(0), millis(600), NodeSet::Replicas, stall_log);
+        let mut scenario = build_scenario(build_topology(1, 1, 1, 1), millis(600), vec![fault]);
+        (scenario.client.window, scenario.client.interval) = (window, millis(2));
+        scenario.client.query_probability = 0.0;
+        let coverage = assert_run_passes(&scenario);
+        assert_eq!(coverage.get_count("error.busy") > 0, is_busy, "{window}");
+    }
 }
