@@ -8,6 +8,7 @@ mod bundles;
 mod checksum;
 mod cluster;
 mod create;
+mod durability;
 mod editor;
 mod error;
 mod files;

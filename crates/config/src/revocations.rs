@@ -39,7 +39,7 @@ pub enum RevocationsIntegrity {
 
 impl Cluster {
     /// The file is outside the node's data directory, so that it stays when that disk is replaced.
-    fn get_revocations_path(&self, node: NodeId) -> PathBuf {
+    pub(crate) fn get_revocations_path(&self, node: NodeId) -> PathBuf {
         (self.directory.join(DATA_DIRECTORY)).join(format!("revocations/{node}.toml"))
     }
 

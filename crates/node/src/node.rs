@@ -199,6 +199,7 @@ impl Node {
         let is_host_local = check_own_host(cluster, node)?;
         check_moved_state(cluster, node)?;
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
+        sync_node_files(cluster, node);
         cluster.check_move_count(node)?;
         compare_inventory(cluster, node, disk.clone())?;
         // Otherwise the reloader records it, once a peer has confirmed the address.
@@ -415,6 +416,13 @@ fn wait_for_release<T, E>(
             }
             result => return result,
         }
+    }
+}
+
+/// A failure stops no node, because a read-only mount may refuse to sync.
+pub(crate) fn sync_node_files(cluster: &Cluster, node: NodeId) {
+    if let Err(error) = cluster.sync_node_files(node) {
+        tracing::warn!(%error, "the cluster directory may not survive a power loss");
     }
 }
 

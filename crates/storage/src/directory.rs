@@ -100,10 +100,31 @@ impl Directory {
         self.open_or_create(name, true)
     }
 
+    pub(crate) fn open_read_only(&self, name: &str) -> Result<NamedFile> {
+        self.name_file(
+            "open",
+            name,
+            self.disk.open_read_only(&self.qualify_name(name)),
+        )
+    }
+
     fn open_or_create(&self, name: &str, should_create: bool) -> Result<NamedFile> {
-        let path = self.format_path(name);
         let operation = if should_create { "create" } else { "open" };
-        match self.disk.open_file(&self.qualify_name(name), should_create) {
+        self.name_file(
+            operation,
+            name,
+            self.disk.open_file(&self.qualify_name(name), should_create),
+        )
+    }
+
+    fn name_file(
+        &self,
+        operation: &'static str,
+        name: &str,
+        result: io::Result<Arc<dyn DiskFile>>,
+    ) -> Result<NamedFile> {
+        let path = self.format_path(name);
+        match result {
             Ok(file) => Ok(NamedFile { path, file }),
             Err(cause) => Err(convert_error(operation, path, cause)),
         }

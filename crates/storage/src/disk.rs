@@ -23,6 +23,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Opens the file `name` for reading and writing, first creating it if `should_create`.
     fn open_file(&self, name: &str, should_create: bool) -> io::Result<Arc<dyn DiskFile>>;
 
+    /// Opens the file `name`, for which the process may have no write permission.
+    fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name, false)
+    }
+
     /// Renames `from` to `to` atomically, replacing any file `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 

@@ -8,7 +8,7 @@ use crate::{
     recovery::recover, sealed::SealedFile, startup::is_data_file, storage::Context,
 };
 
-const REPLACEMENT_PREFIX: &str = "replacement.";
+pub(crate) const REPLACEMENT_PREFIX: &str = "replacement.";
 
 /// Returns whether `directory` has files of a replacement.
 pub(crate) fn has_replacement(directory: &Directory) -> Result<bool> {

@@ -17,7 +17,7 @@ use crate::{
     manifest::Manifest,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
-    replacement::{install_complete_replacement, remove_replacement},
+    replacement::{REPLACEMENT_PREFIX, install_complete_replacement, remove_replacement},
     sealed::SealedFile,
     shutdown::ShutdownRecord,
     storage::Context,
@@ -95,6 +95,22 @@ fn claim_directory(directory: &Directory, identity: &Identity) -> Result<()> {
     }
 }
 
+/// Makes durable what a start may rely on. A copy of the directory leaves every file unsynced, and
+/// a killed process its renames.
+fn sync_stored_files(directory: &Directory) -> Result<()> {
+    for name in directory.list_files()? {
+        let own_name = name.strip_prefix(REPLACEMENT_PREFIX).unwrap_or(&name);
+        if own_name == Identity::NAME || is_state_file(own_name) {
+            match directory.open_file(&name) {
+                // Recovery reports the error if it needs the file.
+                Err(error) if error.is_unreadable() => {}
+                file => file?.sync_data()?,
+            }
+        }
+    }
+    directory.sync_entries()
+}
+
 /// Permits the next [`open`] of a directory without state to load the base state. Only the
 /// creation of a cluster may call this: on a replaced disk it would start a second history.
 pub fn write_bootstrap_marker(disk: Arc<dyn Disk>, identity: &Identity) -> Result<()> {
@@ -170,8 +186,7 @@ pub fn open(
     claim_directory(directory, identity)?;
     // Only now, so that a foreign directory is not quarantined for it.
     read_error.map_or(Ok(()), Err)?;
-    // A killed process can leave renames unsynced, which must not be undone once relied on.
-    directory.sync_entries()?;
+    sync_stored_files(directory)?;
     install_complete_replacement(directory)?;
     let (mut manifest, store) = match Manifest::read_from(directory)? {
         // The replica has only made promises since it refused its base snapshot.
@@ -255,7 +270,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
             SnapshotError::Storage(error) if !error.is_damage() => error,
             error => report_invalid_snapshot(directory, error),
         };
-        let snapshot = (directory.open_file(BASE_SNAPSHOT_NAME))
+        let snapshot = (directory.open_read_only(BASE_SNAPSHOT_NAME))
             .and_then(Snapshot::read_index)
             .map_err(|error| convert_error(error.into()))?;
         if snapshot.get_header() != identity.base {

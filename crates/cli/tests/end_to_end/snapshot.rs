@@ -437,6 +437,21 @@ fn export_is_refused_below_the_height_of_a_restarted_replica() {
     assert_refused(&mut create_export_command(&fixture), "but does not vote");
     let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert!(exported.get_height() <= 2);
+    fs::remove_file(exported.path).unwrap();
+    // The restarts end the isolation of the lagging voters, which the election needs.
+    for partition in 0..2 {
+        let node = NodeId::State {
+            partition,
+            replica: 0,
+        };
+        fixture.supervisor.restart_node(node).unwrap();
+    }
+    fixture
+        .supervisor
+        .start_node(NodeId::Coordinator(0))
+        .unwrap();
+    crate::fixture::run_successfully(&mut fixture.create_command("status --wait 120s"));
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 10);
 }
 
 #[test]

@@ -98,13 +98,17 @@ fn backlog_of_uploaded_blocks_commits_promptly_after_all_shards_restart_p5() {
 
 #[test]
 fn block_129_gets_busy_while_no_block_commits_p5() {
-    for (window, is_busy) in [(128, false), (129, true)] {
+    for (block_count, is_busy) in [(128, false), (129, true)] {
         let stall_log = FaultKind::StallJobs(Some(JobClass::Log));
         let fault = Fault::new(millis(0), millis(600), NodeSet::Replicas, stall_log);
         let mut scenario = build_scenario(build_topology(1, 1, 1, 1), millis(600), vec![fault]);
-        (scenario.client.window, scenario.client.interval) = (window, millis(2));
+        (scenario.client.window, scenario.client.burst_length) = (1, block_count);
         scenario.client.query_probability = 0.0;
         let coverage = assert_run_passes(&scenario);
-        assert_eq!(coverage.get_count("error.busy") > 0, is_busy, "{window}");
+        assert_eq!(
+            coverage.get_count("error.busy") > 0,
+            is_busy,
+            "{block_count}"
+        );
     }
 }

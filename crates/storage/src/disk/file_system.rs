@@ -68,6 +68,10 @@ impl Disk for FileDisk {
         Ok(Arc::new(file))
     }
 
+    fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(File::open(self.path.join(name))?))
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }

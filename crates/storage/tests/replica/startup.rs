@@ -93,3 +93,38 @@ fn real_directory_is_locked_and_recovers_after_each_restart() {
         replica.commit_through(height + 12).unwrap();
     }
 }
+
+#[test]
+fn unsynced_copy_of_a_directory_survives_a_power_loss_after_its_start_p3() {
+    let (used_disk, replica) = create_replica(30);
+    replica.0.storage.append(&[], true).unwrap();
+    for (source, height) in [(create_marked_disk(), 0), (used_disk, 30)] {
+        let disk = MemoryDisk::new();
+        for (name, bytes) in source.export_files() {
+            (disk.open_file(&name, true).unwrap().write_at(0, &bytes)).unwrap();
+        }
+        let replica = Replica::open(&disk).unwrap();
+        replica.commit_through(height + 1).unwrap();
+        replica.0.storage.append(&[], true).unwrap();
+        let synced_disk = disk.copy_synced_contents();
+        assert_eq!(
+            Replica::open(&synced_disk).unwrap().get_height(),
+            height + 1
+        );
+    }
+}
+
+/// No process may open a running executable for writing, not even one of root.
+#[test]
+fn base_snapshot_without_write_access_is_read() {
+    let path = std::env::current_exe().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(path, directory.path().join(BASE_SNAPSHOT_NAME)).unwrap();
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
+    let error = open(disk, &CHAIN.identity, &Options::for_tests(), None).unwrap_err();
+    assert!(
+        error.to_string().contains("replace base.snapshot"),
+        "{error}"
+    );
+}

@@ -395,7 +395,7 @@ impl PieceSource for Replicas {
                         "{node} has committed height {height} but does not vote, and the voting \
                          replicas lack the blocks above height {committed_height}"
                     );
-                    self.check_loss(&loss, "start a coordinator or run `kiroa recover`")?;
+                    self.check_loss(&loss, "start a coordinator, run `kiroa recover` if a partition then has no quorum")?;
                 }
                 eprintln!(
                     "warning: no coordinator is active and a partition has no replica restarted with \
