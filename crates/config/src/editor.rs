@@ -15,7 +15,7 @@ use crate::{
     ClientRole, Cluster, ClusterConfig, ConfigError, Identity,
     bundles::remove_node_credentials,
     cluster::CONFIG_FILE,
-    files::{PUBLIC_MODE, lock_directory, update_file},
+    files::{PUBLIC_MODE, lock_directory, remove_file, update_file},
 };
 
 /// Collects changes to a cluster directory. Nothing is written before [`Self::commit_changes`].
@@ -74,8 +74,10 @@ impl ClusterEditor {
         self.cluster.config.revision += 1;
         let text = self.cluster.config.to_toml();
         ClusterConfig::parse(&text).or_else(|error| reject(error.to_string()))?;
+        self.write_authority_marker()?;
         update_file(&self.cluster.directory.join(CONFIG_FILE), text, PUBLIC_MODE)?;
         self.write_new_files()?;
+        remove_file(&self.get_authority_marker_path())?;
         let completion = self.issue_missing_certificates();
         self.write_new_files()?;
         let cluster = self.cluster;

@@ -470,6 +470,35 @@ fn outdated_authority_file_does_not_replace_a_key_that_has_signed() {
     apply_change(directory.path(), |it| it.rotate_credentials("shard-0")).unwrap();
     fs::write(path, outdated).unwrap();
     let credentials = read_credentials(&cluster);
-    apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
+    apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap_err();
     assert_eq!(read_credentials(&cluster), credentials);
+}
+
+#[test]
+fn older_copy_with_a_current_configuration_creates_no_second_authority() {
+    let (directory, cluster) = create_cluster();
+    let credentials_directory = cluster.get_credentials_directory();
+    let entries = fs::read_dir(&credentials_directory).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let older_files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap();
+    apply_change(directory.path(), |it| it.rotate_credentials("shard-0")).unwrap();
+    let authority_path = credentials_directory.join("ca.crt");
+    let current_authorities = fs::read_to_string(&authority_path).unwrap();
+    for (content, path) in older_files {
+        fs::write(path, content).unwrap();
+    }
+    let credentials = read_credentials(&cluster);
+    let error = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap_err();
+    assert!(error.to_string().contains("older copy"), "{error}");
+    assert_eq!(read_credentials(&cluster), credentials);
+
+    fs::write(&authority_path, &current_authorities).unwrap();
+    apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap();
+    let authorities = fs::read_to_string(authority_path).unwrap();
+    assert!(authorities.starts_with(current_authorities.trim_end()));
+    let shard = Identity::Node(NodeId::Shard(0));
+    let cluster = Cluster::open(directory.path()).unwrap();
+    let credentials = cluster.load_credentials(shard).unwrap();
+    cluster.check_credentials_current(&credentials).unwrap();
 }

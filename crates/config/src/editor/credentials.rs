@@ -9,7 +9,7 @@ use crate::{
     ClientRole, ConfigError, CredentialRecord, Credentials, Holder, Identity,
     authority::{AUTHORITY_KEY_FILE, Authority},
     cluster::CREDENTIALS_DIRECTORY,
-    files::{PRIVATE_MODE, PUBLIC_MODE, read_file},
+    files::{PRIVATE_MODE, PUBLIC_MODE, read_file, update_file},
     holder::check_client_name,
     tls::{AUTHORITY_FILE, check_key_mode, read_pem, verify_issuer},
 };
@@ -17,6 +17,8 @@ use crate::{
 /// The name under which the certificate authority is rotated and revoked.
 pub const AUTHORITY_NAME: &str = "ca";
 
+/// Holds the generation of a new authority until its key and certificate are written.
+const AUTHORITY_MARKER_FILE: &str = "ca.pending";
 const PEM_HEADER: &str = "-----BEGIN ";
 
 impl ClusterEditor {
@@ -102,8 +104,27 @@ impl ClusterEditor {
         Ok(())
     }
 
-    /// Adds the authority that an interrupted change has recorded in `cluster.toml` only. If a
-    /// certificate has an unknown issuer, `ca.crt` is an outdated copy instead, and `ca.key` stays.
+    /// Records, before `cluster.toml` does, that this directory creates the authority that
+    /// `cluster.toml` is about to name.
+    pub(super) fn write_authority_marker(&self) -> Result<(), ConfigError> {
+        let path = self.get_authority_marker_path();
+        let key_path = path.with_file_name(AUTHORITY_KEY_FILE);
+        match self.new_files.iter().any(|file| file.0 == key_path) {
+            true => update_file(&path, self.format_authority_marker(), PUBLIC_MODE),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn get_authority_marker_path(&self) -> PathBuf {
+        (self.cluster.get_credentials_directory()).join(AUTHORITY_MARKER_FILE)
+    }
+
+    fn format_authority_marker(&self) -> String {
+        format!("{}\n", self.get_record(AUTHORITY_NAME).generation)
+    }
+
+    /// Adds the authority that an interrupted change has recorded in `cluster.toml` only. Without
+    /// that change's marker the authority exists elsewhere, and `ca.crt` is an outdated copy.
     pub(super) fn add_missing_authority(&mut self) -> Result<(), ConfigError> {
         let generation = self.get_record(AUTHORITY_NAME).generation;
         let directory = self.cluster.get_credentials_directory();
@@ -111,15 +132,17 @@ impl ClusterEditor {
         if !credentials.is_ok_and(|it| it.find_latest_authority() < generation) {
             return Ok(());
         }
-        let (_, authorities) = self.read_authority_file(AUTHORITY_FILE)?;
-        let has_unknown_issuer = (self.cluster.config.list_holders().iter())
-            .filter(|holder| !self.get_record(&holder.name).is_revoked())
-            .filter_map(|holder| self.read_certificate(holder).ok())
-            .any(|certificate| !verify_issuer(&authorities, &certificate));
-        match has_unknown_issuer {
-            true => Ok(()),
-            false => self.add_authority(generation),
+        let marker = read_file(&self.get_authority_marker_path());
+        if marker.is_ok_and(|marker| marker == self.format_authority_marker().as_bytes()) {
+            return self.add_authority(generation);
         }
+        let detail = format!(
+            "it lacks generation {generation} of the authority, which cluster.toml names, so this \
+             directory is an older copy; change the current one, or copy ca.crt from a host and \
+             run `kiroa credentials rotate ca`"
+        );
+        let path = directory.join(AUTHORITY_FILE);
+        Err(ConfigError::reject_file(&path, detail))
     }
 
     /// Issues the certificates that an interrupted change has recorded in `cluster.toml` only. The
