@@ -275,7 +275,7 @@ impl<M: Machine> Driver<M> {
             let is_handed_over = match class {
                 JobClass::Log => false,
                 JobClass::Critical | JobClass::Slice { .. } => driver.is_contended(),
-                JobClass::Bulk { .. } | JobClass::Background => true,
+                JobClass::Bulk { .. } | JobClass::Background | JobClass::Query => true,
             };
             if is_handed_over {
                 let io_runtime = driver.resources.io_runtime.clone();

@@ -15,7 +15,7 @@ use crate::{
     priority::Priority,
 };
 
-/// Lets a query or a transfer proceed beside a checkpoint step or a load.
+/// Lets a transfer proceed beside a checkpoint step or a load, and a query beside a large one.
 const STATE_BACKGROUND_JOB_COUNT: usize = 3;
 const LOG_THREAD_COUNT: usize = 2;
 
@@ -145,12 +145,34 @@ fn add_bulk_threads(pool: &Pool, options: ThreadOptions) -> io::Result<()> {
     })
 }
 
+/// Adds `job_count` threads, each of which runs its jobs in a rayon pool of `thread_count` threads.
+fn add_rayon_threads(
+    pool: &Pool,
+    name: &'static str,
+    job_count: usize,
+    thread_count: usize,
+    nice: u8,
+) -> io::Result<()> {
+    (0..job_count).try_for_each(|index| {
+        let rayon_pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(move |_| format!("{name}-{index}"))
+            .start_handler(move |_| Priority::Deferrable(nice).apply_to_thread())
+            .build()
+            .map_err(io::Error::other)?;
+        pool.add_thread(format!("{name}-{index}"), move |worker| {
+            worker.for_each(|task| rayon_pool.install(task));
+        })
+    })
+}
+
 #[derive(Default)]
 pub(crate) struct Pools {
     critical: Pool,
     bulk: Pool,
     log: Pool,
     background: Pool,
+    query: Pool,
 }
 
 impl Pools {
@@ -175,20 +197,14 @@ impl Pools {
             _ => (1, 1),
         };
         add_threads(&pools.log, "log", log_count, options.get_io_priority())?;
-        for index in 0..background_count {
-            let rayon_pool = rayon::ThreadPoolBuilder::new()
-                .num_threads(options.background_count)
-                .thread_name(move |_| format!("background-{index}"))
-                .start_handler(move |_| {
-                    Priority::Deferrable(options.background_nice).apply_to_thread()
-                })
-                .build()
-                .map_err(io::Error::other)?;
-            pools
-                .background
-                .add_thread(format!("background-{index}"), move |worker| {
-                    worker.for_each(|task| rayon_pool.install(task));
-                })?;
+        // A replica rejoins only if it catches up faster than its peers commit, so beside other
+        // programs these jobs need at least the share of a core that critical jobs get.
+        let background_nice = options.background_nice.min(options.critical_nice);
+        for (pool, name, nice) in [
+            (&pools.background, "background", background_nice),
+            (&pools.query, "query-job", options.background_nice),
+        ] {
+            add_rayon_threads(pool, name, background_count, options.background_count, nice)?;
         }
         Ok(pools)
     }
@@ -200,15 +216,17 @@ impl Pools {
             JobClass::Bulk { height } => self.bulk.submit_task(height, task),
             JobClass::Log => self.log.submit_task(0, task),
             JobClass::Background => self.background.submit_task(0, task),
+            JobClass::Query => self.query.submit_task(0, task),
         }
     }
 
-    fn list_pools(&self) -> [(&'static str, &Pool); 4] {
+    fn list_pools(&self) -> [(&'static str, &Pool); 5] {
         [
             ("critical", &self.critical),
             ("bulk", &self.bulk),
             ("log", &self.log),
             ("background", &self.background),
+            ("query", &self.query),
         ]
     }
 
@@ -223,5 +241,31 @@ impl Pools {
 
     pub(crate) fn close(&self) {
         self.list_pools().iter().for_each(|(_, pool)| pool.close());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn catch_up_has_the_niceness_of_critical_jobs_and_queries_have_the_highest() {
+        let node = NodeId::State {
+            partition: 0,
+            replica: 0,
+        };
+        let options = ThreadOptions::default().resolve_counts(node, &[node], 2);
+        let pools = Pools::start(node, options).unwrap();
+        let get_nice = |class| {
+            let (sender, receiver) = mpsc::channel();
+            let task = move || _ = sender.send(rustix::process::getpriority_process(None));
+            pools.submit_task(class, Box::new(task));
+            receiver.recv().unwrap().unwrap()
+        };
+        assert_eq!(get_nice(JobClass::Background), get_nice(JobClass::Critical));
+        assert_eq!(get_nice(JobClass::Query), 19);
+        pools.close();
     }
 }

@@ -98,8 +98,10 @@ pub enum JobClass {
     },
     /// A blocking log append with its fsync.
     Log,
-    /// Loading, checkpoints, catch-up and queries. It may block and may use rayon.
+    /// Loading, checkpoints and catch-up. It may block and may use rayon.
     Background,
+    /// A client's query, which no commit depends on. It may block and may use rayon.
+    Query,
 }
 
 /// Work that runs outside the state machine.

@@ -87,9 +87,10 @@ impl<M: Machine> Process for Endpoint<M> {
         Some(match Endpoint::poll_effect(self)? {
             Effect::Transmit { peer, frame } => ErasedEffect::Transmit(peer, frame),
             Effect::Run { class, job } => {
-                // Critical jobs run in any order here.
+                // Critical jobs run in any order here, and a fault of background jobs affects queries.
                 let class = match class {
                     JobClass::Slice { .. } => JobClass::Critical,
+                    JobClass::Query => JobClass::Background,
                     class => class,
                 };
                 ErasedEffect::Run(class, Box::new(|| Box::new(job())))

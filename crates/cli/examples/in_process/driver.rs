@@ -75,7 +75,7 @@ fn spawn_job(shared: &Arc<Shared>, class: JobClass, task: impl FnOnce() + Send +
     match class {
         JobClass::Critical | JobClass::Slice { .. } | JobClass::Log => drop(spawn_blocking(task)),
         JobClass::Bulk { .. } => shared.bulk_pool.spawn_fifo(task),
-        JobClass::Background => {
+        JobClass::Background | JobClass::Query => {
             let shared = shared.clone();
             spawn_blocking(move || shared.background_pool.install(task));
         }

@@ -360,7 +360,7 @@ fn finish_query(query: PendingQuery, context: &mut RequestContext<'_>) -> (Optio
             is_latest,
         } => {
             let partitioning = context.replicas.topology().partitioning;
-            context.outbox.run_job(JobClass::Background, move || {
+            context.outbox.run_job(JobClass::Query, move || {
                 let records = assemble_records(&header, &keys, &query.answers, partitioning);
                 let answer = records.map(|records| Response::Records { header, records });
                 Completion::from(Assembled {

@@ -94,7 +94,7 @@ pub(crate) fn run_replica(
                 Effect::Run { class, job } => {
                     let pool = match class {
                         JobClass::Log => &log_pool,
-                        JobClass::Background => &background_pool,
+                        JobClass::Background | JobClass::Query => &background_pool,
                         _ => &critical_pool,
                     };
                     let sender = replicas[index].clone();

@@ -95,7 +95,7 @@ impl Replica {
         for action in self.queries.drain_actions() {
             match action {
                 QueryAction::Run(job) => {
-                    run_job(outbox, JobClass::Background, || Event::Answered(job()))
+                    run_job(outbox, JobClass::Query, || Event::Answered(job()))
                 }
                 QueryAction::Send(Answer::Query(coordinator, id, answer)) => {
                     outbox.send_message(coordinator, Message::QueryReply { id, answer })

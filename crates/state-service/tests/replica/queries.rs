@@ -113,7 +113,7 @@ fn p5_query_size_and_count_are_bounded() {
         send_query(&mut cluster, Query::Records { version, keys }),
         refusal
     );
-    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.nodes[0].deferred_classes = vec![JobClass::Query];
     for _ in 0..256 {
         assert_eq!(send_query(&mut cluster, Query::Result { height: 0 }), None);
     }
@@ -128,7 +128,7 @@ fn p5_query_size_and_count_are_bounded() {
 #[test]
 fn repeated_query_runs_again_only_after_it_was_answered() {
     let mut cluster = Cluster::create_voting(1);
-    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.nodes[0].deferred_classes = vec![JobClass::Query];
     let (id, job_count) = (cluster.leader.issue_id(), cluster.nodes[0].job_count);
     let repeat_query = |cluster: &mut Cluster| {
         let query = Query::Result { height: 0 };
