@@ -5,7 +5,8 @@ use std::{io, thread, time::Duration};
 /// Linux 6.12 and later let a waking thread preempt one that has a longer time slice. I/O threads
 /// and critical jobs have the same slice, so neither delays the other for longer than this.
 const URGENT_SLICE: Duration = Duration::from_millis(1);
-const DEFERRABLE_SLICE: Duration = Duration::from_millis(20);
+/// Beside a busy program, a thread waits for its slice divided by its weight: 68 slices at nice 19.
+const DEFERRABLE_SLICE: Duration = Duration::from_millis(2);
 
 /// How a thread competes for a core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
