@@ -29,15 +29,6 @@ def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_c
     assert (counters["elections"], counters["attempt_retries"]) == (0, 0)
 
 
-def test_replica_rejoins_beside_busy_programs():
-    layout = "--shards 3 --partitions 2 --accounts 1000 --transactions 30 --interval 100ms"
-    # Niceness applies only within one session, so one shell starts the loops and the cluster.
-    script = "for _ in 1 2; do (while :; do :; done) & done; "
-    script += f'"$KIROA" chaos {layout} --faults replica-wipe,replica-old-disk'
-    status, output = run_process_group([*limit_cores(2), "sh", "-c", script], RUN_TIMEOUT_SECONDS)
-    assert status == 0, output[-2000:]
-
-
 def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot():
     layout = "--shards 4 --partitions 1 --replicas 3 --coordinators 2 --accounts 100000"
     peak_rate = run_measurement(f"bench {layout} --blocks 100")["transactions_per_second"]

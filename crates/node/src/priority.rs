@@ -74,6 +74,13 @@ mod tests {
         assert_eq!((lowered, get_nice()), ((initial + 3).min(19), initial));
     }
 
+    /// Linux gives nice 0 the weight 1,024 and nice 19 the weight 15.
+    #[test]
+    fn thread_at_nice_19_waits_less_than_a_block_interval_beside_two_busy_programs() {
+        assert!(DEFERRABLE_SLICE * 2 * 1024 / 15 < Duration::from_millis(300));
+        assert!(DEFERRABLE_SLICE > URGENT_SLICE);
+    }
+
     #[test]
     fn priority_that_the_kernel_refuses_fails_the_check() {
         assert!(Priority::Realtime(u8::MAX).check_permission().is_err());

@@ -8,7 +8,7 @@ use std::{
 
 use kiroa_ledger::Ledger;
 use kiroa_shard::SerialExecutor;
-use kiroa_types::{BlockContext, append_varint};
+use kiroa_types::{BlockContext, append_varint, limits::MAX_BLOCK_ACCESSES};
 
 static ALLOCATED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -34,29 +34,49 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-/// A known issue; see README.md.
-#[test]
-#[should_panic(expected = "times the size of the request")]
-fn request_needs_at_most_eight_times_its_size_in_memory() {
-    const CELL_COUNT: usize = 1 << 20;
+/// Encodes a request that awaits no reply, with `cell_count` private cells whose values are absent.
+fn encode_request(cell_count: usize) -> Vec<u8> {
     const ABSENT_VALUE: u64 = 2;
-    // No reply is required, and every cell is private and observed.
     let mut request = vec![0];
-    for count in [0, 0, 0, 0, CELL_COUNT, 0] {
+    for count in [0, 0, 0, 0, cell_count, 0] {
         append_varint(&mut request, count as u64);
     }
-    (0..CELL_COUNT).for_each(|_| append_varint(&mut request, ABSENT_VALUE));
-    let requests = [request.into()];
+    (0..cell_count).for_each(|_| append_varint(&mut request, ABSENT_VALUE));
+    request
+}
+
+/// Returns whether the executor accepts `requests`, and the most bytes that it allocates for them.
+fn measure_execution(requests: Vec<Vec<u8>>) -> (bool, usize) {
+    let requests = Vec::from_iter(requests.into_iter().map(Into::into));
     let block = BlockContext {
         height: 1,
         fee_recipient: Default::default(),
     };
     let mut executor = SerialExecutor::new();
     let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
-    (executor.execute_block(&Ledger, &block, 0, &requests)).unwrap();
-    let ratio = (PEAK_BYTES.load(Relaxed) - initial_bytes) / requests[0].len();
-    assert!(
-        ratio <= 8,
-        "the executor allocated {ratio} times the size of the request"
-    );
+    PEAK_BYTES.store(initial_bytes, Relaxed);
+    let result = executor.execute_block(&Ledger, &block, 0, &requests);
+    (result.is_ok(), PEAK_BYTES.load(Relaxed) - initial_bytes)
+}
+
+#[test]
+fn p5_requests_take_no_more_memory_than_those_of_the_largest_block() {
+    const NEW_LAYOUT_KIND: u64 = 3;
+    let half_request = encode_request(MAX_BLOCK_ACCESSES / 2);
+    let (is_accepted, peak_bytes) = measure_execution(vec![half_request.clone(); 2]);
+    assert!(is_accepted && peak_bytes < 600 << 20, "{peak_bytes} bytes");
+
+    let mut wide_layout = encode_request(1);
+    append_varint(&mut wide_layout, NEW_LAYOUT_KIND);
+    wide_layout.push(0);
+    append_varint(&mut wide_layout, MAX_BLOCK_ACCESSES as u64 + 1);
+    (0..=MAX_BLOCK_ACCESSES).for_each(|_| append_varint(&mut wide_layout, 0));
+    for requests in [
+        vec![encode_request(MAX_BLOCK_ACCESSES + 1)],
+        vec![half_request.clone(), half_request, encode_request(1)],
+        vec![wide_layout],
+    ] {
+        let (is_accepted, peak_bytes) = measure_execution(requests);
+        assert!(!is_accepted && peak_bytes < 1 << 20, "{peak_bytes} bytes");
+    }
 }

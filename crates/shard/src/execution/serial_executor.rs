@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kiroa_types::{
-    BlockContext, Cells, CompactRuntime, Runtime, SlotState, append_varint, limits::MAX_SLICES,
+    BlockContext, Cells, CompactRuntime, Runtime, SlotState, append_varint,
+    limits::{MAX_BLOCK_ACCESSES, MAX_SLICES},
 };
 
 use super::{
@@ -66,9 +67,14 @@ impl SerialExecutor {
         let runtime = runtime
             .get_compact_form()
             .ok_or(ExecutionError::NoCompactForm)?;
+        // A cell takes 32 bytes for as little as 1 of a request. Each is a declared access.
+        let mut cell_count = 0;
         let headers = (0..).zip(requests).map(|(slice, request)| {
             let mut rest = &request[..];
-            let header = RequestHeader::take(&mut rest).filter(|_| usize::from(slice) < MAX_SLICES);
+            let header = RequestHeader::take(&mut rest).filter(|header| {
+                cell_count += header.count_cells();
+                usize::from(slice) < MAX_SLICES && cell_count <= MAX_BLOCK_ACCESSES
+            });
             Ok((header.ok_or(ExecutionError::MalformedRequest(slice))?, rest))
         });
         let headers = headers.collect::<Result<Vec<_>, ExecutionError>>()?;
@@ -76,7 +82,6 @@ impl SerialExecutor {
             .iter()
             .map(|(header, _)| header.identities.len())
             .sum();
-        let cell_count = headers.iter().map(|(header, _)| header.count_cells()).sum();
         let base_height = block.height.checked_sub(1);
         let is_next =
             !has_failed && (base_height == self.last_height || base_height == Some(read_height));

@@ -19,7 +19,9 @@
 //! the request.
 
 use kiroa_planner::CellIdentity;
-use kiroa_types::{Access, AccessMode, Key, append_varint, prefetch_ahead, take_varint};
+use kiroa_types::{
+    Access, AccessMode, Key, append_varint, limits::MAX_BLOCK_ACCESSES, prefetch_ahead, take_varint,
+};
 
 use super::datum::Datum;
 
@@ -219,11 +221,16 @@ struct Layout {
 }
 
 impl Layout {
-    /// Removes a layout from the front of `rest`.
+    /// Removes a layout from the front of `rest`, and subtracts its slots from `remaining_slot_count`.
     #[cold]
-    fn take(rest: &mut &[u8], request_cells: &[u32]) -> Option<Self> {
-        let mut layout = Self::default();
-        for slot in 0..take_count(rest)? {
+    fn take(
+        rest: &mut &[u8],
+        request_cells: &[u32],
+        remaining_slot_count: &mut usize,
+    ) -> Option<Self> {
+        let (mut layout, slot_count) = (Self::default(), take_count(rest)?);
+        *remaining_slot_count = remaining_slot_count.checked_sub(slot_count)?;
+        for slot in 0..slot_count {
             let element = usize::try_from(take_varint(rest)?).ok()?;
             layout.accesses.push(Access {
                 key: Key::ZERO,
@@ -259,6 +266,8 @@ fn visit_items_of_width<const WIDTH: usize>(
 ) -> Option<()> {
     let mut layouts: [Layout; CACHED_LAYOUT_COUNT] = Default::default();
     let mut layout = &mut layouts[0];
+    // Each slot of a new layout is a declared access.
+    let mut remaining_slot_count = MAX_BLOCK_ACCESSES;
     while !rest.is_empty() {
         prefetch_ahead(rest.as_ptr());
         let head = take_varint(&mut rest)?;
@@ -275,7 +284,7 @@ fn visit_items_of_width<const WIDTH: usize>(
             if kind == NEW_LAYOUT_KIND {
                 // A copy, so that `rest` stays in registers.
                 let mut tail = rest;
-                *layout = Layout::take(&mut tail, request_cells)?;
+                *layout = Layout::take(&mut tail, request_cells, &mut remaining_slot_count)?;
                 rest = tail;
             }
         }
