@@ -22,7 +22,7 @@ replica-wipe,replica-old-disk` on 2 cores, started by the same shell as the busy
 
 | busy loops | before | after |
 |---|---|---|
-| 2 | three of three finished; the longest rejoin took 11, 9 and 8 s | three of three; 0.5 s |
+| 2 | three of three finished; the longest rejoin took 11, 9 and 8 s | three of three; 0.5, 0.5 and 0.7 s |
 | 6 | none of three finished its first fault | three of three; 1.3, 1.0 and 1.0 s |
 
 With 2 loops the earlier build failed only if other work also ran on those cores.
