@@ -59,6 +59,8 @@ fn main() -> ExitCode {
     // thread and size class (journal/allocator-huge-pages.md). It disables huge pages for the whole
     // process, so this restores them for the trie's tables. A failure only costs speed.
     rustix::thread::disable_transparent_huge_pages(false).ok();
+    // Some commands connect to every node. After a failure, they report the lack of descriptors.
+    kiroa_node::raise_descriptor_limit().ok();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.kind() == ErrorKind::DisplayVersion => {

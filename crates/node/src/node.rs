@@ -81,15 +81,7 @@ pub fn run_node(
     }));
     restore_process_name();
     bind_to_supervisor()?;
-    let maximum = process::getrlimit(Resource::Nofile).maximum;
-    process::setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )
-    .map_err(|error| NodeError::Resource(error.into()))?;
+    raise_descriptor_limit().map_err(NodeError::Resource)?;
     let cluster = Cluster::open(directory)?;
     let node = Node::start(&cluster, node, runtime, genesis, options)?;
     if let Some(clean_stop) = node.clean_stop.clone() {
@@ -97,6 +89,16 @@ pub fn run_node(
         stop_on_signal(clean_stop).map_err(NodeError::Resource)?;
     }
     Err(node.wait_for_failure())
+}
+
+/// Raises this process's soft limit on file descriptors to its hard limit.
+pub fn raise_descriptor_limit() -> io::Result<()> {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    let limit = Rlimit {
+        current: maximum,
+        maximum,
+    };
+    Ok(process::setrlimit(Resource::Nofile, limit)?)
 }
 
 /// A node that runs on its own threads within this process, until it is dropped.

@@ -3,6 +3,7 @@
 use std::io;
 
 use kiroa_trie::StoreError;
+use rustix::io::Errno;
 
 /// The reason that a storage call failed.
 #[derive(Debug, thiserror::Error)]
@@ -98,15 +99,43 @@ impl StorageError {
     /// Returns whether stored data is damaged, or the device failed to read it. The replica can
     /// then continue by quarantining its files and copying a peer's state.
     pub fn is_unreadable(&self) -> bool {
-        self.is_damage()
-            || matches!(
-                self,
-                Self::Io {
-                    operation: "read",
-                    ..
-                }
-            )
+        let Self::Io {
+            operation, cause, ..
+        } = self
+        else {
+            return self.is_damage();
+        };
+        // These mean that the file's metadata is unreadable; other causes concern the process.
+        let is_device_error = matches!(
+            Errno::from_io_error(cause),
+            Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG)
+        );
+        *operation == "read" || (matches!(*operation, "open" | "inspect") && is_device_error)
     }
 }
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn device_error_at_the_opening_of_a_file_makes_it_unreadable() {
+        for (operation, errno, expected) in [
+            ("open", Errno::IO, true),
+            ("inspect", Errno::UCLEAN, true),
+            ("open", Errno::MFILE, false),
+            ("open", Errno::ACCESS, false),
+            ("sync", Errno::IO, false),
+        ] {
+            let (path, cause) = (String::new(), errno.into());
+            let error = StorageError::Io {
+                operation,
+                path,
+                cause,
+            };
+            assert_eq!(error.is_unreadable(), expected, "{error}");
+        }
+    }
+}

@@ -27,6 +27,8 @@ const MIN_RESTART_DELAY: Duration = Duration::from_millis(20);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
 /// A node that ran for this long restarts after the minimum delay.
 const STABLE_UPTIME: Duration = Duration::from_secs(3);
+/// A node's first exit after this uptime is no failed start, and ends no other node.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Start every local node, each as its own process, and restart those that crash
 ///
@@ -76,7 +78,9 @@ impl Restart {
         let start_failures =
             [STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE].map(|code| Some(code.into()));
         ensure!(
-            self.delay.is_some() || !start_failures.contains(&status.code()),
+            self.delay.is_some()
+                || self.started_at.elapsed() >= START_TIMEOUT
+                || !start_failures.contains(&status.code()),
             "{node} cannot start; its log has the cause"
         );
         self.schedule_restart(node, status);
@@ -225,4 +229,22 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         has_sole_replicas,
     )
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn first_exit_ends_the_other_nodes_only_during_the_start() {
+        let status = ExitStatus::from_raw(i32::from(STARTUP_EXIT_CODE) << 8);
+        for (uptime, is_restarted) in [(Duration::ZERO, false), (START_TIMEOUT, true)] {
+            let mut restart = Restart::new(None);
+            restart.started_at -= uptime;
+            let result = restart.handle_exit(NodeId::Shard(0), status);
+            assert_eq!(result.is_ok(), is_restarted);
+        }
+    }
 }

@@ -76,3 +76,13 @@ fn unit_restarts_a_node_whose_port_is_in_use() {
     );
     assert_eq!(output.status.code(), Some(UNAVAILABLE_EXIT_CODE.into()));
 }
+
+#[test]
+fn export_succeeds_with_a_low_soft_limit_on_descriptors() {
+    let fixture = Fixture::start("tiny", "--shards 1 --partitions 8");
+    let mut command = Command::new("sh");
+    let script =
+        r#"ulimit -Sn 16 && exec "$0" snapshot export --dir "$1" --file "$1/state.snapshot""#;
+    command.args(["-c", script, PROGRAM]);
+    crate::fixture::run_successfully(command.arg(&fixture.cluster.directory));
+}
