@@ -1,6 +1,8 @@
 //! Lasting faults that blocks alone do not expose. One second after their onset, blocks must be
 //! about as fast as in a healthy cluster.
 
+mod cadence;
+
 use std::time::Duration;
 
 use kiroa_simulator::{

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::{Candidate, MAX_COMPARISON_INTERVAL, Sender};
 use crate::{
     Connection::{self, Bulk, Control},
@@ -202,7 +200,8 @@ impl Sender {
         }
         let flow = self.get_flow_mut(connection);
         let padding = match connection {
-            Control if is_due => Bytes::new(),
+            // An empty probe would pass a route whose rate is too low for the small messages.
+            Control if is_due => vec![0; context.options.max_control_bytes].into(),
             // By default this is 32 KiB, which take 13 ms at 20 Mbit/s.
             Bulk if is_due && is_control_direct => {
                 vec![0; context.options.max_control_bytes * 8].into()

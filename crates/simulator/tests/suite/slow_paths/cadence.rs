@@ -1,0 +1,175 @@
+//! The cases of seeds that missed the cadence of 300 ms under several lasting faults.
+//!
+//! Each case shows only in a few timings, so it runs with many seeds.
+
+use std::time::Duration;
+
+use kiroa_simulator::{
+    Fault, FaultKind,
+    FrameAction::{self, Delay, Drop, LimitRate},
+    FrameFilter, LatencyLimit, Phase, Scenario, TrafficProfile, Workload,
+};
+use kiroa_types::{
+    NodeId::{self, Coordinator, Shard},
+    Topology,
+};
+
+use crate::support::{assert_run_passes, build_topology, millis, name_replica};
+
+const LEADER: NodeId = Coordinator(0);
+const STANDBY: NodeId = Coordinator(1);
+
+/// Each element of `links` has a sender, a receiver, and what happens to the frames between them.
+fn build_scenario(topology: Topology, links: &[(NodeId, NodeId, FrameAction)]) -> Scenario {
+    let mut scenario = Scenario::new(0, topology);
+    scenario.options.link.max_control_bytes = 300;
+    scenario.options.coordinator.min_slice_transactions = 1;
+    scenario.latency = millis(1);
+    scenario.client.interval = millis(200);
+    scenario.client.leader_poll_interval = Some(millis(25));
+    let create_fault = |&(sender, receiver, action): &(NodeId, NodeId, FrameAction)| {
+        let kind = FaultKind::Link {
+            peers: receiver.into(),
+            is_inbound: false,
+            is_outbound: true,
+            filter: FrameFilter::All,
+            action,
+        };
+        Fault::new(millis(50), Fault::WHOLE_PHASE, sender, kind)
+    };
+    let healthy = Phase {
+        duration: millis(500),
+        ..Phase::default()
+    };
+    let faulty = Phase {
+        duration: millis(2500),
+        latency_limit: Some(LatencyLimit {
+            start: millis(800),
+            max_latency: millis(300),
+            is_between_commits: false,
+        }),
+        faults: links.iter().map(create_fault).collect(),
+        ..Phase::default()
+    };
+    scenario.phases.extend([healthy, faulty]);
+    scenario
+}
+
+fn assert_seeds_pass(mut scenario: Scenario, seed_count: u64) {
+    for seed in 0..seed_count {
+        scenario.seed = seed;
+        assert_run_passes(&scenario);
+    }
+}
+
+/// Seed 52000717 at `f2412e7`. Shard 1 is slow, and a relay reaches shard 0 quickly.
+#[test]
+fn small_messages_do_not_return_to_a_link_with_a_low_rate() {
+    let links = [
+        (LEADER, Shard(0), LimitRate(100_000)),
+        (Shard(1), LEADER, Delay(millis(25))),
+        (Shard(0), Shard(1), Delay(millis(100))),
+        (Shard(1), name_replica(0, 0), Delay(millis(25))),
+    ];
+    let mut scenario = build_scenario(build_topology(3, 2, 1, 1), &links);
+    scenario.client.preload_probability = 0.9;
+    scenario.client.forwarding_probability = 1.0;
+    assert_seeds_pass(scenario, 50);
+}
+
+/// Seed 9004106 at `d1c0908`.
+#[test]
+fn statuses_bypass_a_link_with_a_low_rate() {
+    let [first, second] = [0, 1].map(|partition| name_replica(partition, 0));
+    let links = [
+        (LEADER, Shard(0), Delay(millis(500))),
+        (LEADER, first, Delay(millis(500))),
+        (first, LEADER, Delay(millis(500))),
+        (second, LEADER, LimitRate(100_000)),
+        (Shard(1), STANDBY, Delay(millis(25))),
+        (Shard(0), Shard(1), Drop),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 2, 1), &links);
+    (scenario.client.interval, scenario.client.window) = (millis(100), 2);
+    scenario.client.upload_probability = 1.0;
+    assert_seeds_pass(scenario, 100);
+}
+
+/// Seed 52009250 at `f2412e7`.
+#[test]
+fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
+    let get_replica = |partition| name_replica(partition, 0);
+    let links = [
+        (LEADER, Shard(2), LimitRate(500_000)),
+        (get_replica(5), LEADER, Delay(millis(500))),
+        (LEADER, get_replica(6), LimitRate(100_000)),
+        (LEADER, get_replica(7), LimitRate(100_000)),
+        (Shard(0), get_replica(6), LimitRate(500_000)),
+        (Shard(0), get_replica(7), LimitRate(500_000)),
+        (get_replica(7), Shard(0), LimitRate(500_000)),
+        (Shard(1), LEADER, Delay(millis(500))),
+        (get_replica(0), Shard(1), Delay(millis(500))),
+        (Shard(1), get_replica(3), Delay(millis(25))),
+        (get_replica(3), Shard(1), Delay(millis(25))),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 3, 8, 1), &links);
+    scenario.options.coordinator.pipeline_depth = 1;
+    scenario.options.coordinator.lookback_depth = 0;
+    scenario.workload = Workload::Generated(TrafficProfile {
+        account_count: 5,
+        idle_account_count: 100,
+        max_transactions: 48,
+        min_fee: 0,
+        chain_probability: 0.3,
+        sweep_probability: 0.2,
+    });
+    (scenario.client.window, scenario.client.query_probability) = (1, 0.2);
+    scenario.client.speculation_probability = 0.3;
+    assert_seeds_pass(scenario, 30);
+}
+
+/// A known issue; see README.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
+/// usable shard has a low rate, and blocks do not overlap.
+#[test]
+#[should_panic(expected = "cadence")]
+fn leader_whose_only_route_to_a_shard_has_a_low_rate_is_replaced_in_time() {
+    let [first, second] = [0, 1].map(|partition| name_replica(partition, 0));
+    let mut links = vec![
+        (LEADER, STANDBY, LimitRate(500_000)),
+        (LEADER, Shard(1), LimitRate(500_000)),
+        (LEADER, first, Drop),
+        (Shard(0), STANDBY, Drop),
+    ];
+    for (sender, receiver, action) in [
+        (LEADER, second, Drop),
+        (Shard(0), Shard(1), Drop),
+        (Shard(0), first, Drop),
+        (Shard(0), second, Delay(millis(100))),
+    ] {
+        links.extend([(sender, receiver, action), (receiver, sender, action)]);
+    }
+    let mut scenario = build_scenario(build_topology(2, 2, 2, 1), &links);
+    scenario.options.coordinator.pipeline_depth = 1;
+    scenario.client.window = 40;
+    scenario.client.upload_probability = 1.0;
+    assert_seeds_pass(scenario, 2000);
+}
+
+/// A known issue; see README.md. Seed 7036583 at `d1c0908`: the leader's rate suffices for its
+/// probes, but not for the runs that it forwards for a burst of proposals.
+#[test]
+#[should_panic(expected = "cadence")]
+fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
+    let mut scenario = build_scenario(build_topology(2, 3, 1, 3), &[]);
+    let faults = [
+        (LEADER, FaultKind::LimitRate(2_000_000)),
+        (Shard(0), FaultKind::CutClient),
+    ];
+    let create_fault = |(node, kind)| Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, node, kind);
+    scenario.phases[2].faults = faults.map(create_fault).into();
+    scenario.client.interval = millis(100);
+    scenario.client.speculation_probability = 0.3;
+    scenario.client.preload_probability = 0.9;
+    scenario.client.upload_probability = 1.0;
+    assert_seeds_pass(scenario, 2000);
+}
