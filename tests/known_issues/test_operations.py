@@ -80,7 +80,7 @@ def test_idle_replica_that_cannot_write_stops(create_cluster):
     process.wait(RECOVERY_SECONDS)
 
 
-def test_interleaved_block_does_not_follow_a_refused_one(create_cluster, vector):
+def test_interleaved_block_without_a_parent_does_not_precede_a_refused_one(create_cluster, vector):
     cluster = create_cluster("--shards 1 --partitions 1")
     cluster.start_all_nodes()
     client = cluster.open_client()
@@ -92,7 +92,7 @@ def test_interleaved_block_does_not_follow_a_refused_one(create_cluster, vector)
         with client.open_channel("coordinator-0") as channel:
             return list(kiroa_pb2_grpc.CoordinatorStub(channel).SubmitBlocks(iter([request])))
 
-    for block in vector.blocks[:2]:
+    for block in reversed(vector.blocks[:2]):
         with pytest.raises(grpc.RpcError):
             submit_on_new_stream(block)
 

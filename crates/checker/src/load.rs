@@ -285,6 +285,7 @@ async fn run_stream(
         let acknowledged_height = observer.get_acknowledged_height();
         let _ = sender.unbounded_send(proto::SubmitRequest {
             is_interleaved: false,
+            parent_lineage: None,
             block: wrap_block(block.clone()),
             acknowledged_height,
         });

@@ -41,4 +41,4 @@ pub use feed::BlockChanges;
 pub use kiroa_protocol::api::{ApiError, BlockResult, ClusterStatus, Record};
 pub use preload::Submission;
 pub use speculation::FinalizedBlock;
-pub use submitter::{Commit, SubmitOptions};
+pub use submitter::{ChainSubmission, Commit, SubmitOptions};

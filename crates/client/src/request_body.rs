@@ -118,6 +118,7 @@ mod tests {
                 }),
                 acknowledged_height: 300,
                 is_interleaved: true,
+                parent_lineage: Some(vec![1; 32].into()),
             };
             let bytes = encode_request(request.clone()).concat();
             assert_eq!(bytes[1..5], (request.encoded_len() as u32).to_be_bytes());

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, pin::pin};
 use futures::{StreamExt, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult};
-use kiroa_types::{NodeId, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{Block, Hash, NodeId, limits::MAX_LIVE_SESSIONS};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, sleep_until, timeout_at},
@@ -30,7 +30,8 @@ pub struct SubmitOptions {
     /// Maximum number of blocks that are sent and not yet acknowledged.
     pub max_pending_blocks: usize,
     /// Whether other submitters send the heights that this one skips. The coordinator then holds
-    /// each block until its predecessor arrives. All submitters must have the same chain.
+    /// each block until its predecessor arrives. All submitters must have the same chain, which
+    /// [`Client::start_chain_submitter`] enforces.
     pub is_interleaved: bool,
 }
 
@@ -40,6 +41,31 @@ impl Default for SubmitOptions {
             max_pending_blocks: MAX_LIVE_SESSIONS,
             is_interleaved: false,
         }
+    }
+}
+
+/// A block with the version that it must follow.
+#[derive(Clone, Debug)]
+pub struct ChainSubmission {
+    /// The block.
+    pub submission: Submission,
+    /// The lineage of the previous height. On another chain, the block gets
+    /// `ApiError::UnknownVersion`. `None` follows whichever block is final.
+    pub parent_lineage: Option<Hash>,
+}
+
+impl From<Submission> for ChainSubmission {
+    fn from(submission: Submission) -> Self {
+        Self {
+            submission,
+            parent_lineage: None,
+        }
+    }
+}
+
+impl From<Block> for ChainSubmission {
+    fn from(block: Block) -> Self {
+        Submission::from(block).into()
     }
 }
 
@@ -63,6 +89,7 @@ pub struct Commit {
 
 struct PendingBlock {
     submission: Submission,
+    parent_lineage: Option<Hash>,
     /// What the coordinator gets.
     content: proto::Block,
     is_preloaded: bool,
@@ -70,10 +97,10 @@ struct PendingBlock {
     send_count: u32,
 }
 
-struct Submitter {
+struct Submitter<T> {
     client: Client,
     options: SubmitOptions,
-    input: mpsc::Receiver<Submission>,
+    input: mpsc::Receiver<T>,
     is_input_open: bool,
     /// Why the last submission was invalid. It is reported after the results of the earlier ones.
     input_error: Option<ApiError>,
@@ -116,6 +143,24 @@ impl Client {
         mpsc::Sender<Submission>,
         mpsc::Receiver<Result<Commit, ClientError>>,
     ) {
+        self.spawn_submitter(options)
+    }
+
+    /// As [`Self::start_submitter`], for blocks that name their parent.
+    pub fn start_chain_submitter(
+        &self,
+        options: SubmitOptions,
+    ) -> (
+        mpsc::Sender<ChainSubmission>,
+        mpsc::Receiver<Result<Commit, ClientError>>,
+    ) {
+        self.spawn_submitter(options)
+    }
+
+    fn spawn_submitter<T: Into<ChainSubmission> + Send + 'static>(
+        &self,
+        options: SubmitOptions,
+    ) -> (mpsc::Sender<T>, mpsc::Receiver<Result<Commit, ClientError>>) {
         let max_pending_blocks = options.max_pending_blocks.clamp(1, Semaphore::MAX_PERMITS);
         self.start_sender();
         let (block_sender, input) = mpsc::channel(1);
@@ -147,7 +192,7 @@ impl Client {
     }
 }
 
-impl Submitter {
+impl<T: Into<ChainSubmission>> Submitter<T> {
     async fn submit_blocks(&mut self) -> Result<(), ClientError> {
         loop {
             if self.pending.is_empty() {
@@ -188,7 +233,11 @@ impl Submitter {
         }
     }
 
-    async fn add_block(&mut self, submission: Submission) -> Result<(), ApiError> {
+    async fn add_block(&mut self, input: T) -> Result<(), ApiError> {
+        let ChainSubmission {
+            submission,
+            parent_lineage,
+        } = input.into();
         submission.check_references()?;
         if self.pending.is_empty() {
             self.restart_timeout();
@@ -200,6 +249,7 @@ impl Submitter {
         self.pending.push_back(PendingBlock {
             content: self.client.prepare_block(&submission).await,
             submission,
+            parent_lineage,
             is_preloaded,
             accepted_at,
             send_count: 0,
@@ -229,6 +279,7 @@ impl Submitter {
                 block: Some(block.content.clone()),
                 acknowledged_height: self.client.get_acknowledged_height(),
                 is_interleaved: self.options.is_interleaved,
+                parent_lineage: block.parent_lineage.map(|it| it.0.to_vec().into()),
             };
             // A closed request stream is reported by the response stream.
             requests.send(request).ok();

@@ -56,9 +56,9 @@ pub(crate) fn generate_selected_blocks(
 
 /// Yields the blocks that `read_blocks` passes to its argument, then its error. It runs on a thread
 /// of its own, which may stay blocked on a pipe when the command ends.
-pub fn read_ahead(
-    read_blocks: impl FnOnce(&dyn Fn(Block) -> Result<()>) -> Result<()> + Send + 'static,
-) -> impl Stream<Item = Result<Block>> {
+pub fn read_ahead<T: Send + Sync + 'static>(
+    read_blocks: impl FnOnce(&dyn Fn(T) -> Result<()>) -> Result<()> + Send + 'static,
+) -> impl Stream<Item = Result<T>> {
     let (sender, mut receiver) = tokio::sync::mpsc::channel(READ_AHEAD_BLOCK_COUNT);
     thread::spawn(move || {
         if let Err(error) = read_blocks(&|block| Ok(sender.blocking_send(Ok(block))?)) {

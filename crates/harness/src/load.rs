@@ -4,8 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt};
-use kiroa_client::{Client, ClientOptions, Commit, Submission, SubmitOptions};
-use kiroa_types::Block;
+use kiroa_client::{ChainSubmission, Client, ClientOptions, Commit, SubmitOptions};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
@@ -102,20 +101,24 @@ async fn sleep_precisely(deadline: Instant) {
     }
 }
 
-async fn preload_block(client: Client, block: Block, start: Option<Instant>) -> Block {
+async fn preload_block(
+    client: Client,
+    block: ChainSubmission,
+    start: Option<Instant>,
+) -> ChainSubmission {
     if let Some(start) = start {
         sleep_until(start).await;
     }
-    client.upload_block(&block).await;
+    client.upload_block(&block.submission.block).await;
     block
 }
 
 /// Passes `blocks` to `submitter` at their scheduled times. The schedule starts with the first.
 async fn schedule_blocks(
     client: &Client,
-    blocks: impl Stream<Item = Result<Block>>,
+    blocks: impl Stream<Item = Result<impl Into<ChainSubmission>>>,
     arguments: LoadArguments,
-    submitter: mpsc::Sender<Submission>,
+    submitter: mpsc::Sender<ChainSubmission>,
     schedule: mpsc::UnboundedSender<ScheduledBlock>,
 ) -> Result<()> {
     let lead = arguments
@@ -130,7 +133,7 @@ async fn schedule_blocks(
             next_time = Some(time + interval);
             time
         });
-        let client = client.clone();
+        let (client, block) = (client.clone(), block.map(Into::into));
         async move {
             let block = match arguments.preload {
                 false => block?,
@@ -139,23 +142,23 @@ async fn schedule_blocks(
                     tokio::spawn(preload_block(client, block?, start)).await?
                 }
             };
-            anyhow::Ok((Submission::from(block), scheduled_at))
+            anyhow::Ok((block, scheduled_at))
         }
     });
     let mut prepared = pin!(prepared.buffered(PRELOAD_BLOCK_COUNT));
     while let Some(item) = prepared.next().await {
-        let (submission, scheduled_at) = item?;
+        let (block, scheduled_at) = item?;
         if let Some(time) = scheduled_at {
             sleep_precisely(time).await;
         }
-        let transaction_count = submission.block.transaction_count();
+        let transaction_count = block.submission.block.transaction_count();
         schedule
             .send(ScheduledBlock {
                 scheduled_at,
                 transaction_count,
             })
             .ok();
-        if submitter.send(submission).await.is_err() {
+        if submitter.send(block).await.is_err() {
             break;
         }
     }
@@ -166,12 +169,12 @@ async fn schedule_blocks(
 /// `blocks` yields an error, the earlier blocks are finished first.
 pub async fn drive_load(
     client: &Client,
-    blocks: impl Stream<Item = Result<Block>>,
+    blocks: impl Stream<Item = Result<impl Into<ChainSubmission>>>,
     arguments: LoadArguments,
     mut handle_record: impl FnMut(BlockRecord) -> Result<()>,
 ) -> Result<()> {
     client.prepare_uploads().await?;
-    let (submitter, mut commits) = client.start_submitter(SubmitOptions {
+    let (submitter, mut commits) = client.start_chain_submitter(SubmitOptions {
         max_pending_blocks: arguments
             .max_pending
             .div_ceil(arguments.feeder_count.into()),

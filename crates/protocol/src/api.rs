@@ -3,7 +3,7 @@
 mod block;
 
 pub use block::{
-    BatchReference, BlockContent, ManifestRun, RunPlacement, RunSource, SubmittedBlock,
+    BatchReference, BlockContent, ManifestRun, Parent, RunPlacement, RunSource, SubmittedBlock,
     check_block_bytes,
 };
 use bytes::Bytes;

@@ -11,12 +11,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use kiroa_client::Client;
+use kiroa_client::{ChainSubmission, Client};
 use kiroa_harness::{
     BlockLine, BlockRecord, LoadArguments, ShareArguments, create_progress_bar, drive_load,
     read_ahead, run_blocking, run_interruptible,
 };
-use kiroa_types::{Block, Hash, StateVersion};
+use kiroa_types::{Hash, StateVersion};
 use tokio::time::Instant;
 
 use self::files::{
@@ -92,25 +92,38 @@ async fn check_chain(
 }
 
 /// Passes this process's share of the blocks of `heights` to `send_block`, which fails once they
-/// are no longer needed.
+/// are no longer needed. The first height follows `parent`.
+///
+/// No stream orders the blocks of several feeders, so each names its parent. That takes the hash of
+/// every block.
 fn read_new_blocks(
     sources: &[Source],
-    heights: RangeInclusive<u64>,
+    (mut parent, heights): (StateVersion, RangeInclusive<u64>),
     share: ShareArguments,
     progress: &ProgressBar,
-    send_block: &dyn Fn(Block) -> Result<()>,
+    send_block: &dyn Fn(ChainSubmission) -> Result<()>,
 ) -> Result<()> {
     let (mut last_height, mut is_skipping) = (0, true);
     for source in sources {
         let start_position = progress.position();
-        let is_selected =
-            |height| height > last_height && heights.contains(&height) && share.has_height(height);
+        let is_selected = |height| height > last_height && heights.contains(&height);
         source.visit_blocks(is_selected, |block, offset| {
             progress.set_position(start_position + offset);
             if std::mem::take(&mut is_skipping) {
                 progress.reset_eta();
             }
-            send_block(block)
+            if share.feeder_count == 1 {
+                return send_block(block.into());
+            }
+            let parent_lineage = Some(parent.lineage);
+            parent = parent.derive_child(&block.compute_hash());
+            match share.has_height(parent.height) {
+                true => send_block(ChainSubmission {
+                    submission: block.into(),
+                    parent_lineage,
+                }),
+                false => Ok(()),
+            }
         })?;
         progress.set_position(start_position + source.byte_count);
         last_height = last_height.max(source.last_height);
@@ -137,7 +150,8 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let progress = create_progress_bar("skipping blocks", byte_count).with_style(style);
     let reader_progress = progress.clone();
     let blocks = read_ahead(move |send_block| {
-        read_new_blocks(&sources, heights, share, &reader_progress, send_block)
+        let range = (committed.version, heights);
+        read_new_blocks(&sources, range, share, &reader_progress, send_block)
     });
     let (started_at, mut header, mut block_count, mut transaction_count) =
         (Instant::now(), committed, 0, 0);

@@ -193,6 +193,7 @@ async fn no_block_commits_after_a_refusal_on_its_stream() {
         blocks[conflict_index] = Block::from_batches(context, &batches).unwrap();
         let requests = blocks.into_iter().map(|block| SubmitRequest {
             is_interleaved: false,
+            parent_lineage: None,
             block: Some(BlockContent::Full(block).into()),
             acknowledged_height: 0,
         });

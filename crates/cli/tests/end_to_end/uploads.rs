@@ -18,7 +18,7 @@ use tempfile::TempDir;
 
 use crate::fixture::{
     Fixture, POLL_INTERVAL, Process, TIMEOUT, Vector, assert_refused, create_command,
-    encode_block_file, parse_lines, run_successfully,
+    encode_block_file, parse_lines, run_successfully, wait_until,
 };
 
 /// Blocks of 70 KB, which is above the size that goes through the coordinator.
@@ -320,6 +320,24 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
     let files = [&blocks[..2], &blocks[2..]].map(encode_block_file);
     run_successfully(&mut create_replay(&fixture, "", &[&files[0], &files[1]]));
     fixture.assert_height(blocks.len());
+}
+
+/// The feeder has the odd heights. Another client takes height 2, which no feeder ever sends.
+#[test]
+fn feeder_of_a_replay_does_not_follow_a_rival_block() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let mut blocks = derive_other_chain(&fixture.vector.blocks[..3]);
+    blocks[0] = fixture.vector.blocks[0].clone();
+    let arguments = "--feeder-count 2 --feeder-index 1";
+    let mut replay = create_replay(&fixture, arguments, &[&encode_block_file(&blocks)]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_refused(&mut replay, "a rival is final at its height"));
+        wait_until("the feeder commits height 1", || {
+            fixture.get_status()["committed_height"] == 1
+        });
+        fixture.submit_prefix(2);
+    });
+    fixture.assert_height(2);
 }
 
 /// Leaves the state of a submitter that died between the manifest of `height` and its uploads.

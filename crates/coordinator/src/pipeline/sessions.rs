@@ -342,6 +342,7 @@ mod tests {
                 shard: None,
             }],
             source: RunSource::Sender,
+            parent: None,
         };
         let id = sessions.insert_block(Timestamp::ZERO, base_version, block, false)?;
         Ok(id.derive_version())

@@ -44,6 +44,7 @@ impl Fixture {
             hash: Hash::digest(&[name]),
             runs: vec![run; run_count],
             source: RunSource::Sender,
+            parent: None,
         };
         let id = (self.pipeline).insert_block(Timestamp::ZERO, base, block, false);
         id.unwrap().derive_version()

@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{
     Stage,
-    api::{ApiError, SubmittedBlock},
+    api::{ApiError, Parent, SubmittedBlock},
 };
 use kiroa_types::{Hash, StateVersion};
 
@@ -30,6 +30,51 @@ fn validate_block(block: &SubmittedBlock) -> Result<u64, ApiError> {
         )),
         height => Ok(height),
     }
+}
+
+fn get_parent_version(block: &SubmittedBlock) -> Option<StateVersion> {
+    let Some(Parent::Lineage(lineage)) = block.parent else {
+        return None;
+    };
+    let height = block.context.height - 1;
+    Some(StateVersion { height, lineage })
+}
+
+fn create_expectation(block: &SubmittedBlock) -> Expectation {
+    let version = get_parent_version(block).map(|parent| parent.derive_child(&block.hash));
+    Expectation::Block(block.hash, version)
+}
+
+/// Fails if `block` is next after the final `tip`, and names another parent. The error is
+/// retryable until `tip` commits, because the named parent may still take that height.
+fn check_parent(
+    block: &SubmittedBlock,
+    tip: StateVersion,
+    context: &RequestContext<'_>,
+) -> Result<(), ApiError> {
+    let (height, session) = (tip.height, context.pipeline.sessions().find_session(tip));
+    let committed_hash = context.commits.history().committed().block_hash;
+    let existing = session.map_or(committed_hash, |it| it.id().block_hash);
+    let error = match block.parent.filter(|_| block.context.height - 1 == height) {
+        Some(Parent::Lineage(lineage)) if lineage != tip.lineage => ApiError::UnknownVersion {
+            version: StateVersion { height, lineage },
+            has_final_rival: true,
+        },
+        Some(Parent::Block(submitted)) if submitted != existing => ApiError::ConflictingBlock {
+            height,
+            existing,
+            submitted,
+        },
+        _ => return Ok(()),
+    };
+    Err(match session {
+        Some(_) => ApiError::Stalled {
+            height,
+            detail: "a rival of the block's parent is final, but not committed yet".to_owned(),
+            is_batch_missing: false,
+        },
+        None => error,
+    })
 }
 
 /// Returns the retryable error for a rival of the final block at the height of `block`, if that
@@ -70,7 +115,7 @@ fn match_final_block(
     let (now, height) = (context.now, block.context.height);
     let condition = Condition::Committed {
         height,
-        expectation: Expectation::Block(block.hash),
+        expectation: create_expectation(block),
     };
     if height <= context.commits.history().committed_height() {
         return Some(Ok(condition));
@@ -126,7 +171,8 @@ pub(super) fn submit_block(
         return answer;
     }
     let tip = context.pipeline.get_final_tip(context.commits);
-    let expectation = Expectation::Block(block.hash);
+    check_parent(&block, tip, context)?;
+    let expectation = create_expectation(&block);
     let version = accept_block(tip, block, true, context)?;
     context.pipeline.finalize_version(context.now, version)?;
     Ok(Condition::Committed {

@@ -54,24 +54,27 @@ pub(crate) struct RequestContext<'a> {
 #[derive(Clone, Copy)]
 enum Expectation {
     Any,
-    Block(Hash),
+    /// The block hash, and the version if the block names its parent's.
+    Block(Hash, Option<StateVersion>),
     Version(StateVersion),
 }
 
 impl Expectation {
     fn check_header(self, header: &Header) -> Result<(), ApiError> {
         match self {
-            Self::Block(submitted) if submitted != header.block_hash => {
+            Self::Block(submitted, _) if submitted != header.block_hash => {
                 Err(ApiError::ConflictingBlock {
                     height: header.version.height,
                     existing: header.block_hash,
                     submitted,
                 })
             }
-            Self::Version(version) if version != header.version => Err(ApiError::UnknownVersion {
-                version,
-                has_final_rival: true,
-            }),
+            Self::Version(version) | Self::Block(_, Some(version)) if version != header.version => {
+                Err(ApiError::UnknownVersion {
+                    version,
+                    has_final_rival: true,
+                })
+            }
             _ => Ok(()),
         }
     }
@@ -446,7 +449,7 @@ fn explain_timeout(waiter: &Waiter, context: &RequestContext<'_>) -> ApiError {
         } => (Some(version), true),
         Condition::Committed {
             height,
-            expectation: Expectation::Block(_),
+            expectation: Expectation::Block(..),
         } => (
             pipeline.sessions().find_final(height).map(Session::version),
             false,

@@ -21,6 +21,7 @@ fn create_submission(height: u64, stream: u64) -> Request {
         hash: Hash::ZERO,
         runs: Vec::new(),
         source: RunSource::Sender,
+        parent: None,
     };
     Request::Submit {
         block,

@@ -195,6 +195,7 @@ mod tests {
             block: None,
             acknowledged_height: u64::MAX,
             is_interleaved: true,
+            parent_lineage: Some(vec![1; 32].into()),
         };
         let parent = proto::SpeculateRequest {
             block: None,

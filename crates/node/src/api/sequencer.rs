@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::FutureExt;
 use kiroa_api::{encode_status, proto};
 use kiroa_coordinator::Coordinator;
-use kiroa_protocol::api::{ApiError, Request, Response};
-use kiroa_types::limits::MAX_LIVE_BYTES;
+use kiroa_protocol::api::{ApiError, Parent, Request, Response};
+use kiroa_types::{Hash, limits::MAX_LIVE_BYTES};
 use tokio::{sync::watch, time::timeout};
 use tonic::Status;
 
@@ -32,6 +32,9 @@ struct Progress {
     /// The bytes of each uncommitted block that went to the machine. They are at most
     /// `MAX_STREAM_BLOCKS` above `committed_height`.
     byte_counts: BTreeMap<u64, usize>,
+    /// The last block that went to the machine at each height from `committed_height` on, whatever
+    /// its answer. It is the parent of a block that names none.
+    block_hashes: BTreeMap<u64, Hash>,
 }
 
 impl Progress {
@@ -60,16 +63,25 @@ impl Sequencer {
             let is_new = height > progress.committed_height;
             progress.committed_height = progress.committed_height.max(height);
             (progress.byte_counts).retain(|&pending_height, _| pending_height > height);
+            (progress.block_hashes).retain(|&parent_height, _| parent_height >= height);
             is_new
         });
     }
 
-    fn record_submission(&self, height: u64, byte_count: usize) {
+    fn record_submission(&self, height: u64, hash: Hash, byte_count: usize) {
         self.0.send_modify(|progress| {
+            (progress.block_hashes)
+                .extend((height >= progress.committed_height).then_some((height, hash)));
             progress.submitted_height = progress.submitted_height.max(height);
             (progress.byte_counts)
                 .extend((height > progress.committed_height).then_some((height, byte_count)));
         });
+    }
+
+    fn find_parent(&self, height: u64) -> Option<Parent> {
+        let progress = self.0.borrow();
+        let hash = progress.block_hashes.get(&height.checked_sub(1)?);
+        hash.copied().map(Parent::Block)
     }
 
     /// Makes the blocks above `height` wait until it is submitted again.
@@ -80,7 +92,11 @@ impl Sequencer {
 }
 
 impl Service<Coordinator> {
-    async fn wait_for_turn(&self, height: u64, byte_count: usize) -> Result<(), Status> {
+    async fn wait_for_turn(
+        &self,
+        (height, byte_count): (u64, usize),
+        acknowledged_height: u64,
+    ) -> Result<(), Status> {
         let sequencer = &self.driver.resources.sequencer;
         let mut progress = sequencer.0.subscribe();
         let is_due = |progress: &Progress| progress.is_due(height, byte_count);
@@ -90,6 +106,10 @@ impl Service<Coordinator> {
                 Ok(Response::Status(status)) if status.is_active => {
                     let committed_height = status.committed.version.height;
                     sequencer.record_commit(committed_height);
+                    // The predecessor is lost. The machine confirms its epoch and says so.
+                    if acknowledged_height > committed_height {
+                        break;
+                    }
                     // After a final refusal such as `Halted`, the predecessor never arrives.
                     let refusal = status.problem.filter(|problem| !problem.is_retryable());
                     if let Some(refusal) = refusal.filter(|_| height > committed_height) {
@@ -108,18 +128,21 @@ impl Service<Coordinator> {
         received: Received<proto::SubmitRequest>,
         stream: u64,
     ) -> PendingResult {
-        let height = received.block.context.height;
-        let byte_count = received.block.count_bytes();
-        let turn = timeout(PREDECESSOR_TIMEOUT, self.wait_for_turn(height, byte_count)).await;
-        turn.map_err(|_| encode_status(ApiError::Timeout))??;
+        let (mut block, acknowledged_height) =
+            (received.block, received.message.acknowledged_height);
+        let (height, hash, byte_count) = (block.context.height, block.hash, block.count_bytes());
+        let turn = self.wait_for_turn((height, byte_count), acknowledged_height);
+        (timeout(PREDECESSOR_TIMEOUT, turn).await)
+            .map_err(|_| encode_status(ApiError::Timeout))??;
+        let resources = self.driver.resources.clone();
+        block.parent = block.parent.or(resources.sequencer.find_parent(height));
         let request = Request::Submit {
-            block: received.block,
-            acknowledged_height: received.message.acknowledged_height,
+            block,
+            acknowledged_height,
             stream: Some(stream),
         };
         let answer = self.send_command(request, received.byte_count).await?;
-        let resources = self.driver.resources.clone();
-        resources.sequencer.record_submission(height, byte_count);
+        (resources.sequencer).record_submission(height, hash, byte_count);
         let result = async move {
             let answer = answer.await.map_err(report_stop)?;
             match answer {
@@ -145,7 +168,7 @@ mod tests {
         let is_due = |height| sequencer.0.borrow().is_due(height, byte_count);
         for height in 1..=4 {
             assert!(is_due(height));
-            sequencer.record_submission(height, byte_count);
+            sequencer.record_submission(height, Hash::ZERO, byte_count);
         }
         assert_eq!([2, 4, 5].map(is_due), [true, true, false]);
         sequencer.record_commit(1);

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kiroa_api::{encode_status, parse_required, proto};
+use kiroa_api::{encode_status, parse_hash, parse_required, proto};
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::{
     BlockRun,
     api::{
-        ApiError, BlockContent, ManifestRun, Placement, Request, Response, RunSource,
+        ApiError, BlockContent, ManifestRun, Parent, Placement, Request, Response, RunSource,
         SubmittedBlock,
     },
 };
@@ -31,11 +31,24 @@ const MAX_FIELD_BYTES: usize = 8 << 20;
 /// A request message that has a block.
 pub(super) trait BlockRequest: prost::Message + Default {
     fn take_block(&mut self) -> Option<proto::Block>;
+
+    /// Returns the parent of a final block.
+    fn parse_parent(&self) -> Result<Option<Parent>, ApiError> {
+        Ok(None)
+    }
 }
 
 impl BlockRequest for proto::SubmitRequest {
     fn take_block(&mut self) -> Option<proto::Block> {
         self.block.take()
+    }
+
+    fn parse_parent(&self) -> Result<Option<Parent>, ApiError> {
+        let parse_lineage = |bytes| parse_hash("parent_lineage", bytes).map(Parent::Lineage);
+        self.parent_lineage
+            .as_deref()
+            .map(parse_lineage)
+            .transpose()
     }
 }
 
@@ -184,10 +197,11 @@ impl Service<Coordinator> {
         let decoded = message.take_block();
         let finished = (upload.zip(decoded.as_ref()))
             .and_then(|(upload, decoded)| upload.finish_block(&bytes, decoded));
-        let block = match finished {
+        let mut block = match finished {
             Some(block) => block,
             None => self.convert_block(decoded).await.map_err(encode_status)?,
         };
+        block.parent = message.parse_parent().map_err(encode_status)?;
         Ok(Some(Received {
             message,
             block,

@@ -9,7 +9,8 @@ use kiroa_config::Tuning;
 use kiroa_node::NodeOptions;
 use kiroa_protocol::api::{ApiError, BatchReference, BlockContent, ManifestRun};
 use kiroa_types::{
-    Block, BlockContext, Hash, Run, RunDescriptor, encode_batch, limits::MAX_BLOCK_BYTES,
+    Block, BlockContext, Hash, Run, RunDescriptor, StateVersion, encode_batch,
+    limits::MAX_BLOCK_BYTES,
 };
 use tonic::Status;
 
@@ -76,14 +77,24 @@ async fn upload_run(cluster: &TestCluster, height: u64, run: &Run) {
     (retry_call(async || shard.upload_run(request.clone()).await).await).unwrap();
 }
 
-/// Sends each block, with its `is_interleaved`, on one stream. Returns the error that ends it.
-async fn submit_once(cluster: &TestCluster, blocks: &[(proto::Block, bool)]) -> Result<(), Status> {
-    let create_request = |(block, is_interleaved)| proto::SubmitRequest {
+fn create_request(block: proto::Block, is_interleaved: bool) -> proto::SubmitRequest {
+    proto::SubmitRequest {
         block: Some(block),
         is_interleaved,
-        acknowledged_height: 0,
-    };
-    let requests = Vec::from_iter(blocks.iter().cloned().map(create_request));
+        ..Default::default()
+    }
+}
+
+/// Sends each block, with its `is_interleaved`, on one stream. Returns the error that ends it.
+async fn submit_once(cluster: &TestCluster, blocks: &[(proto::Block, bool)]) -> Result<(), Status> {
+    let requests = (blocks.iter().cloned()).map(|(block, flag)| create_request(block, flag));
+    send_requests(cluster, requests.collect()).await
+}
+
+async fn send_requests(
+    cluster: &TestCluster,
+    requests: Vec<proto::SubmitRequest>,
+) -> Result<(), Status> {
     let mut coordinator = connect_coordinator(&cluster.admin);
     let mut results = (coordinator.submit_blocks(stream::iter(requests)).await?).into_inner();
     while results.message().await?.is_some() {}
@@ -188,6 +199,85 @@ async fn no_block_follows_a_refusal_on_its_stream_if_either_is_interleaved() {
         assert!(error.message().contains("conflicting block"), "{error}");
     }
     commit_block(&cluster, encode_whole(&create_block(4, 1, 1))).await;
+}
+
+/// Sends `block` on an interleaved stream of its own, until the answer is final.
+async fn submit_interleaved(
+    cluster: &TestCluster,
+    block: &Block,
+    parent: Option<StateVersion>,
+) -> Result<(), ApiError> {
+    let request = proto::SubmitRequest {
+        parent_lineage: parent.map(|version| version.lineage.0.to_vec().into()),
+        ..create_request(encode_whole(block), true)
+    };
+    let result = retry_call(async || send_requests(cluster, vec![request.clone()]).await).await;
+    result.map_err(|status| decode_status(&status).unwrap())
+}
+
+#[tokio::test]
+async fn interleaved_block_does_not_follow_a_refusal_on_another_stream() {
+    let cluster = start_cluster().await;
+    let [first, second] = [1, 2].map(|height| create_block(height, 1, 1));
+    commit_block(&cluster, encode_whole(&first)).await;
+    for height in [1, 2] {
+        let result = submit_interleaved(&cluster, &create_block(height, 2, 1), None).await;
+        assert!(
+            matches!(result, Err(ApiError::ConflictingBlock { height: 1, .. })),
+            "{result:?}"
+        );
+    }
+    for block in [first, second] {
+        submit_interleaved(&cluster, &block, None).await.unwrap();
+    }
+}
+
+/// The two chains first differ at height 1, which the other chain's feeder never sends.
+#[tokio::test]
+async fn block_that_names_its_parent_follows_no_other_chain() {
+    let cluster = start_cluster().await;
+    let [mut parent, mut other_parent] = [1, 2].map(|name| {
+        let genesis = cluster.admin.cluster().config.base.version;
+        genesis.derive_child(&create_block(1, name, 1).compute_hash())
+    });
+    commit_block(&cluster, encode_whole(&create_block(1, 1, 1))).await;
+    for block in [2, 3].map(|height| create_block(height, 1, 1)) {
+        let rival = create_block(block.context().height, 2, 1);
+        // The other chain's second submission finds its block committed on another parent.
+        for other_block in [&rival, &block] {
+            let result = submit_interleaved(&cluster, other_block, Some(other_parent)).await;
+            assert!(
+                matches!(
+                    result,
+                    Err(ApiError::UnknownVersion {
+                        has_final_rival: true,
+                        ..
+                    })
+                ),
+                "{result:?}"
+            );
+            submit_interleaved(&cluster, &block, Some(parent))
+                .await
+                .unwrap();
+        }
+        [parent, other_parent] =
+            [parent, other_parent].map(|version| version.derive_child(&block.compute_hash()));
+    }
+}
+
+#[tokio::test]
+async fn interleaved_block_above_lost_blocks_gets_behind_client() {
+    let cluster = start_cluster().await;
+    let request = proto::SubmitRequest {
+        acknowledged_height: 4,
+        ..create_request(encode_whole(&create_block(6, 1, 1)), true)
+    };
+    let error = expect_refusal(async || send_requests(&cluster, vec![request.clone()]).await).await;
+    let expected = ApiError::BehindClient {
+        committed_height: 0,
+        acknowledged_height: 4,
+    };
+    assert_eq!(decode_status(&error), Some(expected));
 }
 
 /// Returns references to two batches of one transaction, whose block has `byte_count` bytes.

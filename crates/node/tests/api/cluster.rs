@@ -252,6 +252,7 @@ pub(crate) async fn submit_blocks(
                     .iter()
                     .map(|block| proto::SubmitRequest {
                         is_interleaved: false,
+                        parent_lineage: None,
                         block: Some(block.clone()),
                         acknowledged_height: 0,
                     }),

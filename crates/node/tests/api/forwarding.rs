@@ -106,6 +106,7 @@ fn frame_request(blocks: &[&[u8]]) -> Vec<u8> {
     let encode_field = |bytes: &&[u8]| {
         prost::Message::encode_to_vec(&proto::SubmitRequest {
             is_interleaved: false,
+            parent_lineage: None,
             block: Some(wrap_bytes(bytes.to_vec())),
             acknowledged_height: 0,
         })

@@ -102,6 +102,17 @@ pub struct SubmittedBlock {
     pub runs: Vec<RunPlacement>,
     /// Where a missing run comes from.
     pub source: RunSource,
+    /// What a final block must follow. Without it, the block follows whichever block is final.
+    pub parent: Option<Parent>,
+}
+
+/// The predecessor that the sender of a block means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parent {
+    /// The version with this lineage, and thus every earlier block.
+    Lineage(Hash),
+    /// The block with this hash, on any ancestors.
+    Block(Hash),
 }
 
 impl From<BlockError> for ApiError {
@@ -168,6 +179,7 @@ impl SubmittedBlock {
             hash: compute_block_hash(&context, &digests),
             runs: runs.iter().map(place_run).collect(),
             source,
+            parent: None,
         })
     }
 
