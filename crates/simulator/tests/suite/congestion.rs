@@ -139,20 +139,24 @@ fn blocks_commit_if_every_job_of_every_shard_is_slow() {
     );
 }
 
+/// The fault of a node's outbound frames, so that a fault of all nodes affects each frame once.
 fn affect_bulk_connections(action: FrameAction) -> FaultKind {
-    FaultKind::affect_links(
-        NodeSet::All,
-        FrameFilter::Connection(Connection::Bulk),
+    FaultKind::Link {
+        peers: NodeSet::All,
+        is_inbound: false,
+        is_outbound: true,
+        filter: FrameFilter::Connection(Connection::Bulk),
         action,
-    )
+    }
 }
 
 #[test]
 fn blocks_commit_with_few_repeated_bytes_if_every_transfer_is_slow() {
     for (action, max_ratio) in [
         (FrameAction::LimitRate(240_000), 2),
+        (FrameAction::LimitRate(24_000), 4),
         (FrameAction::Delay(millis(2000)), 3),
-        (FrameAction::Delay(millis(10_000)), 6),
+        (FrameAction::Delay(millis(10_000)), 5),
     ] {
         assert_slowness_adds_few_bytes(NodeSet::All, affect_bulk_connections(action), max_ratio);
     }
@@ -161,7 +165,7 @@ fn blocks_commit_with_few_repeated_bytes_if_every_transfer_is_slow() {
 /// A known issue; see README.md. The frame of a run has about 3 KiB.
 #[test]
 #[should_panic(expected = "progress")]
-fn blocks_commit_if_one_frame_takes_a_second_on_every_link() {
-    let kind = affect_bulk_connections(FrameAction::LimitRate(24_000));
+fn blocks_commit_if_one_frame_takes_two_seconds_on_every_link() {
+    let kind = affect_bulk_connections(FrameAction::LimitRate(12_000));
     assert_slowness_adds_few_bytes(NodeSet::All, kind, 6);
 }
