@@ -63,7 +63,11 @@ impl PendingQuery {
     /// A replica that copied a peer's state lacks older receipts, so the others are asked too. A
     /// slow one must not make its receipts appear lost, nor a dead one fail the request. One whose
     /// log ends below `height` has none.
-    fn list_other_sources(&self, height: u64, context: &RequestContext<'_>) -> BTreeSet<NodeId> {
+    fn list_other_sources<'a>(
+        &self,
+        height: u64,
+        context: &RequestContext<'a>,
+    ) -> Vec<&'a Replica> {
         let min_sequence = to_sequence(context.now.saturating_sub(context.request_timeout / 2));
         let is_source = |replica: &&Replica| {
             (replica.get_voting_status(context.epoch))
@@ -73,7 +77,7 @@ impl PendingQuery {
                 && !self.replicas_without_version.contains(&replica.node())
         };
         let replicas = context.replicas.get_partition(RECEIPT_PARTITION).iter();
-        replicas.filter(is_source).map(Replica::node).collect()
+        replicas.filter(is_source).collect()
     }
 
     /// Returns the error if no responsive voter of `partition` has the version. It is final only
@@ -119,17 +123,19 @@ impl PendingQuery {
             _ if self.questions.is_empty() => Some(Ok(())),
             Purpose::Result { height, .. } if self.answer_without_receipts.is_some() => {
                 let sources = self.list_other_sources(height, context);
-                let is_still_silent = |node| {
-                    silent_replicas.contains(node)
-                        && (self.sent_at.get(node))
-                            .is_some_and(|&time| context.now >= time + SILENT_REPLICA_TIMEOUT)
+                // Only a usable replica is asked.
+                let is_still_silent = |replica: &&Replica| {
+                    silent_replicas.contains(&replica.node())
+                        && (!replica.is_usable(context.now, context.epoch)
+                            || (self.sent_at.get(&replica.node()))
+                                .is_some_and(|&time| context.now >= time + SILENT_REPLICA_TIMEOUT))
                 };
                 if !sources.iter().all(is_still_silent)
                     && context.now < self.started_at + context.request_timeout / 2
                 {
                     return None;
                 }
-                silent_replicas.extend(sources);
+                silent_replicas.extend(sources.into_iter().map(Replica::node));
                 let answer = self.answer_without_receipts.take()?;
                 self.answers.insert(RECEIPT_PARTITION, answer);
                 Some(Ok(()))

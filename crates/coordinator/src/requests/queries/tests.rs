@@ -157,57 +157,65 @@ fn replica_below_the_height_is_not_asked_for_its_result() {
     });
 }
 
-#[test]
-fn voter_whose_reads_hang_delays_only_the_first_result() {
+/// Replica 2 answers no query, and answers heartbeats after `heartbeat_latency`.
+fn assert_silent_voter_delays_only_the_first_result(heartbeat_latency: Duration) {
     run_with_context([Some(1000); 3], |context| {
         let queries = &mut Queries::default();
+        let mut now = context.now + heartbeat_latency;
         let delays = [7, 8, 9].map(|height| {
-            let (start, header) = (context.now, create_header(height));
-            // Every replica still answers heartbeats.
-            let mut replicas = Replicas::new(create_topology());
-            for node in create_topology().list_state_nodes() {
-                let mut status = create_status(None);
-                status.headers = vec![create_header(1000)];
-                status.heartbeat.sequence = to_sequence(start);
-                replicas.record_status(node, status, 1);
-            }
-            let now = &mut context.now;
-            let context = &mut RequestContext {
-                now: start,
-                problem: None,
-                replicas: &replicas,
-                commits: context.commits,
-                pipeline: context.pipeline,
-                heartbeats: context.heartbeats,
-                outbox: context.outbox,
-                ..*context
-            };
-            let sequence = queries.query_result(height, Expectation::Any, context);
-            let mut answer = (0..2).find_map(|replica| {
-                let reply = Ok(QueryAnswer::Result {
-                    header,
-                    receipts: None,
+            let (start, header, mut sequence) = (now, create_header(height), None);
+            loop {
+                let mut replicas = Replicas::new(create_topology());
+                for node in create_topology().list_state_nodes() {
+                    let is_silent = matches!(node, NodeId::State { replica: 2, .. });
+                    let mut status = create_status(None);
+                    status.headers = vec![create_header(1000)];
+                    status.heartbeat.sequence =
+                        to_sequence(now - heartbeat_latency * is_silent.into());
+                    replicas.record_status(node, status, 1);
+                }
+                let context = &mut RequestContext {
+                    now,
+                    problem: None,
+                    replicas: &replicas,
+                    commits: context.commits,
+                    pipeline: context.pipeline,
+                    heartbeats: context.heartbeats,
+                    outbox: context.outbox,
+                    ..*context
+                };
+                let sequence = *sequence.get_or_insert_with(|| {
+                    let sequence = queries.query_result(height, Expectation::Any, context);
+                    for replica in 0..2 {
+                        let (partition, receipts) = (RECEIPT_PARTITION, None);
+                        let from = NodeId::State { partition, replica };
+                        let reply = Ok(QueryAnswer::Result { header, receipts });
+                        queries.handle_reply((from, sequence), reply, context);
+                    }
+                    sequence
                 });
-                deliver_reply(
-                    (queries, sequence),
-                    (RECEIPT_PARTITION, replica),
-                    reply,
-                    context,
-                )
-            });
-            while answer.is_none() {
-                assert!(context.now - start < context.request_timeout, "no answer");
+                if let Some((answer, _)) = queries.take_answer(sequence, context) {
+                    assert!(matches!(answer, Ok(Response::Result(it)) if it.header == header));
+                    return now - start;
+                }
+                assert!(now - start < context.request_timeout, "no answer");
                 queries.send_due_questions(context);
-                context.now += Duration::from_millis(10);
-                answer = queries.take_answer(sequence, context).map(|it| it.0);
+                now += Duration::from_millis(10);
             }
-            assert!(matches!(answer, Some(Ok(Response::Result(it))) if it.header == header));
-            *now = context.now;
-            *now - start
         });
         assert!(
             delays[1..].iter().all(|delay| delay.as_secs() == 0),
             "the results waited for the silent voter for {delays:?}"
         );
     });
+}
+
+#[test]
+fn voter_whose_reads_hang_delays_only_the_first_result() {
+    assert_silent_voter_delays_only_the_first_result(Duration::ZERO);
+}
+
+#[test]
+fn voter_that_is_too_slow_to_be_asked_delays_only_the_first_result() {
+    assert_silent_voter_delays_only_the_first_result(Duration::from_millis(1200));
 }
