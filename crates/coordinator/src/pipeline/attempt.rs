@@ -101,6 +101,13 @@ impl Attempt {
         !self.run_requests.contains_key(&host) && self.resupplied_hosts.insert(host)
     }
 
+    /// Lets the shards that `is_connected` rejects get their runs again. They may have restarted
+    /// without the runs that were supplied, and a sender serves each request once.
+    pub(super) fn forget_supplies(&mut self, is_connected: impl Fn(u16) -> bool) {
+        (self.run_requests).retain(|&(_, shard), _| is_connected(shard));
+        (self.resupplied_hosts).retain(|&(_, shard)| is_connected(shard));
+    }
+
     pub(super) fn add_run_request(&mut self, slice: u16, request: RunRequest) {
         self.run_requests.insert((slice, request.shard), request);
     }

@@ -132,6 +132,10 @@ impl Attempts {
         self.live.values()
     }
 
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Attempt> {
+        self.live.values_mut()
+    }
+
     pub(super) fn is_planning(&self) -> bool {
         !self.planning_jobs.is_empty()
     }

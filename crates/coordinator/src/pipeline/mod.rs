@@ -376,6 +376,9 @@ impl Pipeline {
     /// cluster `is_available`.
     pub(crate) fn advance(&mut self, is_available: bool, context: &mut PipelineContext<'_>) {
         let next_height = self.get_final_tip(context.commits).height + 1;
+        for attempt in self.attempts.iter_mut() {
+            attempt.forget_supplies(|shard| context.health.is_connected(shard));
+        }
         if is_available {
             let parts = (&mut self.attempts, &mut self.placer);
             if let Some(findings) = self

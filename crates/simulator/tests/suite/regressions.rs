@@ -8,7 +8,8 @@ use kiroa_simulator::{
 };
 
 use crate::support::{
-    assert_run_passes, assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+    assert_counters_occur, assert_run_passes, assert_scenario_passes, build_scenario,
+    build_topology, millis, name_replica,
 };
 
 const CRASH: FaultKind = FaultKind::Crash(DiskOutcome::Intact);
@@ -93,7 +94,14 @@ fn backlog_of_uploaded_blocks_commits_promptly_after_all_shards_restart_p5() {
         max_latency: millis(1500),
         is_between_commits: false,
     });
-    assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+    // In about one of 30 timings, a shard crashes with a run that it has just been sent on request.
+    for seed in 0..40 {
+        scenario.seed = seed;
+        assert_counters_occur(
+            &assert_run_passes(&scenario),
+            &["check.cadence_under_faults"],
+        );
+    }
 }
 
 #[test]
