@@ -2,14 +2,22 @@
 //!
 //! The directory records the replica's `move_count` at its latest start. It is current if at most
 //! one move followed, because the replica has then run on no other directory.
+//!
+//! No peer can fence the old process of a sole replica, so its directory does. The old host
+//! *releases* it for the move, after which no earlier `cluster.toml` starts the replica there. The
+//! new host accepts only a copy with that mark.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs::{self, File},
+    io,
+    path::PathBuf,
+};
 
 use kiroa_types::NodeId;
 
 use crate::{
     Cluster, ClusterConfig, ConfigError,
-    files::{PUBLIC_MODE, update_file},
+    files::{PUBLIC_MODE, sync_parent, update_file},
 };
 
 impl ClusterConfig {
@@ -49,6 +57,36 @@ impl Cluster {
         }
     }
 
+    fn get_release_path(&self, node: NodeId, move_count: u32) -> PathBuf {
+        (self.get_data_directory(node)).join(format!("released-{move_count}"))
+    }
+
+    fn is_released(&self, node: NodeId, move_count: u32) -> Result<bool, ConfigError> {
+        let path = self.get_release_path(node, move_count);
+        fs::exists(&path).map_err(ConfigError::wrap_io("read", &path))
+    }
+
+    /// Durably releases the data directory of `node`, if `successor` moves that sole replica and
+    /// the directory is current. This must be the host that the replica leaves, and its process must
+    /// have ended or be ending.
+    pub fn release_data_directory(
+        &self,
+        node: NodeId,
+        successor: &ClusterConfig,
+    ) -> Result<(), ConfigError> {
+        let move_count = self.config.get_move_count(node);
+        if successor.get_move_count(node) <= move_count
+            || !self.get_data_directory(node).exists()
+            || self.read_move_count(node)? != move_count
+        {
+            return Ok(());
+        }
+        let path = self.get_release_path(node, move_count + 1);
+        (File::create(&path).and_then(|file| file.sync_all()))
+            .map_err(ConfigError::wrap_io("write", &path))?;
+        sync_parent(&path)
+    }
+
     /// Returns whether `node` is a sole replica that has not run on its data directory since a move.
     pub fn has_unrecorded_move(&self, node: NodeId) -> Result<bool, ConfigError> {
         let move_count = self.config.get_move_count(node);
@@ -64,18 +102,31 @@ impl Cluster {
         format!("write {move_count} to {}", path.display())
     }
 
-    /// Fails if `node` may have run on another data directory since it used this one.
+    /// Fails if `node` may have run on another data directory since it used this one, or may still.
     pub fn check_move_count(&self, node: NodeId) -> Result<(), ConfigError> {
         let move_count = self.config.get_move_count(node);
-        if move_count == 0 {
-            return Ok(());
-        }
         let stored_count = self.read_move_count(node)?;
-        if stored_count < move_count - 1 {
+        if stored_count > move_count || self.is_released(node, move_count.saturating_add(1))? {
+            return Err(ConfigError::InvalidParameter(format!(
+                "{} belongs to a move of {node} that this cluster.toml lacks; copy the current bundle \
+                 to this host",
+                self.get_data_directory(node).display()
+            )));
+        }
+        if stored_count < move_count.saturating_sub(1) {
             return Err(ConfigError::InvalidParameter(format!(
                 "{} has move_count {stored_count}, but cluster.toml has {move_count}, so it may lack \
                  committed blocks; replace that directory with the one from the host where {node} ran \
                  last, or, if it is that one, {}",
+                self.get_data_directory(node).display(),
+                self.describe_move_confirmation(node)
+            )));
+        }
+        if stored_count < move_count && !self.is_released(node, move_count)? {
+            return Err(ConfigError::InvalidParameter(format!(
+                "the old process of {node} did not load move {move_count} before {} was copied, so it \
+                 could still commit blocks; stop it, write {move_count} to the file move_count in its \
+                 directory, and copy that again, or, if it can never start again, {}",
                 self.get_data_directory(node).display(),
                 self.describe_move_confirmation(node)
             )));

@@ -36,8 +36,9 @@ pub(crate) struct Reloader<M: Machine> {
     /// The removed nodes that are still connected, with the end of their drain time.
     draining_nodes: BTreeMap<NodeId, (NodeAddress, Instant)>,
     last_error: Option<String>,
-    /// The directory as of the start, until its `move_count` is recorded.
-    unrecorded_start: Option<Cluster>,
+    /// The directory as of the start.
+    initial_cluster: Cluster,
+    is_move_count_recorded: bool,
 }
 
 /// Fails if a copy of the directory is incomplete, or if the node could not start from it.
@@ -60,7 +61,8 @@ impl<M: Machine> Reloader<M> {
             config: cluster.config.clone(),
             draining_nodes: BTreeMap::new(),
             last_error: None,
-            unrecorded_start: Some(cluster.clone()),
+            initial_cluster: cluster.clone(),
+            is_move_count_recorded: false,
         };
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
@@ -112,11 +114,9 @@ impl<M: Machine> Reloader<M> {
 
     /// A process on the node's old host must not mark its directory as current.
     fn record_move_count(&mut self, driver: &Driver<M>) -> Result<(), ConfigError> {
-        if let Some(cluster) = &self.unrecorded_start
-            && driver.resources.transport.is_address_confirmed()
-        {
-            cluster.record_move_count(self.node)?;
-            self.unrecorded_start = None;
+        if !self.is_move_count_recorded && driver.resources.transport.is_address_confirmed() {
+            self.initial_cluster.record_move_count(self.node)?;
+            self.is_move_count_recorded = true;
         }
         Ok(())
     }
@@ -135,6 +135,12 @@ impl<M: Machine> Reloader<M> {
         let has_moved = address != self.config.nodes.get(&self.node)
             || config.get_move_count(self.node) != self.config.get_move_count(self.node);
         if let Some(address) = address.filter(|_| has_moved) {
+            if let Err(error) = self
+                .initial_cluster
+                .release_data_directory(self.node, config)
+            {
+                tracing::error!(%error, "cannot release the data directory for the move");
+            }
             let is_revoked = (transport.get_credentials().holder().generation)
                 < config
                     .get_credential_record(&self.node.to_string())

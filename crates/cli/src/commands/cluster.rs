@@ -8,7 +8,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kiroa_client::ClientOptions;
-use kiroa_config::{ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole};
+use kiroa_config::{
+    Cluster, ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole, is_local_host,
+};
+use kiroa_storage::{FileDisk, has_manifest};
 use kiroa_types::NodeId;
 
 use crate::node_report::{
@@ -196,6 +199,20 @@ async fn check_earlier_moves(
     Ok(None)
 }
 
+/// Releases the data directory of a moved sole replica that ran from the directory of `previous` on
+/// this machine, and is stopped. A running one releases it when it loads the change.
+fn release_stopped_replica(previous: &Cluster, node: NodeId, config: &ClusterConfig) -> Result<()> {
+    let directory = previous.get_data_directory(node);
+    if config.get_move_count(node) > previous.config.get_move_count(node)
+        && has_manifest(&directory)
+        && is_local_host(&previous.get_address(node)?.host).unwrap_or(false)
+        && let Ok(_lock) = FileDisk::open(directory)
+    {
+        previous.release_data_directory(node, config)?;
+    }
+    Ok(())
+}
+
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let open_editor = || open_editor(&arguments.directory);
     match arguments.action {
@@ -220,10 +237,13 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             are_old_processes_stopped,
         } => {
             let mut editor = open_editor()?;
+            let previous = Cluster::open(&arguments.directory)?;
             editor.move_node(name, address.host.as_deref(), address.port)?;
             let (directory, config) = (&arguments.directory, editor.config());
             let peer = check_earlier_moves(directory, config, name, are_old_processes_stopped)?;
+            let config = config.clone();
             commit_changes(editor)?;
+            release_stopped_replica(&previous, name, &config)?;
             if let Some(peer) = peer {
                 writeln!(
                     io::stderr(),

@@ -96,6 +96,12 @@ impl LocalNodes {
         let Ok(cluster) = self.cluster.open_successor() else {
             return;
         };
+        // A moved replica may be stopped before it loads the change itself.
+        for node in self.list_nodes() {
+            if let Err(error) = self.cluster.release_data_directory(node, &cluster.config) {
+                tracing::error!(%node, %error, "cannot release the data directory for the move");
+            }
+        }
         let keyed_hosts = cluster.list_keyed_hosts();
         let is_changed =
             cluster.config.nodes != self.cluster.config.nodes || keyed_hosts != self.keyed_hosts;

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use kiroa_config::Cluster;
 
 use super::*;
-use crate::fixture::{Process, run_successfully};
+use crate::fixture::{Process, assert_refused, create_command, run_successfully};
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
 const NODE: NodeId = name_replica(0, 0);
@@ -51,6 +51,44 @@ fn moved_replica_refuses_an_unused_marker_and_each_incomplete_file() {
         fixture.stop_and_replace_files(NODE, &partial_files);
         fixture.assert_start_refused(NODE, "may not be a complete copy");
     }
+    fixture.restart_with_files(NODE, &files);
+    fixture.submit_prefix(4);
+}
+
+#[test]
+fn old_host_without_the_move_does_not_start_the_replica_that_it_released() {
+    for is_running in [false, true] {
+        let (mut fixture, _) = start_cluster();
+        let old_host = fixture.directory.path().join("old-host");
+        let mut copy = std::process::Command::new("cp");
+        run_successfully(
+            copy.arg("-a")
+                .arg(&fixture.cluster.directory)
+                .arg(&old_host),
+        );
+        if !is_running {
+            fixture.supervisor.kill_node(NODE).unwrap();
+        }
+        let files = fixture.move_running_replica();
+        let directory = Cluster::open(&old_host).unwrap().get_data_directory(NODE);
+        for (name, content) in &files {
+            fs::write(directory.join(name), content).unwrap();
+        }
+        let mut start = create_command("node --name state-0-0 --dir");
+        assert_refused(start.arg(old_host), "that this cluster.toml lacks");
+        fixture.restart_with_files(NODE, &files);
+        fixture.submit_prefix(4);
+    }
+}
+
+#[test]
+fn moved_replica_refuses_a_copy_that_its_old_host_has_not_released() {
+    let (mut fixture, _) = start_cluster();
+    let mut files = fixture.stop_and_read_files(NODE);
+    fixture.move_to_new_host(NODE);
+    fixture.stop_and_replace_files(NODE, &files);
+    fixture.assert_start_refused(NODE, "could still commit blocks");
+    files.insert("move_count".into(), b"1\n".into());
     fixture.restart_with_files(NODE, &files);
     fixture.submit_prefix(4);
 }
