@@ -153,21 +153,18 @@ fn ask_for_confirmation(
     Ok(())
 }
 
-/// Handles a cluster in which no disk needs to be trusted. Fails unless a coordinator uses its quorums.
-async fn finish_without_trust(
+/// Waits for a coordinator's decision on the quorums. Fails if that is a refusal, or if the cluster
+/// takes no blocks and `has_lost_blocks`. Unless `is_silence_accepted`, asks before it ends a wait
+/// for `silent_nodes`.
+async fn check_outcome(
     client: &Client,
     arguments: &Arguments,
     silent_nodes: &[NodeId],
+    (mut is_silence_accepted, has_lost_blocks): (bool, bool),
 ) -> Result<()> {
-    let mut is_silence_accepted = false;
     loop {
         match wait_for_outcome(client, silent_nodes, is_silence_accepted).await {
-            Outcome::Accepted => {
-                return Ok(writeln!(
-                    io::stdout(),
-                    "every partition has a quorum, so no disk needs to be trusted"
-                )?);
-            }
+            Outcome::Accepted => return Ok(()),
             Outcome::Waiting => {
                 let objections = Vec::from_iter(silent_nodes.iter().map(describe_silence));
                 let question =
@@ -178,8 +175,15 @@ async fn finish_without_trust(
             Outcome::Refused(problem) => bail!(
                 "the cluster refuses blocks, and no flag of this command changes that: {problem}; {REFUSAL_ADVICE}"
             ),
+            Outcome::Undecided(cause) if has_lost_blocks => {
+                bail!("the cluster takes no blocks: {cause}; {REFUSAL_ADVICE}")
+            }
             Outcome::Undecided(cause) => {
-                bail!("no disk needs to be trusted, but the cluster takes no blocks: {cause}")
+                let mut output = io::stdout();
+                return Ok(writeln!(
+                    output,
+                    "warning: the cluster takes no blocks yet: {cause}"
+                )?);
             }
         }
     }
@@ -237,7 +241,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         .clone()
         .all(|partition| has_quorum(partition, majority))
     {
-        return finish_without_trust(&client, &arguments, &silent_nodes).await;
+        writeln!(
+            output,
+            "every partition has a quorum, so no disk needs to be trusted"
+        )?;
+        return check_outcome(&client, &arguments, &silent_nodes, (false, false)).await;
     }
 
     let is_trustable = |(node, evidence): &&Replica| {
@@ -254,6 +262,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         "\nheight {committed_height} is known to be committed"
     )?;
     let (mut trusted, mut objections) = (Vec::<&Replica>::new(), Vec::new());
+    let mut has_lost_blocks = false;
     for (index, partition) in partitions.enumerate() {
         let survivors: Vec<_> = partition.iter().filter(is_survivor).collect();
         if !has_quorum(partition, majority) {
@@ -266,6 +275,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             let is_lost =
                 |witness: &&Witness| !survivors.iter().any(|it| witness.is_held_by(&it.1));
             if let Some(Witness { node, height, .. }) = witnesses.iter().filter(is_lost).max() {
+                has_lost_blocks = true;
                 objections.push(format!(
                     "{node} knows that height {height} is committed, but no trusted disk of partition {index} has that block"
                 ));
@@ -309,17 +319,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         )?;
         return Ok(());
     }
-    match wait_for_outcome(&client, &silent_nodes, true).await {
-        Outcome::Refused(problem) => writeln!(
-            output,
-            "warning: the cluster refuses blocks: {problem}; {REFUSAL_ADVICE}"
-        )?,
-        Outcome::Undecided(cause) => {
-            writeln!(output, "warning: the cluster takes no blocks yet: {cause}")?
-        }
-        Outcome::Accepted | Outcome::Waiting => {}
-    }
-    Ok(())
+    check_outcome(&client, &arguments, &silent_nodes, (true, has_lost_blocks)).await
 }
 
 #[cfg(test)]

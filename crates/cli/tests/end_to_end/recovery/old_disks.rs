@@ -131,7 +131,8 @@ fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag
         let (mut fixture, witness) = restart_with_old_disks(select_witness);
         let cause = format!("nothing was changed: {witness} knows that height 8 is committed");
         assert_refused(&mut fixture.create_command("recover --yes"), &cause);
-        run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+        let mut recover = fixture.create_command("recover --yes --accept-data-loss");
+        assert_refused(&mut recover, "the cluster refuses blocks");
         fixture.wait_for_refusal(STALE_CAUSE);
         fixture.supervisor.start_node(MISSING).unwrap();
         fixture.wait_until_healthy();
@@ -142,7 +143,8 @@ fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag
 #[test]
 fn status_fails_while_every_voter_is_below_the_leaders_height() {
     let (fixture, _) = restart_with_old_disks(Fixture::find_active_coordinator);
-    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    let mut recover = fixture.create_command("recover --yes --accept-data-loss");
+    assert_refused(&mut recover, "height 8 is committed");
     wait_until("the status names the committed height", || {
         let output = fixture.create_command("status").output().unwrap();
         let problem = String::from_utf8_lossy(&output.stderr);
