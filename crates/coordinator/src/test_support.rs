@@ -65,6 +65,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         versions: Vec::from_iter(report),
         missing_slices: Vec::new(),
         held_tokens: Vec::new(),
+        token_holders: Vec::new(),
     }
 }
 

@@ -258,11 +258,12 @@ pub struct Leadership {
     /// The incarnation that may become [`VotingStatus::Voting`] once it follows this epoch and durably
     /// holds both `start` and the last of `headers`.
     pub admitted_incarnation: Option<u64>,
-    /// Indexes of replicas in the partition. A voting replica that stops asks exactly these for a
-    /// shutdown token. An admitted one votes only after each has erased any token that it holds.
+    /// Indexes of replicas in the partition. A voting replica that stops asks these for a shutdown
+    /// token, also in a later epoch until its leader names others. An admitted one votes only after
+    /// each has erased any token that it holds.
     pub token_holders: Vec<u16>,
     /// Whether the partition has too few voters for `token_holders` to be named. A voter that is
-    /// asked to stop then waits for a later heartbeat.
+    /// asked to stop and gets no tokens then waits for a later heartbeat.
     pub are_holders_pending: bool,
     /// Whether the replica must answer at once. Otherwise it answers when it has progress to report.
     pub is_status_requested: bool,
@@ -348,8 +349,10 @@ pub struct ReplicaStatus {
     pub damage: Option<String>,
     /// Whether a log write has been running for over a second.
     pub is_log_stalled: bool,
-    /// Indexes of the replicas whose shutdown token this one holds.
+    /// Indexes of the replicas whose shutdown token this one holds, or may issue in any epoch.
     pub held_tokens: Vec<u16>,
+    /// Indexes of the replicas that this one would ask for a token if it stopped now.
+    pub token_holders: Vec<u16>,
 }
 
 /// A replica's progress on one uncommitted version.

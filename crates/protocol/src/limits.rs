@@ -57,6 +57,7 @@ fn check_replica_status(status: &ReplicaStatus) -> bool {
         && status.missing_slices.len() <= MAX_MISSING_SLICE_REPORTS
         && (status.missing_slices.iter()).all(|(_, slices)| slices.len() <= MAX_SLICES)
         && status.held_tokens.len() <= MAX_LIST_LENGTH
+        && status.token_holders.len() <= MAX_LIST_LENGTH
         && status.generations.minimums.len() <= MAX_LIST_LENGTH
 }
 

@@ -17,7 +17,7 @@ pub struct ShutdownMessage {
 pub enum ShutdownStep {
     /// From a replica that has stopped voting for good.
     Request {
-        /// The epoch whose leader designated the peer.
+        /// The epoch whose leader designated the peer, or 0 if this process has followed none.
         epoch: u64,
     },
     /// The peer holds this token, and will never issue it again.

@@ -13,6 +13,9 @@ use crate::{
 
 /// An append that has run for this long is reported as stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A log that follows a leader probes its disk after this long without an append. A disk that
+/// hangs is thus reported before a peer's clean stop needs it.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Log {
     /// The epoch with which the log is aligned, the batch in flight included.
@@ -25,6 +28,8 @@ pub(crate) struct Log {
     /// When `unlogged_headers` get a batch of their own.
     flush_deadline: Timestamp,
     in_flight: Option<InFlightBatch>,
+    /// When the log was first found without work since its last batch.
+    idle_since: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -37,7 +42,7 @@ struct InFlightBatch {
     versions: Vec<StateVersion>,
 }
 
-/// The entries of one append, in order.
+/// The entries of one append, in order. A batch without any probes the disk.
 #[derive(Default)]
 pub(crate) struct Batch {
     epoch: u64,
@@ -58,7 +63,10 @@ impl Batch {
             .chain(self.blocks.into_iter().map(encode_block))
             .chain(self.trailing_entries)
             .collect();
-        storage.append(&entries, true)
+        match entries.is_empty() {
+            true => storage.probe_disk(),
+            false => storage.append(&entries, true),
+        }
     }
 }
 
@@ -71,6 +79,7 @@ impl Log {
             flush_delay,
             flush_deadline: Timestamp::ZERO,
             in_flight: None,
+            idle_since: None,
         }
     }
 
@@ -186,8 +195,18 @@ impl Log {
         if is_empty
             && (self.unlogged_headers.is_empty() || !deadlines.poll_deadline(self.flush_deadline))
         {
+            let probe_at = *self.idle_since.get_or_insert(deadlines.now()) + PROBE_INTERVAL;
+            if epochs.leader().is_some() && deadlines.poll_deadline(probe_at) {
+                self.idle_since = None;
+                self.in_flight = Some(InFlightBatch {
+                    started_at: Some(deadlines.now()),
+                    ..InFlightBatch::default()
+                });
+                return Some(batch);
+            }
             return None;
         }
+        self.idle_since = None;
         let promised_epoch = Some(batch.epoch);
         self.in_flight = Some(InFlightBatch {
             started_at: Some(deadlines.now()),

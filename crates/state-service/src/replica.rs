@@ -288,7 +288,6 @@ impl Replica {
             (self.promisees).record_promise(epoch, heartbeat.id.incarnation, durable_promise);
         }
         self.raise_promise(now, epoch)?;
-        self.restart.record_election(epoch);
         self.lease.record_heartbeat(
             leadership
                 .as_ref()
@@ -381,8 +380,7 @@ impl Replica {
         let durable_promise = match loaded {
             Loaded::State(recovered, headers) => {
                 let epoch = recovered.promised_epoch;
-                self.restart
-                    .record_load(epoch, Some(&recovered.shutdown_tokens));
+                self.restart.record_load(Some(&recovered.shutdown_tokens));
                 self.catch_up.start_loaded(recovered.has_replacement);
                 self.coordinators.forget_stagings();
                 // The state must not vote before it is compared with the roots of a heartbeat.
@@ -392,7 +390,7 @@ impl Replica {
             }
             Loaded::Empty(receiver) => {
                 let epoch = receiver.get_promised_epoch();
-                self.restart.record_load(epoch, None);
+                self.restart.record_load(None);
                 self.catch_up.start_empty(receiver);
                 self.slot.mark_empty();
                 epoch
@@ -416,7 +414,8 @@ impl Replica {
     fn advance(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) -> Result {
         let deadlines = &mut Deadlines::new(now);
         let storage = self.slot.get_loaded().map(LoadedState::storage);
-        (self.restart).advance_stop(deadlines, self.get_voting_epoch(), storage);
+        let vote = (self.get_voting_epoch(), self.lease.is_expired());
+        (self.restart).advance_stop(deadlines, vote, storage);
         if self.restart.is_stopping() {
             self.next_pass_at = deadlines.get_earliest();
             return Ok(());

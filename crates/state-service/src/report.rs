@@ -58,6 +58,7 @@ impl StatusSources<'_> {
             damage: state.and_then(LoadedState::get_damage).cloned(),
             is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
             held_tokens: self.restart.list_held_tokens(),
+            token_holders: self.restart.list_token_holders(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What lets a replica vote without an admission: a confirmed clean stop, or the operator's trust.
 
-use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kiroa_protocol::{Generations, RequestId, ShutdownMessage, ShutdownStep, Timestamp};
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
@@ -28,11 +28,13 @@ pub(crate) enum RestartAction {
 enum Origin {
     NotLoaded,
     InitialDisk,
-    /// The node started without state, or has replaced it.
+    /// That disk, after a snapshot has advanced it or it was loaded again.
+    ReloadedDisk,
+    /// The node started without state, or has lost it.
     Peer,
 }
 
-/// The token holders in the last heartbeat of an epoch's leader.
+/// The token holders in the last heartbeat of any leader. They outlast its epoch.
 #[derive(Default)]
 struct Designation {
     epoch: u64,
@@ -59,18 +61,22 @@ pub(crate) struct Restart {
     incarnation: u64,
     /// With this many holders, every quorum without this replica includes one.
     min_holder_count: usize,
+    /// Only its own peers then confirm an admission. So every admission can ask enough of them to
+    /// erase any tokens, and a stop needs no designated holders.
+    is_sole_partition: bool,
     origin: Origin,
     /// See [`crate::DiskEvidence::is_incomplete_copy`].
     is_incomplete_copy: bool,
     /// See [`crate::ReplicaOptions::is_disk_trusted`].
     is_trust_requested: bool,
+    /// The trust ends with a reload, and once a leader has admitted the replica.
     is_trusted: bool,
+    /// Whether an earlier state was trusted, whose vote a replacement may have kept.
+    had_trust: bool,
     /// Whether this incarnation has durably held the watermark of a leader that admitted it.
     has_reached_leader: bool,
     held: HeldTokens,
     redemption: Redemption,
-    /// The promise on the disk with which the node started.
-    loaded_epoch: u64,
     designation: Designation,
     is_stopping: bool,
     stop: Option<PendingStop>,
@@ -84,22 +90,30 @@ impl Restart {
         incarnation: u64,
         is_trust_requested: bool,
     ) -> Self {
+        let peers =
+            Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica));
+        let (mut held, is_sole_partition) =
+            (HeldTokens::new(incarnation), identity.partition_count == 1);
+        if is_sole_partition {
+            held.set_eligible_peers(&peers, false);
+        }
         Self {
             node: identity.get_node(),
             generations: Generations::default(),
             reported_generations: BTreeMap::new(),
             partition: identity.partition,
-            peers: Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica)),
+            peers,
             incarnation,
             min_holder_count: topology.majority() - 1,
+            is_sole_partition,
             origin: Origin::NotLoaded,
             is_incomplete_copy: false,
             is_trust_requested,
             is_trusted: false,
+            had_trust: false,
             has_reached_leader: false,
-            held: HeldTokens::new(incarnation),
+            held,
             redemption: Redemption::default(),
-            loaded_epoch: 0,
             designation: Designation::default(),
             is_stopping: false,
             stop: None,
@@ -122,7 +136,8 @@ impl Restart {
 
     /// Returns [`kiroa_protocol::ReplicaStatus::is_vote_assumed`].
     pub(crate) fn is_vote_assumed(&self) -> bool {
-        (self.is_trusted || self.origin == Origin::Peer) && !self.has_reached_leader
+        (self.is_trusted || self.origin == Origin::Peer || self.had_trust)
+            && !self.has_reached_leader
     }
 
     pub(crate) fn record_heights(&mut self, durable_height: u64, admission_height: u64) {
@@ -156,9 +171,9 @@ impl Restart {
         holders
     }
 
-    /// Returns whether the state in memory is that of the disk with which the node started.
+    /// Returns whether the state in memory continues that of the disk with which the node started.
     pub(crate) fn has_initial_disk(&self) -> bool {
-        self.origin == Origin::InitialDisk
+        matches!(self.origin, Origin::InitialDisk | Origin::ReloadedDisk)
     }
 
     pub(crate) fn list_held_tokens(&self) -> Vec<u16> {
@@ -176,15 +191,18 @@ impl Restart {
         Vec::from_iter(tokens.iter().map(|&(holder, token)| (holder, token ^ mask)))
     }
 
-    /// Records the result of a load: its promise, and the tokens of a state or `None` without one.
-    pub(crate) fn record_load(&mut self, epoch: u64, tokens: Option<&[ShutdownToken]>) {
+    /// Records the result of a load: the tokens of a state, or `None` without one.
+    pub(crate) fn record_load(&mut self, tokens: Option<&[ShutdownToken]>) {
         match (self.origin, tokens) {
             (Origin::NotLoaded, Some(tokens)) => {
-                self.loaded_epoch = epoch;
                 (self.origin, self.redemption) = (
                     Origin::InitialDisk,
                     Redemption::new(&self.mask_tokens(tokens)),
                 )
+            }
+            (Origin::InitialDisk | Origin::ReloadedDisk, Some(_)) => {
+                self.origin = Origin::ReloadedDisk;
+                self.had_trust |= std::mem::take(&mut self.is_trusted);
             }
             _ => self.origin = Origin::Peer,
         }
@@ -203,6 +221,13 @@ impl Restart {
     }
 
     pub(crate) fn set_holders(&mut self, epoch: u64, holders: Vec<u16>, is_pending: bool) {
+        // Blocks may now commit without this replica, so an export must not rely on its log alone.
+        if self.has_reached_leader {
+            (self.is_trusted, self.is_trust_requested) = (false, false);
+        }
+        if !self.is_sole_partition {
+            self.held.set_eligible_peers(&holders, is_pending);
+        }
         self.designation = Designation {
             epoch,
             holders,
@@ -210,15 +235,11 @@ impl Restart {
         };
     }
 
-    /// Records a heartbeat in which the owner of `epoch` names no holders yet.
-    pub(crate) fn record_election(&mut self, epoch: u64) {
-        if self.designation.epoch < epoch {
-            self.set_holders(epoch, Vec::new(), true);
-        }
-    }
-
+    /// Returns the peers that may hold a token of an earlier incarnation, for an admission in `epoch`.
     fn get_holders(&self, epoch: u64) -> &[u16] {
-        if self.designation.epoch == epoch {
+        if self.is_sole_partition && self.peers.len() > self.min_holder_count {
+            &self.peers
+        } else if self.designation.epoch == epoch {
             &self.designation.holders
         } else {
             &[]
@@ -227,7 +248,8 @@ impl Restart {
 
     /// Returns whether the replica is known to have forgotten nothing.
     pub(crate) fn is_disk_current(&self) -> bool {
-        self.has_initial_disk() && (self.is_trusted || self.redemption.is_confirmed())
+        (self.has_initial_disk() && self.is_trusted)
+            || (self.origin == Origin::InitialDisk && self.redemption.is_confirmed())
     }
 
     /// Returns whether no old disk can vote by its tokens: the holders that the leader of `epoch`
@@ -318,22 +340,13 @@ impl Restart {
         true
     }
 
-    /// Returns the holders that a voter must ask when it stops in `epoch`; `None` until they are known.
-    fn list_stop_holders(&self, epoch: u64) -> Option<Vec<u16>> {
-        let holders = match self.designation.epoch.cmp(&epoch) {
-            _ if self.peers.len() <= self.min_holder_count => Vec::new(),
-            Ordering::Equal if !self.designation.is_pending => self.designation.holders.clone(),
-            // The leader still names them, because this process has answered none of its heartbeats.
-            Ordering::Less if epoch == self.loaded_epoch && self.redemption.is_confirmed() => {
-                self.redemption.list_holders()
-            }
-            _ => return None,
-        };
-        Some(
-            Some(holders)
-                .filter(|it| it.len() >= self.min_holder_count)
-                .unwrap_or_default(),
-        )
+    /// Returns [`kiroa_protocol::ReplicaStatus::token_holders`].
+    pub(crate) fn list_token_holders(&self) -> Vec<u16> {
+        match self.designation.epoch {
+            // Every leader still names them, because this process has reported no others.
+            0 if self.redemption.is_confirmed() => self.redemption.list_holders(),
+            _ => self.designation.holders.clone(),
+        }
     }
 
     /// Collects the tokens of a pending stop, then ends the vote and writes them to `storage`.
@@ -344,22 +357,33 @@ impl Restart {
     pub(crate) fn advance_stop(
         &mut self,
         deadlines: &mut Deadlines,
-        voting_epoch: Option<u64>,
+        (voting_epoch, is_leader_silent): (Option<u64>, bool),
         storage: Option<&Arc<Storage>>,
     ) {
         let Some(mut stop) = self.stop.take() else {
             return;
         };
-        let epoch = voting_epoch.unwrap_or_default();
-        let holders = voting_epoch.map_or(Some(Vec::new()), |it| self.list_stop_holders(it));
-        stop.request = holders.map(|holders| {
-            (stop.request.take())
-                .filter(|request| request.is_addressed_to(epoch, &holders))
-                .unwrap_or_else(|| TokenRequest::new(deadlines.now(), epoch, &holders))
+        let voting_epoch = voting_epoch.filter(|_| self.peers.len() > self.min_holder_count);
+        let may_change = voting_epoch.is_some_and(|it| {
+            it != self.designation.epoch || it == 0 || self.designation.is_pending
         });
-        let tokens = (stop.request.as_ref())
-            .and_then(|request| request.poll_tokens(deadlines))
-            .or_else(|| deadlines.poll_deadline(stop.deadline).then(Vec::new));
+        let holders = match voting_epoch {
+            None => Vec::new(),
+            Some(_) if self.is_sole_partition && (may_change || is_leader_silent) => {
+                self.peers.clone()
+            }
+            Some(_) => self.list_token_holders(),
+        };
+        let holders = Some(holders).filter(|it| it.len() >= self.min_holder_count);
+        let (epoch, holders) = (self.designation.epoch, holders.unwrap_or_default());
+        let request = (stop.request.take())
+            .filter(|request| request.is_addressed_to(epoch, &holders))
+            .unwrap_or_else(|| TokenRequest::new(deadlines.now(), epoch, &holders));
+        let request = stop.request.insert(request);
+        let tokens = request.select_tokens(self.min_holder_count).or_else(|| {
+            let has_failed = !may_change && request.poll_failure(deadlines);
+            (has_failed || deadlines.poll_deadline(stop.deadline)).then(Vec::new)
+        });
         let Some(tokens) = tokens else {
             let requests = (stop.request.as_mut()).map(|it| it.poll_requests(deadlines));
             self.send_requests(requests.unwrap_or_default());

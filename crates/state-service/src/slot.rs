@@ -118,9 +118,9 @@ impl StateSlot {
         self.replaced_height = (self.replaced_height).max(version.map_or(0, |it| it.height));
         let loader = self.loader.clone();
         move || {
-            let storage = state.storage().clone();
+            let (storage, log_epoch) = (state.storage().clone(), state.log().durable_epoch());
             drop(state);
-            loader.install_replacement(&storage, receiver)
+            loader.install_replacement(&storage, receiver, log_epoch)
         }
     }
 

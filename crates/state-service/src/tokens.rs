@@ -4,7 +4,10 @@
 //! A holder keeps a token only in memory and confirms it to one incarnation, so no copy of any
 //! disk can use it a second time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kiroa_protocol::{ShutdownMessage, ShutdownStep, Timestamp};
 use kiroa_storage::ShutdownToken;
@@ -27,6 +30,8 @@ enum PeerToken {
 /// The tokens that this replica holds for its peers.
 pub(crate) struct HeldTokens {
     by_peer: BTreeMap<u16, PeerToken>,
+    /// The peers that get a token in any epoch, because every promise reports them.
+    eligible_peers: BTreeSet<u16>,
     next_token: u128,
 }
 
@@ -34,15 +39,22 @@ impl HeldTokens {
     pub(crate) fn new(incarnation: u64) -> Self {
         Self {
             by_peer: BTreeMap::new(),
+            eligible_peers: BTreeSet::new(),
             next_token: u128::from(incarnation) << 64,
         }
     }
 
+    /// Returns [`kiroa_protocol::ReplicaStatus::held_tokens`].
     pub(crate) fn list_peers(&self) -> Vec<u16> {
-        let tokens = self.by_peer.iter();
-        tokens
-            .filter_map(|(&peer, token)| matches!(token, PeerToken::Held(..)).then_some(peer))
-            .collect()
+        let owners = (self.by_peer.iter())
+            .filter_map(|(&peer, token)| matches!(token, PeerToken::Held(..)).then_some(peer));
+        Vec::from_iter(&owners.collect() | &self.eligible_peers)
+    }
+
+    /// Makes `peers` eligible, and no others unless `are_others_kept`.
+    pub(crate) fn set_eligible_peers(&mut self, peers: &[u16], are_others_kept: bool) {
+        self.eligible_peers.retain(|_| are_others_kept);
+        self.eligible_peers.extend(peers);
     }
 
     /// Answers `message` from `peer`. `voting_epoch` is this replica's promise if it votes: the
@@ -61,7 +73,11 @@ impl HeldTokens {
             {
                 ShutdownStep::Issue(token)
             }
-            (ShutdownStep::Request { epoch }, _) if Some(epoch) == voting_epoch => {
+            (ShutdownStep::Request { epoch }, _)
+                if voting_epoch
+                    .is_some_and(|it| it == epoch || self.eligible_peers.contains(&peer)) =>
+            {
+                self.eligible_peers.insert(peer);
                 self.next_token = self.next_token.wrapping_add(1);
                 self.by_peer
                     .insert(peer, PeerToken::Held(incarnation, self.next_token));
@@ -212,14 +228,15 @@ impl TokenRequest {
         select_due_requests(requests.collect(), &mut self.retry_at, deadlines)
     }
 
-    /// Returns the tokens of all holders, or no token after the timeout.
-    pub(crate) fn poll_tokens(&self, deadlines: &mut Deadlines) -> Option<Vec<ShutdownToken>> {
-        let tokens = self
-            .tokens
-            .iter()
-            .map(|(&holder, token)| Some((holder, (*token)?)));
-        (tokens.collect::<Option<_>>())
-            .or_else(|| deadlines.poll_deadline(self.deadline).then(Vec::new))
+    /// Returns the tokens of `count` holders, once that many have answered.
+    pub(crate) fn select_tokens(&self, count: usize) -> Option<Vec<ShutdownToken>> {
+        let tokens = (self.tokens.iter()).filter_map(|(&holder, token)| Some((holder, (*token)?)));
+        Some(Vec::from_iter(tokens.take(count))).filter(|it| it.len() == count)
+    }
+
+    /// Returns whether no holder was asked, or the timeout has passed.
+    pub(crate) fn poll_failure(&self, deadlines: &mut Deadlines) -> bool {
+        self.tokens.is_empty() || deadlines.poll_deadline(self.deadline)
     }
 }
 
@@ -262,6 +279,7 @@ mod tests {
         );
         let answers =
             [2, 2, 3].map(|incarnation| present_token(&mut held, incarnation, Some(token)));
+        held.set_eligible_peers(&[], false);
         assert_eq!((answers, held.list_peers()), ([true, true, false], vec![]));
         assert_ne!(request_token(&mut held), token);
         assert!(!present_token(&mut held, 4, Some(token)));
@@ -275,9 +293,18 @@ mod tests {
     }
 
     #[test]
-    fn p3_no_token_is_issued_for_another_epoch() {
-        let step = ShutdownStep::Request { epoch: EPOCH - 1 };
-        assert_eq!(send_step(&mut HeldTokens::new(7), 1, step), None);
+    fn p3_token_is_issued_for_another_epoch_only_to_a_reported_peer() {
+        let (held, step) = (
+            &mut HeldTokens::new(7),
+            ShutdownStep::Request { epoch: EPOCH - 1 },
+        );
+        assert_eq!(send_step(held, 1, step), None);
+        held.set_eligible_peers(&[0], false);
+        assert_eq!(held.list_peers(), [0]);
+        assert!(matches!(
+            send_step(held, 1, step),
+            Some(ShutdownStep::Issue(_))
+        ));
     }
 
     #[test]

@@ -34,6 +34,9 @@ use crate::{
     transfer::FragmentCache,
 };
 
+/// The file of [`Storage::probe_disk`]. Nothing reads it.
+const PROBE_FILE_NAME: &str = "probe";
+
 /// What every part of the crate knows about the directory.
 #[derive(Clone)]
 pub(crate) struct Context {
@@ -168,6 +171,16 @@ impl Storage {
             let mut index_entries = index_entries.into_iter();
             let result = index_entries.try_for_each(|entry| index.apply_entry(entry));
             result.map_err(StorageError::InvalidEntry)
+        })
+    }
+
+    /// Overwrites and syncs one byte outside the log, to show that the disk completes writes.
+    pub fn probe_disk(&self) -> Result<()> {
+        let _writer = self.writer.lock();
+        self.guard_write(|| {
+            let file = self.context.directory.create_file(PROBE_FILE_NAME)?;
+            file.write_at(0, &[0])?;
+            file.sync_data()
         })
     }
 

@@ -44,8 +44,11 @@ fn get_index(replica: &Replica) -> u16 {
 }
 
 impl TokenHolders {
-    /// Begins an epoch with the tokens in its promises. A quorum includes a holder of every valid
-    /// token, and no replica issues one for an earlier epoch after its promise.
+    /// Begins an epoch with the pairs of replicas in its promises. A quorum includes a replica or one
+    /// of its holders, and after its promise neither uses a pair that it has not reported.
+    ///
+    /// A replica may issue tokens to the holders that it is given, so each pair counts in both
+    /// directions.
     pub(super) fn from_promises(replicas: &Replicas, epoch: u64) -> Self {
         let mut holders = Self::default();
         for (partition, members) in (0..).zip(replicas.iter_partitions()) {
@@ -53,11 +56,13 @@ impl TokenHolders {
                 let promise = holder
                     .status()
                     .filter(|status| status.promised_epoch == epoch);
-                for &replica in promise.iter().flat_map(|status| &status.held_tokens) {
-                    if usize::from(replica) < members.len() && replica != get_index(holder) {
-                        let entry = holders.0.entry(NodeId::State { partition, replica });
-                        entry.or_default().current.insert(get_index(holder));
-                    }
+                let own = get_index(holder);
+                let peers = (promise.iter())
+                    .flat_map(|status| status.held_tokens.iter().chain(&status.token_holders))
+                    .filter(|&&peer| usize::from(peer) < members.len() && peer != own);
+                for (replica, other) in peers.flat_map(|&peer| [(peer, own), (own, peer)]) {
+                    let entry = holders.0.entry(NodeId::State { partition, replica });
+                    entry.or_default().current.insert(other);
                 }
             }
         }
@@ -84,11 +89,10 @@ impl TokenHolders {
             let is_degraded = voters.len() == majority && majority < partition.len();
             for replica in partition {
                 let holders = self.0.entry(replica.node()).or_default();
-                if replica
-                    .get_status_since(holders.sequence)
-                    .is_some_and(is_voter)
+                if let Some(status) = replica.get_status_since(holders.sequence)
+                    && is_voter(status)
                 {
-                    holders.earlier.clear();
+                    holders.earlier = status.token_holders.iter().copied().collect();
                 }
                 holders.is_pending = voters.len() < majority || !replica.is_usable(now, epoch);
                 let peers = if replica.is_usable(now, epoch) {
@@ -200,5 +204,28 @@ mod tests {
         let mut holders = TokenHolders::from_promises(&replicas, EPOCH);
         assert_eq!(send_heartbeat(&mut holders, &replicas, 2), [2]);
         assert_eq!(holders.0.len(), 6);
+    }
+
+    #[test]
+    fn p3_holders_that_a_replica_reports_outlast_its_process() {
+        for is_in_promise in [false, true] {
+            let mut replicas = create_replicas(Default::default());
+            let mut holders = TokenHolders::default();
+            let mut status = ReplicaStatus {
+                sequence: 2,
+                token_holders: vec![2],
+                ..create_status(None)
+            };
+            status.heartbeat.sequence = 1;
+            replicas.record_status(name_replica(0), status, 1);
+            if is_in_promise {
+                holders = TokenHolders::from_promises(&replicas, EPOCH);
+                assert_eq!(holders.list_holders(name_replica(2)), [0]);
+            } else {
+                assert_eq!(send_heartbeat(&mut holders, &replicas, 2), []);
+            }
+            record_status(&mut replicas, 0, 2, VotingStatus::Empty);
+            assert_eq!(send_heartbeat(&mut holders, &replicas, 3), [2]);
+        }
     }
 }

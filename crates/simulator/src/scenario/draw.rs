@@ -5,7 +5,7 @@ use kiroa_types::{Partitioning, Topology};
 
 use super::{
     ClientProfile, Hardware, NodeOptions, Phase, Scenario, TrafficProfile, Workload,
-    draw_elections::draw_election_phase,
+    draw_elections::{draw_degraded_phase, draw_election_phase},
     draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
     draw_lasting::draw_lasting_phase,
     draw_moves::draw_moves,
@@ -34,6 +34,10 @@ impl Scenario {
         scenario.draw_overlap(&mut Random::new(seed, 61));
         scenario.draw_client_crashes(&mut Random::new(seed, 84));
         draw_moves(&mut scenario, &mut Random::new(seed, 87));
+        let random = &mut Random::new(seed, 91);
+        if scenario.topology.replica_count > 2 && random.draw_bool(0.05) {
+            (scenario.phases).push(draw_degraded_phase(random, scenario.topology));
+        }
         scenario
     }
 

@@ -52,6 +52,43 @@ pub(super) fn draw_election_phase(random: &mut Random, topology: Topology) -> Ph
     }
 }
 
+/// A minority of each partition stays down. In each round, the leader stops, and one further replica
+/// of each partition stops cleanly at its own stage of the election. Blocks must then commit.
+pub(super) fn draw_degraded_phase(random: &mut Random, topology: Topology) -> Phase {
+    let mut drawer = RoundDrawer {
+        random,
+        topology,
+        start: Duration::ZERO,
+        faults: Vec::new(),
+    };
+    let indexes = drawer.shuffle_replicas();
+    let (majority, minority) = indexes.split_at(topology.majority());
+    let minority = NodeSet::List(drawer.list_replicas(minority));
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    drawer.add_fault(Duration::ZERO, Fault::WHOLE_PHASE, minority, crash);
+    for _ in 0..drawer.random.draw_between(1, 2) {
+        // The leader notices the first failure, and the replicas of the previous round return.
+        drawer.start += millis(if drawer.start.is_zero() { 1500 } else { 7000 });
+        let downtime = drawer.random.draw_log_uniform(millis(1), millis(3000));
+        let leader = NodeSet::ActiveCoordinator;
+        drawer.add_fault(Duration::ZERO, downtime, leader, FaultKind::Stop);
+        // The election begins when the lease expires, or when the leader returns.
+        let election_start = drawer.random.choose_item(&[downtime, millis(300)]);
+        let stop_start = election_start.min(millis(600)).saturating_sub(millis(10));
+        for node in drawer.list_replicas(&majority[..1]) {
+            let offset = stop_start + drawer.random.draw_log_uniform(millis(1), millis(400));
+            let downtime = drawer.random.draw_log_uniform(millis(1), millis(2500));
+            drawer.add_fault(offset, downtime, node, FaultKind::Stop);
+        }
+    }
+    Phase {
+        duration: drawer.start + millis(1100),
+        required_block_count: 2,
+        faults: drawer.faults,
+        ..Phase::default()
+    }
+}
+
 impl RoundDrawer<'_> {
     fn add_fault(
         &mut self,

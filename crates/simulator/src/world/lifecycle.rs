@@ -149,12 +149,10 @@ impl World<'_> {
         let probability = self.scenario.trust_probability;
         let may_trust = probability > 0.0 && self.nodes[index].boot_count > 0;
         self.checker.replicas.entry(id).and_modify(|record| {
-            // The operator follows `docs/operations.md`: the disk is not an old or partial copy, and
-            // no peer that is merely cut off holds a token for it.
+            // The operator follows `docs/operations.md`: the disk is not an old or partial copy.
             record.is_trusted = may_trust
                 && !record.is_recovering
                 && record.is_intact()
-                && record.stop_copy_count.is_none()
                 && self.random.draw_bool(probability);
             if record.is_trusted {
                 self.checker.coverage.count_event("disk.trusted");

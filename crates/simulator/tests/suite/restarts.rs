@@ -2,12 +2,14 @@
 
 use kiroa_protocol::JobClass;
 use kiroa_simulator::{
-    DiskError, DiskOutcome, Fault, FaultKind, NodeSet, Phase, Scenario, run_scenario,
+    DiskError, DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Phase, Scenario,
+    run_scenario,
 };
 use kiroa_types::NodeId;
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
+    assert_counters_occur, assert_run_passes, assert_scenario_passes, build_scenario,
+    build_topology, millis, name_replica,
 };
 
 fn select_host(index: u16) -> NodeSet {
@@ -106,23 +108,121 @@ fn copy_from_a_clean_stop_never_votes_after_its_replica_has() {
     }
 }
 
-/// A replica gets a foreign disk and then an empty one, votes again, and stops on a disk error.
-/// The simulated operator must not wipe that disk.
-#[test]
-fn disk_error_after_recovery_from_a_foreign_disk_keeps_the_state() {
+/// The replicas with the given indexes crash 10 ms apart. After the recovery, replica 0 stops on a
+/// disk error, and the simulated operator must not wipe that disk.
+fn build_disk_error_after(crashes: [(u16, DiskOutcome); 2], replica_count: u16) -> Scenario {
     let create_fault =
-        |start, kind| Fault::new(millis(start), millis(100), name_replica(0, 0), kind);
-    let crashes = [(0, DiskOutcome::Foreign), (50, DiskOutcome::Wiped)]
-        .map(|(start, outcome)| create_fault(start, FaultKind::Crash(outcome)));
-    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(300), crashes.into());
+        |start, index, kind| Fault::new(millis(start), millis(100), name_replica(0, index), kind);
+    let faults = (crashes.into_iter().zip([0, 10]))
+        .map(|((index, outcome), start)| create_fault(start, index, FaultKind::Crash(outcome)));
+    let topology = build_topology(1, 2, 1, replica_count);
+    let mut scenario = build_scenario(topology, millis(300), faults.collect());
     scenario.phases.push(Phase {
         duration: millis(300),
-        faults: vec![create_fault(0, FaultKind::DiskError(DiskError::Sync))],
+        faults: vec![create_fault(0, 0, FaultKind::DiskError(DiskError::Sync))],
         ..Phase::default()
     });
-    let coverage =
-        assert_scenario_passes(scenario, &["disk.foreign", "disk.wiped", "stop.disk_error"]);
-    assert_eq!(coverage.get_count("stop.foreign_disk"), 0);
+    scenario
+}
+
+#[test]
+fn disk_error_after_recovery_from_a_foreign_disk_keeps_the_state() {
+    for (outcome, counter) in [
+        (DiskOutcome::Wiped, "disk.wiped"),
+        (DiskOutcome::Old, "disk.old"),
+    ] {
+        let scenario = build_disk_error_after([(0, DiskOutcome::Foreign), (0, outcome)], 3);
+        let counters = ["disk.foreign", counter, "stop.disk_error"];
+        let coverage = assert_scenario_passes(scenario, &counters);
+        assert_eq!(coverage.get_count("stop.foreign_disk"), 0);
+    }
+}
+
+/// Replica 1 gets the disk of replica 0, which then gets that of replica 1. Each source is drawn, so
+/// one seed in 16 has this case. Only replica 1 then refuses its disk.
+#[test]
+fn disk_error_after_recovery_from_a_foreign_copy_of_the_own_disk_keeps_the_state() {
+    let mut scenario = build_disk_error_after([1, 0].map(|it| (it, DiskOutcome::Foreign)), 5);
+    let mut runs = (0..400).map(|seed| {
+        scenario.seed = seed;
+        assert_run_passes(&scenario)
+    });
+    let coverage = runs
+        .find(|it| it.get_count("stop.foreign_disk") == 1)
+        .unwrap();
+    assert_eq!(coverage.get_count("disk.foreign"), 2);
+    assert_counters_occur(&coverage, &["stop.disk_error"]);
+}
+
+/// With host 2 dead, the leader stops. The replicas of host 1 stop at every stage of the election,
+/// which cannot end once the first of them is gone.
+#[test]
+fn clean_stops_at_any_stage_of_an_election_need_no_operator() {
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let delay = FrameAction::Delay(millis(5));
+    let delay = FaultKind::affect_links(NodeSet::Replicas, FrameFilter::All, delay);
+    for (offset, gap) in (280..420).step_by(10).flat_map(|it| [(it, 0), (it, 40)]) {
+        let stop_nodes = |start: u64, nodes: NodeSet| {
+            Fault::new(millis(1500 + start), millis(3000), nodes, FaultKind::Stop)
+        };
+        let third_host = NodeSet::List(vec![name_replica(0, 2), name_replica(1, 2)]);
+        let faults = vec![
+            Fault::new(millis(0), Fault::WHOLE_PHASE, third_host, crash.clone()),
+            Fault::new(
+                millis(0),
+                Fault::WHOLE_PHASE,
+                NodeSet::Coordinators,
+                delay.clone(),
+            ),
+            stop_nodes(0, NodeSet::ActiveCoordinator),
+            stop_nodes(offset, name_replica(0, 1).into()),
+            stop_nodes(offset + gap, name_replica(1, 1).into()),
+        ];
+        let mut scenario = build_scenario(build_topology(2, 2, 2, 3), millis(2000), faults);
+        scenario.phases[1].required_block_count = 4;
+        assert_run_passes(&scenario);
+    }
+}
+
+/// No coordinator runs when replica 2 fails and replica 1 restarts.
+fn build_restart_without_coordinator(partition_count: u16) -> Scenario {
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let select_replicas = |index| {
+        NodeSet::List(Vec::from_iter(
+            (0..partition_count).map(|it| name_replica(it, index)),
+        ))
+    };
+    let faults = vec![
+        Fault::new(
+            millis(0),
+            millis(2000),
+            NodeSet::Coordinators,
+            crash.clone(),
+        ),
+        Fault::new(millis(10), Fault::WHOLE_PHASE, select_replicas(2), crash),
+        Fault::new(
+            millis(1000),
+            millis(200),
+            select_replicas(1),
+            FaultKind::Stop,
+        ),
+    ];
+    let topology = build_topology(1, 2, partition_count.into(), 3);
+    let mut scenario = build_scenario(topology, millis(2000), faults);
+    scenario.phases[1].required_block_count = 4;
+    scenario
+}
+
+#[test]
+fn sole_partition_restarts_cleanly_without_a_coordinator() {
+    assert_scenario_passes(build_restart_without_coordinator(1), &["fault.clean_stop"]);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn two_partitions_restart_cleanly_without_a_coordinator() {
+    assert_scenario_passes(build_restart_without_coordinator(2), &[]);
 }
 
 /// The log of replica 0 hangs, and 2 s later replica 1 restarts cleanly with the only coordinator.
@@ -145,9 +245,7 @@ fn clean_restart_beside_a_hung_write_needs_no_operator() {
     assert_scenario_passes(build_restart_beside_hung_disk(30), &counters);
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "progress")]
 fn clean_restart_beside_an_idle_hung_disk_needs_no_operator() {
     assert_scenario_passes(build_restart_beside_hung_disk(10_000), &[]);
 }

@@ -1,6 +1,7 @@
 //! Replicas that lag, lose their disk or meet unhelpful peers.
 
 use kiroa_protocol::{JobClass, Message, Phase, VotingStatus};
+use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
 use kiroa_types::{NodeId, UpdateListBuilder};
 
 use crate::leader::create_epoch;
@@ -262,6 +263,31 @@ fn only_a_voter_votes_after_a_replacement_without_an_admission() {
             (status.voting_status, status.promised_epoch),
             (expected, epoch)
         );
+    }
+}
+
+#[test]
+fn own_disk_can_be_trusted_after_a_replacement_and_after_a_further_restart() {
+    let mut cluster = create_installing_cluster(false);
+    cluster.leader.is_admitting = false;
+    cluster.release_jobs(0);
+    for _ in 0..2 {
+        cluster.run_heartbeats(1000);
+        let Ok(ReplicaResponse::Evidence(evidence)) =
+            cluster.send_request(0, ReplicaRequest::GetEvidence)
+        else {
+            panic!("expected evidence");
+        };
+        assert_eq!(evidence.voting_status, VotingStatus::Unverified);
+        assert_eq!(
+            evidence.committed_height,
+            cluster.leader.get_committed().height
+        );
+        assert!(evidence.has_initial_disk && !evidence.is_incomplete_copy);
+        let incarnation = evidence.incarnation;
+        (cluster.send_request(0, ReplicaRequest::TrustDisk { incarnation })).unwrap();
+        assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
+        cluster.restart_node(0);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiroa_protocol::{JobClass, VotingStatus};
-use kiroa_state_service::{ReplicaOptions, ReplicaRequest, ReplicaResponse};
+use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
 use kiroa_storage::{Assembly, Disk, PieceAssembler, TransferPiece, TransferRequest};
 
 use crate::cluster::Cluster;
@@ -58,19 +58,27 @@ fn stalled_checkpoint_does_not_stall_commits() {
 }
 
 #[test]
-fn idle_replica_has_no_job_or_message_and_no_timer_but_those_of_the_lease_and_the_scrubber() {
+fn idle_replica_only_probes_its_disk_twice_a_second() {
     let mut cluster = Cluster::create_voting(3);
     cluster.commit_blocks(3);
     cluster.run_heartbeats(1000);
     cluster.take_statuses(0);
-    let job_count = cluster.nodes[0].job_count;
+    let (job_count, files) = (
+        cluster.nodes[0].job_count,
+        cluster.nodes[0].disk.export_files(),
+    );
     cluster.run_heartbeats(1000);
-    assert_eq!(cluster.nodes[0].job_count, job_count);
+    assert_eq!(cluster.nodes[0].job_count, job_count + 2);
     assert_eq!(cluster.nodes[0].sent_messages, []);
+    assert!(cluster.nodes[0].disk.export_files() == files);
     cluster.advance_time(300);
+    let job_count = cluster.nodes[0].job_count;
+    let probe_at = cluster.get_endpoint(0).poll_timeout().unwrap();
+    cluster.advance_time((probe_at - cluster.now).as_millis() as u64);
+    assert_eq!(cluster.nodes[0].job_count, job_count + 1);
     assert_eq!(
         cluster.get_endpoint(0).poll_timeout(),
-        Some(ReplicaOptions::default().scrub_pass_interval)
+        Some(probe_at + Duration::from_millis(500))
     );
 }
 

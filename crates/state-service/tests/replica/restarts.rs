@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{JobClass, Phase, ReadRefusal, VotingStatus};
 use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
-use kiroa_storage::MemoryDisk;
+use kiroa_storage::{MemoryDisk, TransferPiece, TransferRequest};
 
 use crate::{cluster::Cluster, leader::create_epoch};
 
@@ -150,14 +150,19 @@ fn assert_clean_stop(cluster: &mut Cluster) {
 fn stop_during_an_election_waits_for_the_holders_of_the_new_leader() {
     for promised_indexes in [&[0, 1][..], &[1]] {
         let mut cluster = Cluster::create_voting(3);
-        cluster.leader.token_holders = vec![0, 1];
+        // Replica 1 is not told of the pair, so only the new leader can name it again.
         cluster.commit_blocks(1);
+        cluster.leader.token_holders = vec![0, 1];
+        cluster.nodes[1].is_isolated = true;
+        cluster.publish_live_attempts();
+        cluster.nodes[1].is_isolated = false;
         let epoch = create_epoch(4);
         for &index in promised_indexes {
             cluster.send_phase(cluster.leader.get_node(), index, Phase::Elect { epoch });
         }
         request_stop(&mut cluster, 0);
         cluster.advance_time(300);
+        assert_eq!(cluster.nodes[0].responses, []);
         cluster.start_epoch(epoch, cluster.leader.get_committed());
         assert_clean_stop(&mut cluster);
     }
@@ -198,17 +203,50 @@ fn clean_restart_can_be_repeated_without_a_leader() {
     }
 }
 
-/// The leader takes the answer to its heartbeat to mean that the earlier holders are not needed.
+/// The leader keeps the holders that the replica reports in its answer to a heartbeat.
 #[test]
-fn p3_redeemed_holders_are_not_asked_again_after_a_heartbeat_of_their_epoch() {
-    let (mut cluster, _) = stop_first_replica();
-    cluster.restart_node(0);
-    cluster.advance_time(1000);
-    let epoch = create_epoch(2);
-    cluster.send_phase(cluster.leader.get_node(), 0, Phase::Elect { epoch });
+fn p3_redeemed_holders_are_asked_again_only_while_the_replica_reports_them() {
+    for is_revoked in [false, true] {
+        let (mut cluster, _) = stop_first_replica();
+        cluster.restart_node(0);
+        cluster.advance_time(1000);
+        let epoch = create_epoch(2);
+        cluster.send_phase(cluster.leader.get_node(), 0, Phase::Elect { epoch });
+        if is_revoked {
+            cluster.leader.token_holders.clear();
+            cluster.publish_live_attempts();
+        }
+        let expected = |index| Vec::from_iter((!is_revoked).then_some(index));
+        assert_eq!(cluster.probe_status(0).token_holders, expected(1));
+        request_stop(&mut cluster, 0);
+        cluster.advance_time(2000);
+        assert_eq!(
+            cluster.probe_status(1).held_tokens.contains(&0),
+            !is_revoked
+        );
+        cluster.restart_node(0);
+        cluster.advance_time(1000);
+        assert_eq!(
+            cluster.get_voting_status(0) == VotingStatus::Voting,
+            !is_revoked
+        );
+    }
+}
+
+#[test]
+fn holders_outlast_a_promise_to_an_election_that_does_not_end() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.leader.token_holders = vec![0, 1];
+    cluster.commit_blocks(1);
+    let epoch = create_epoch(4);
+    for index in 0..2 {
+        cluster.send_phase(cluster.leader.get_node(), index, Phase::Elect { epoch });
+    }
+    assert_eq!(cluster.probe_status(0).token_holders, [1]);
+    assert!(cluster.probe_status(1).held_tokens.contains(&0));
     request_stop(&mut cluster, 0);
-    cluster.advance_time(2000);
-    assert_eq!(cluster.probe_status(1).held_tokens, []);
+    cluster.advance_time(100);
+    assert_clean_stop(&mut cluster);
 }
 
 #[test]
@@ -320,4 +358,25 @@ fn p3_promise_reports_the_watermark_of_the_last_leader_although_the_log_lacks_it
     assert_eq!(cluster.get_metric(0, "durable_height"), 0);
     let expected = cluster.leader.get_committed();
     assert_eq!(cluster.probe_status(0).announced_version, Some(expected));
+}
+
+#[test]
+fn p3_trust_lets_no_export_select_the_log_after_an_admission() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.options.is_disk_trusted = true;
+    cluster.restart_node(0);
+    cluster.advance_time(500);
+    for is_admitted in [false, true] {
+        if is_admitted {
+            cluster.run_heartbeats(500);
+            let epoch = create_epoch(4);
+            cluster.send_phase(cluster.leader.get_node(), 0, Phase::Elect { epoch });
+        }
+        let response = cluster.send_request(0, ReplicaRequest::Transfer(TransferRequest::LogTail));
+        let Ok(ReplicaResponse::Piece(TransferPiece::LogTail(tail))) = response else {
+            panic!("expected a log tail, found {response:?}");
+        };
+        assert_eq!(tail.is_some(), !is_admitted);
+    }
 }
