@@ -10,6 +10,7 @@ A model-run reading of the code raised each of these.
 | `recover` exits with 0 while the election is refused | Fixed. It waits for a coordinator's decision, and fails if that is a refusal. Test: `recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag`. |
 | `--accept-data-loss` for a silent node also passes a known height | It lets the disks be trusted, which an export needs. No flag overrides the election, which still refuses a known version. Test: `empty_replica_and_recover_wait_for_a_silent_shard_unless_the_loss_is_accepted`. |
 | Trust lasts as long as the process, so a much later export may read only that log | Fixed. It ends once a leader has admitted the replica. Test: `p3_trust_lets_no_export_select_the_log_after_an_admission`. |
+| The restarts for a divergence leave no voter to export from | Only the coordinators need them. The procedure now says so, and names `--trust-disk` for replicas that have restarted. |
 | A collected height outlives its evidence | Fixed. A candidate keeps asking, so a node's restart withdraws its version, and all versions end once another coordinator has won. The version of a node that no longer answers stays on purpose. Test: `collected_versions_end_when_another_coordinator_wins`. |
 | A replica keeps its admission height after a failed replacement | Safe. Every load forgets the admission, so the next heartbeat sets a new height, and the replica must also reach the height of the state that it gave up. Test: `only_a_voter_votes_after_a_replacement_without_an_admission`. |
 | "Copied from a peer" is lost at a restart | Fixed. A copy records no `log_epoch` until it has reached the watermark of its admission, so its disk shows what it is. Test: `p3_copy_of_a_peer_is_recognized_after_a_restart_until_it_is_admitted`. |

@@ -15,8 +15,7 @@ SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
 SETUP_ERROR_STATUS = 2
 COMMANDS = [
     "clients/rust_client_repeats_runs_on_slow_link.py",
-    "history/clean_stop_during_takeover_needs_operator.py --no-coordinator",
-    "history/host_shutdown_with_two_partitions_needs_operator.py",
+    "history/clean_stop_without_coordinator_needs_operator.py",
 ]
 
 
