@@ -25,6 +25,8 @@ pub(crate) struct Session {
     /// When the block arrived, until shards have shown that they hold all its runs. Before that,
     /// its hash is only the sender's claim.
     unconfirmed_since: Option<Timestamp>,
+    /// Whether every submission of the block was a manifest.
+    is_only_manifest: bool,
     /// The number of transactions, once it is more than a sender's claim. The block hash does not
     /// cover the count that a manifest or a reference states for a whole batch.
     confirmed_transaction_count: Option<u32>,
@@ -58,8 +60,14 @@ impl Session {
         self.is_executed
     }
 
-    pub(crate) fn unconfirmed_since(&self) -> Option<Timestamp> {
+    pub(super) fn unconfirmed_since(&self) -> Option<Timestamp> {
         self.unconfirmed_since
+    }
+
+    /// Returns since when the block is only a manifest's claim, which may name no real block. One
+    /// that was preloaded stays final in whichever form it is resubmitted.
+    pub(crate) fn find_claim_time(&self) -> Option<Timestamp> {
+        self.unconfirmed_since.filter(|_| self.is_only_manifest)
     }
 
     pub(crate) fn content_error(&self) -> Option<&ApiError> {
@@ -122,6 +130,7 @@ impl Session {
                 block.hash
             )));
         }
+        self.is_only_manifest &= block.source == RunSource::Sender;
         let is_kept = match (&self.block.source, &block.source) {
             (RunSource::Coordinator(_), _) | (RunSource::Sender, RunSource::Preloaded) => true,
             (RunSource::Sender | RunSource::Preloaded, _) => false,
@@ -273,6 +282,7 @@ impl Sessions {
         self.all.push(Session {
             id,
             version: id.derive_version(),
+            is_only_manifest: block.source == RunSource::Sender,
             block,
             alternative: None,
             byte_count,

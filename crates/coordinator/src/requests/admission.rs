@@ -96,7 +96,7 @@ fn evict_final_block(
         });
     }
     // A manifest whose runs never appear may name no real block, so it must not hold its height.
-    let deadline = existing.unconfirmed_since()? + context.request_timeout;
+    let deadline = existing.find_claim_time()? + context.request_timeout;
     let missing_run = (context.pipeline.find_missing_run(existing))
         .filter(|_| is_final && context.now >= deadline)?;
     if height > context.commits.history().committed_height() + 1 {

@@ -187,6 +187,25 @@ async fn no_rival_replaces_a_final_block_that_lacks_a_preloaded_batch() {
 }
 
 #[tokio::test]
+async fn no_rival_replaces_a_preloaded_block_that_is_resubmitted_as_a_manifest() {
+    let cluster = start_cluster().await;
+    let block = create_block(1, 1, 2);
+    let error = get_refusal(&cluster, encode_references(&block, 0)).await;
+    assert!(
+        matches!(error, ApiError::BatchUnavailable { .. }),
+        "{error}"
+    );
+    let manifest = [(encode_manifest(&block), false)];
+    wait_for_missing_run(1, async || submit_once(&cluster, &manifest).await).await;
+    let error = get_refusal(&cluster, encode_whole(&create_block(1, 2, 2))).await;
+    assert!(
+        matches!(error, ApiError::ConflictingBlock { .. }),
+        "{error}"
+    );
+    commit_block(&cluster, encode_whole(&block)).await;
+}
+
+#[tokio::test]
 async fn no_block_follows_a_refusal_on_its_stream_if_either_is_interleaved() {
     let cluster = start_cluster().await;
     for (height, flags) in (1..).zip([[true, true], [true, false], [false, true]]) {
