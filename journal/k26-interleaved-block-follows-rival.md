@@ -1,0 +1,18 @@
+# K26: an interleaved block followed a rival of its parent
+
+- **Found by** a model's review of the documents, and a model-run test of the API.
+- **Symptom.** One feeder's block got `conflicting_block`, and the next feeder's block committed on the rival.
+- **Cause.** Only its stream tied a block to its parent, and each feeder has its own.
+- **Fix.** `SubmitRequest.parent_lineage` names the parent version. The machine refuses the block on any other chain,
+  also if the same block is already committed there. That needs no memory of refusals, so it holds in every order of arrival
+  and across failovers. `kiroa replay` sets it whenever there are several feeders. For a released client, which does
+  not, the parent is the last interleaved block that the coordinator received at the previous height.
+- **Tests.** `block_that_names_its_parent_follows_no_other_chain`, `feeder_of_a_replay_does_not_follow_a_rival_block` and
+  `interleaved_block_does_not_follow_a_refusal_on_another_stream`. All fail without the check.
+- **Cost.** Each feeder of a replay reads and hashes all new blocks, not only its share.
+- **Open.** Without the field, no full fix exists. Let B1 be committed, and let A2 arrive before A1, or at a new leader.
+  The request has the same bytes as the first one of a feeder whose chain is B1, A2, which the released API must accept.
+  `test_interleaved_block_without_a_parent_does_not_precede_a_refused_one` is expected to fail. `kiroa feed` is such a client,
+  because a feeder generates only its own blocks and so cannot know a lineage.
+- **Rejected.** Naming only the parent's block hash accepts A3 on B1, X if both chains have the same block X, such as an
+  empty one. Refusing every interleaved block without a parent would stop all released feeders.
