@@ -29,3 +29,8 @@ for the directory to be quiet was rejected, because a copy can pause for any tim
 `moved_replica_refuses_an_unused_marker_and_each_incomplete_file`.
 
 **Cost.** The stop hashes up to one log segment. After a killed old process, `up` needs a restart or a confirmation.
+
+A model-run test of this fix found that a file of another owner failed the stop, because the inventory opened every file for writing. It
+now only reads, and omits unreadable files that are not the state's: `inventory_tolerates_foreign_files_and_ends_at_the_next_start`.
+The same test objected to the wait after a killed process. It stays: the times of a renamed directory also occur in the middle of
+an `rsync` over an earlier copy, where a start would lose blocks.

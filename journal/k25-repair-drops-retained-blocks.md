@@ -29,3 +29,6 @@ set are in no other file, and only their digests remain.
 `repaired_replicas_restore_every_lost_block_that_a_peer_has`, `refused_export_names_the_lowest_height_above_a_lost_block`.
 
 **Cost.** Two more kinds of file in format 3. A block that no peer has costs one request a second until it expires.
+
+A model-run test of the core then found that later damage in the salvaged files was neither counted nor named. A pass now does
+both, until the block is restored or expires: `damage_in_a_salvaged_segment_is_counted_once_and_named_until_its_repair`.

@@ -10,4 +10,7 @@
 
 **Test.** `transfer_continues_at_the_next_salvaged_block_after_an_expired_or_damaged_one`.
 
-**Cost.** None. A copy has no gap, so it still begins after the last block that no peer has.
+**Second fix.** A log has no gap, so the copy dropped every block before one that no answering peer had. It now lists them in
+`salvage`, as a repair does: `transfer_keeps_the_blocks_before_a_lost_one_through_a_power_loss_at_every_operation`.
+
+**Cost.** At each gap, the receiver reads the blocks since the previous one again.

@@ -10,5 +10,4 @@ A model-run review listed these as possible bugs. They were settled by reading t
 | An export from nodes of 0.1.0 fails with a decoding error. | The error [names that cause](k24-export-of-old-blocks.md). |
 | A repair loses old receipts. | [Fixed](k25-repair-drops-retained-blocks.md) if a peer has them; otherwise no file does. |
 | A transfer restarts for long with a very short retention. | It must, if the source drops a block between two requests. The receiver fetches blocks before segments, so the default of 1,024 blocks needs a pause of that length. |
-| A replay suspends checkpoints, so a slow disk may never catch up. | The suspension leaves the disk to the replay, so it cannot slow it. The log grows until the replica has caught up, which is without a bound if its disk is slower than the load; `KiroaReplicaLagging` reports that. Not changed. |
-| A voter fell behind at peak load. | Not reproduced. A replica that is slower than the load cannot catch up, and commits do not wait for it. |
+| A voter keeps losing ground, or a slow disk never catches up. | [Fixed](n-replay-slower-than-commits.md): a replay synced too often. It still suspends checkpoints, which only leaves it the disk. |

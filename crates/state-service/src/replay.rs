@@ -11,8 +11,10 @@ use crate::{
     output::count_record_bytes,
 };
 
-/// Number of blocks in one synced append, which bounds the delay of other replicas on the disk.
-const BLOCKS_PER_APPEND: usize = 8;
+/// A synced append ends once it has this many blocks and the storage's `step_bytes`, which bounds
+/// the delay of other replicas on the disk. Small blocks need the second bound: a replay must sync
+/// less often than the commits that it has to overtake.
+const MIN_APPEND_BLOCKS: usize = 8;
 
 /// Consecutive committed blocks with a peer's roots; never empty.
 pub(crate) type ReplayedBlocks = Vec<(BlockRecord, CommittedHeader)>;
@@ -64,11 +66,16 @@ pub(crate) fn replay_blocks(
         last.subtree_root,
     )?;
     let mut entries: Vec<_> = unlogged_headers.into_iter().map(LogEntry::Commit).collect();
-    for chunk in blocks.chunks(BLOCKS_PER_APPEND) {
-        for (record, header) in chunk {
-            entries.extend([LogEntry::Block(record.clone()), LogEntry::Commit(*header)]);
+    let (mut block_count, mut byte_count) = (0, 0);
+    for (record, header) in &blocks {
+        entries.extend([LogEntry::Block(record.clone()), LogEntry::Commit(*header)]);
+        (block_count, byte_count) = (block_count + 1, byte_count + count_record_bytes(record));
+        let is_full =
+            block_count >= MIN_APPEND_BLOCKS && byte_count >= storage.options().step_bytes;
+        if is_full || record.version == version {
+            storage.append(&std::mem::take(&mut entries), true)?;
+            (block_count, byte_count) = (0, 0);
         }
-        storage.append(&std::mem::take(&mut entries), true)?;
     }
     Ok(blocks)
 }

@@ -234,7 +234,7 @@ impl Scrubber {
     }
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
-        let help = "Kinds of stored files (headers, checkpoint, log) with unrepaired damage.";
+        let help = "Kinds of stored files (headers, checkpoint, log, salvaged blocks) with unrepaired damage.";
         metrics.add_gauge("damaged_files", help, self.damage.len() as u64);
         let help = "Completed checks of all stored files since the state was loaded.";
         metrics.add_counter("scrub_passes", help, self.pass_count);

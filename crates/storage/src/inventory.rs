@@ -8,8 +8,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, directory::Directory, error::Result, log::format_segment_name, manifest::Manifest,
-    sealed::SealedFile, startup::QUARANTINE_PREFIX,
+    Disk,
+    directory::Directory,
+    error::Result,
+    log::format_segment_name,
+    manifest::Manifest,
+    sealed::SealedFile,
+    startup::{QUARANTINE_PREFIX, is_state_file},
 };
 
 #[derive(Serialize, Deserialize)]
@@ -32,7 +37,7 @@ impl SealedFile for Inventory {
 
 impl FileEntry {
     fn inspect_file(directory: &Directory, name: &str, has_digest: bool) -> Result<Self> {
-        let file = directory.open_file(name)?;
+        let file = directory.open_read_only(name)?;
         let content = has_digest.then(|| file.read_all()).transpose()?;
         Ok(Self {
             name: name.to_owned(),
@@ -49,6 +54,8 @@ impl Inventory {
         let names = directory.list_files()?.into_iter();
         let files = names
             .filter(|name| !name.starts_with(Self::NAME) && !name.starts_with(QUARANTINE_PREFIX))
+            // An operator's own file may be unreadable.
+            .filter(|name| is_state_file(name) || directory.open_read_only(name).is_ok())
             .map(|name| FileEntry::inspect_file(directory, &name, hashed_names.contains(&name)));
         Ok(Self {
             files: files.collect::<Result<_>>()?,
@@ -71,7 +78,7 @@ pub fn check_inventory(disk: Arc<dyn Disk>) -> Result<bool> {
         } = &expected;
         if FileEntry::inspect_file(&directory, name, digest.is_some())? != expected {
             let reason = format!("it is not the file of {length} bytes that the node left");
-            return Err(directory.open_file(name)?.report_damage(reason));
+            return Err(directory.open_read_only(name)?.report_damage(reason));
         }
     }
     Ok(true)

@@ -48,7 +48,7 @@ pub(crate) fn is_data_file(name: &str) -> bool {
         || parse_restored_name(name).is_some()
 }
 
-fn is_state_file(name: &str) -> bool {
+pub(crate) fn is_state_file(name: &str) -> bool {
     name == Manifest::NAME || is_data_file(name)
 }
 

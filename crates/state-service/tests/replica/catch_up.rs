@@ -107,6 +107,25 @@ fn p3_replay_of_fetched_blocks_survives_a_power_loss_at_every_disk_operation() {
 }
 
 #[test]
+fn replay_of_small_blocks_syncs_once() {
+    let operation_counts = [1, 1 << 20].map(|step_bytes| {
+        let mut cluster = create_replaying_cluster();
+        cluster.options.storage.step_bytes = step_bytes;
+        cluster.restart_node(0);
+        let initial_count = cluster.nodes[0].disk.get_operation_count();
+        cluster.run_heartbeats(600);
+        assert_eq!(cluster.get_metric(0, "catch_up_replays"), 1);
+        cluster.assert_current(0);
+        cluster.nodes[0].disk.get_operation_count() - initial_count
+    });
+    // Each of four more appends is a write and a sync.
+    assert!(
+        operation_counts[1] + 8 <= operation_counts[0],
+        "{operation_counts:?}"
+    );
+}
+
+#[test]
 fn p1_replay_that_misses_the_peers_root_stops_the_node_and_logs_nothing() {
     let mut cluster = create_replaying_cluster();
     cluster.peer_filter = Box::new(|sender, message| {

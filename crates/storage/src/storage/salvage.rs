@@ -64,14 +64,23 @@ impl Storage {
     pub(super) fn check_salvaged_blocks(&self, first_height: u64) -> Result<Option<u64>> {
         let (directory, max_bytes) = (&self.context.directory, self.context.options.step_bytes);
         let results = (self.get_salvage()).check_blocks(directory, first_height, max_bytes)?;
-        let mut lost_heights = self.lost_heights.lock();
+        let mut has_new_damage = false;
         for &(height, is_intact) in &results {
             match is_intact {
-                true => lost_heights.remove(&height),
-                false => lost_heights.insert(height),
-            };
+                true => _ = self.lost_heights.lock().remove(&height),
+                false => has_new_damage |= self.lost_heights.lock().insert(height),
+            }
         }
+        self.damage.lock().found_count += u64::from(has_new_damage);
         Ok(results.last().map(|(height, _)| height + 1))
+    }
+
+    pub(super) fn describe_lost_blocks(&self) -> Option<String> {
+        let height = *self.lost_heights.lock().first()?;
+        let path = self.context.directory.get_path();
+        Some(format!(
+            "{path} is damaged: the retained block of height {height} is unreadable"
+        ))
     }
 
     /// Returns the first consecutive heights from `min_height` on for which [`Self::restore_blocks`]

@@ -62,7 +62,7 @@ pub(super) struct KnownDamage {
     checkpoint: Option<String>,
     /// A position in the last damaged segment, which is not the current one.
     log: Option<(u64, String)>,
-    found_count: u64,
+    pub(super) found_count: u64,
 }
 
 impl KnownDamage {
@@ -74,10 +74,15 @@ impl KnownDamage {
 impl Storage {
     /// Describes the damage that is found and not yet repaired. Does not block.
     pub fn list_damage(&self) -> Vec<String> {
+        let lost_blocks = self.describe_lost_blocks();
         let damage = self.damage.lock();
         let located = damage.header.iter().chain(&damage.log);
         let descriptions = located.map(|(_, description)| description);
-        descriptions.chain(&damage.checkpoint).cloned().collect()
+        descriptions
+            .chain(&damage.checkpoint)
+            .chain(&lost_blocks)
+            .cloned()
+            .collect()
     }
 
     /// Returns how often a file was found damaged. Does not block.

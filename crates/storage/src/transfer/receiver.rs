@@ -104,7 +104,7 @@ impl TransferReceiver {
         let (index, tail) = scan_log(directory, &self.manifest, last_header)?;
         let heights = index.get_block_heights();
         if !heights.is_empty() || !self.manifest.checkpoint.segments.is_empty() {
-            let writer = tail.repair(directory, options, &Salvage::default())?;
+            let writer = tail.repair(directory, options, &Salvage::load_from(directory)?)?;
             self.enter_state_phase(writer, heights.end, index.get_committed().header.version);
         }
         Ok(())
@@ -269,7 +269,12 @@ impl TransferReceiver {
         let Context {
             directory, options, ..
         } = &self.context;
-        directory.remove_files(|name| parse_segment_name(name).is_some())?;
+        // The manifest must not name a later start than that of the new log.
+        if std::mem::take(&mut self.manifest.log_start) > 0 {
+            self.manifest.write_to(directory)?;
+        }
+        directory
+            .remove_files(|name| name == Salvage::NAME || parse_segment_name(name).is_some())?;
         let writer = LogWriter::create(directory, options)?;
         let history_count = match options.retained_duration.is_zero() {
             true => options.retained_block_count.max(MIN_HISTORY_BLOCK_COUNT),
@@ -365,8 +370,14 @@ impl TransferReceiver {
                 return self.restart_segments();
             }
             // Only history is unavailable. The log must have no gap, so it begins again.
-            phase.writer.write_frame(&[LogEntry::TruncateAbove(0)])?;
-            phase.writer.sync_frames()?;
+            if let Some(last_header) = self.last_header {
+                salvage_log(
+                    &self.context,
+                    &mut self.manifest,
+                    &mut phase.writer,
+                    last_header,
+                )?;
+            }
             phase.cursor.next_height = retained_height;
             return Ok(AcceptOutcome::Accepted);
         }
@@ -394,4 +405,26 @@ impl TransferReceiver {
         self.phase = Phase::Headers;
         Ok(AcceptOutcome::Restarted)
     }
+}
+
+/// Moves the start of the log to its end, and lists the blocks before it as a repair does.
+fn salvage_log(
+    Context { directory, .. }: &Context,
+    manifest: &mut Manifest,
+    writer: &mut LogWriter,
+    last_header: CommittedHeader,
+) -> Result<()> {
+    if writer.get_end() == manifest.log_start {
+        return Ok(());
+    }
+    let (index, _) = scan_log(directory, manifest, last_header)?;
+    let salvage = Salvage::load_from(directory)?.add_blocks(&index, u64::MAX);
+    salvage.write_to(directory)?;
+    // A crash may have followed the rotation of an earlier call.
+    if writer.get_current_segment() < writer.get_end() {
+        writer.rotate_segment()?;
+    }
+    manifest.log_start = writer.get_end();
+    writer.abandon_segments(manifest.log_start);
+    manifest.write_to(directory)
 }

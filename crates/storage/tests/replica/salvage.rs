@@ -168,3 +168,55 @@ fn lost_block_is_restored_only_with_its_own_header_and_expires_with_its_segment(
     replica.complete_checkpoint();
     assert!(!disk.export_files().contains_key(name));
 }
+
+#[test]
+fn damage_in_a_salvaged_segment_is_counted_once_and_named_until_its_repair() {
+    let (disk, replica) = create_damaged_replica();
+    repair_log(&replica).unwrap();
+    run_scrub_pass(&replica).unwrap();
+    let storage = &replica.0.storage;
+    storage.restore_blocks(&list_blocks(20..=20)).unwrap();
+    let initial_count = storage.count_found_damage();
+    corrupt_block(&disk, 10);
+    for _ in 0..2 {
+        run_scrub_pass(&replica).unwrap();
+        assert_eq!(storage.count_found_damage(), initial_count + 1);
+        assert!(storage.list_damage()[0].contains("block of height 10 is unreadable"));
+    }
+    storage.restore_blocks(&list_blocks(10..=10)).unwrap();
+    assert_eq!(storage.list_damage(), [""; 0]);
+}
+
+#[test]
+fn transfer_keeps_the_blocks_before_a_lost_one_through_a_power_loss_at_every_operation() {
+    let open_receiver =
+        |disk: &MemoryDisk| match open(share_disk(disk), &CHAIN.identity, &create_options(), None)?
+        {
+            Opened::Empty(receiver) => Ok(*receiver),
+            Opened::Recovered(_) => {
+                Err(StorageError::InvalidTransfer("it has finished".to_owned()))
+            }
+        };
+    let (_, source) = create_damaged_replica();
+    repair_log(&source).unwrap();
+    let copy_state = |disk: &MemoryDisk| {
+        let mut receiver = open_receiver(disk)?;
+        while let Some(request) = receiver.next_request() {
+            receiver.accept(source.0.storage.serve(&source.0.store, &request)?)?;
+        }
+        receiver.finish().map(drop)
+    };
+    for operation_count in 0.. {
+        let disk = MemoryDisk::new();
+        disk.fail_after(operation_count);
+        let is_finished = copy_state(&disk).is_ok();
+        disk.lose_power(operation_count);
+        // This fails if the first transfer has finished; the next line checks either result.
+        copy_state(&disk).ok();
+        let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+        assert_eq!(list_lost_heights(&replica), [20], "{operation_count}");
+        if is_finished {
+            break;
+        }
+    }
+}

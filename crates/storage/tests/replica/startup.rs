@@ -128,3 +128,21 @@ fn base_snapshot_without_write_access_is_read() {
         "{error}"
     );
 }
+
+#[test]
+fn inventory_tolerates_foreign_files_and_ends_at_the_next_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let targets = [std::env::current_exe().unwrap(), "missing".into()];
+    for (target, name) in targets.iter().zip(["unwritable", "unreadable"]) {
+        std::os::unix::fs::symlink(target, directory.path().join(name)).unwrap();
+    }
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
+    for _ in 0..2 {
+        let replica = Replica::open_with(disk.clone(), &Options::for_tests()).unwrap();
+        assert!(!check_inventory(disk.clone()).unwrap());
+        replica.0.storage.write_inventory().unwrap();
+        assert!(check_inventory(disk.clone()).unwrap());
+        assert!(replica.commit_through(1).is_err());
+    }
+}

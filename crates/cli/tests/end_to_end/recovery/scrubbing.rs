@@ -67,8 +67,9 @@ impl Fixture {
         let offset = bytes.windows(32).position(|it| it == block_hash.0).unwrap();
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(&[0; 32], offset as u64).unwrap();
+        let description = format!("the retained block of height {height} is unreadable");
         wait_until("the log is repaired", || {
-            self.read_log(node).contains("repaired the damaged files")
+            self.read_log(node).contains(&description)
         });
     }
 
