@@ -28,9 +28,15 @@ for the directory to be quiet was rejected, because a copy can pause for any tim
 **Tests.** `up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy`,
 `moved_replica_refuses_an_unused_marker_and_each_incomplete_file`.
 
-**Cost.** The stop hashes up to one log segment. After a killed old process, `up` needs a restart or a confirmation.
+**Cost.** The stop hashes up to one log segment. After a killed old process, `up` needs a rename or a restart.
 
 A model-run test of this fix found that a file of another owner failed the stop, because the inventory opened every file for writing. It
 now only reads, and omits unreadable files that are not the state's: `inventory_tolerates_foreign_files_and_ends_at_the_next_start`.
-The same test objected to the wait after a killed process. It stays: the times of a renamed directory also occur in the middle of
-an `rsync` over an earlier copy, where a start would lose blocks.
+
+It also found that `up` then waited for ever after a killed process, although the copy was renamed into position as documented. `up`
+now watches `data` with inotify, and takes a rename as the end of the copy: `up_starts_a_killed_replica_only_after_the_rename_of_its_copy`.
+File times were rejected as that signal, because an `rsync` over an earlier copy gives the same ones while it runs. A confirmed
+`move_count` is no signal either, because it may be part of the copy.
+
+**What remains.** A start by the operator in the middle of a copy is not detected before `inventory` has arrived. To detect it, the
+directory would have to record its log's length at every extension, with two more syncs on the commit path.

@@ -30,7 +30,6 @@ pub use create::{check_tuning, create_cluster, get_storage_identity};
 pub use error::{NodeError, STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE};
 pub use kiroa_transport::{Faults, Stall};
 pub use log_writer::LogWriter;
-pub use moved_state::check_copy_finished;
 pub use node::{Node, NodeOptions, raise_descriptor_limit, run_node};
 pub use stopped_peers::is_node_stopped;
 pub use supervisor::{Supervisor, SupervisorOptions};

@@ -35,30 +35,14 @@ pub(crate) fn check_moved_state(cluster: &Cluster, node: NodeId) -> Result<(), N
     Ok(())
 }
 
-/// Fails if `node` has not run since a move and `disk` differs from its inventory. Returns false if
-/// it has not run and there is no inventory.
+/// Fails if `node` has not run since a move, and `disk` has an inventory from which it differs.
 pub(crate) fn compare_inventory(
     cluster: &Cluster,
     node: NodeId,
     disk: Arc<FileDisk>,
-) -> Result<bool, NodeError> {
-    match cluster.has_unrecorded_move(node)? {
-        true => check_inventory(disk).map_err(|error| report_incomplete_copy(cluster, node, error)),
-        false => Ok(true),
+) -> Result<(), NodeError> {
+    if cluster.has_unrecorded_move(node)? {
+        check_inventory(disk).map_err(|error| report_incomplete_copy(cluster, node, error))?;
     }
-}
-
-/// Fails if `node` is a moved sole replica whose directory may still be arriving. An operator who
-/// starts the node knows that the copy has ended; a supervisor needs this check.
-pub fn check_copy_finished(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
-    if !cluster.has_unrecorded_move(node)? {
-        return Ok(());
-    }
-    check_moved_state(cluster, node)?;
-    let disk = FileDisk::open(cluster.get_data_directory(node)).map_err(NodeError::Storage)?;
-    let cause = "it has no file `inventory`, which the old process writes unless it is killed";
-    match compare_inventory(cluster, node, disk.into())? {
-        true => Ok(()),
-        false => Err(report_incomplete_copy(cluster, node, cause)),
-    }
+    Ok(())
 }

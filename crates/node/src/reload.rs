@@ -174,6 +174,7 @@ impl<M: Machine> Reloader<M> {
         if storage.is_ok() || !matches!(self.node, NodeId::State { .. }) {
             driver.update_generations(config);
         }
+        crate::node::sync_node_files(&cluster, self.node);
         let (result, revision) = (storage.and(result), config.revision);
         if result.is_ok() && driver.resources.process.replace_revision(revision) != revision {
             tracing::info!(revision, "reloaded the cluster directory");

@@ -1,14 +1,10 @@
 //! `kiroa up`.
 
+mod arrivals;
 mod local_nodes;
 
 use std::{
-    collections::BTreeMap,
-    fmt::Display,
-    io,
-    path::{Path, PathBuf},
-    process::ExitStatus,
-    time::Duration,
+    collections::BTreeMap, fmt::Display, io, path::PathBuf, process::ExitStatus, time::Duration,
 };
 
 use anyhow::ensure;
@@ -21,7 +17,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use self::local_nodes::LocalNodes;
+use self::{arrivals::Arrivals, local_nodes::LocalNodes};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(20);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -91,14 +87,13 @@ impl Restart {
     fn start_node(
         &mut self,
         supervisor: &mut Supervisor,
-        directory: &Path,
+        arrivals: Option<&mut Arrivals>,
         node: NodeId,
     ) -> io::Result<()> {
         self.started_at = Instant::now();
         // No operator has requested a later start, so it may fall into the copy of a moved state.
         if self.delay.is_some()
-            && let Ok(cluster) = Cluster::open(directory)
-            && let Err(error) = kiroa_node::check_copy_finished(&cluster, node)
+            && let Some(Err(error)) = arrivals.map(|it| it.check_arrival(node))
         {
             let delay = self.schedule_start();
             tracing::warn!(%node, %error, ?delay, "postponing the start of a moved node");
@@ -133,8 +128,7 @@ impl Restart {
 async fn supervise_nodes(
     mut supervisor: Supervisor,
     mut local_nodes: LocalNodes,
-    directory: &Path,
-    has_sole_replicas: bool,
+    mut arrivals: Option<Arrivals>,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -159,19 +153,21 @@ async fn supervise_nodes(
         );
         local_nodes.reload_directory();
         let nodes = local_nodes.list_nodes();
+        arrivals.iter_mut().for_each(Arrivals::read_changes);
         for (node, previous) in previous_addresses {
             let address = local_nodes.get_address(node);
             // A process that started during a move may have loaded the new key.
             if address.is_some() && address != previous.as_ref() {
                 // Only a clean stop lets the copy of a sole replica's directory be checked.
                 match node {
-                    NodeId::State { .. } if has_sole_replicas => supervisor.stop_nodes([node])?,
+                    NodeId::State { .. } if arrivals.is_some() => supervisor.stop_nodes([node])?,
                     _ => supervisor.kill_node(node)?,
                 }
             }
             if address != previous.as_ref() || !nodes.contains(&node) {
                 restarts.remove(&node);
                 exits.remove(&node);
+                arrivals.iter_mut().for_each(|it| it.record_departure(node));
             }
         }
         for node in nodes {
@@ -185,7 +181,7 @@ async fn supervise_nodes(
                 .take_if(|due_at| *due_at <= Instant::now())
                 .is_some()
             {
-                restart.start_node(&mut supervisor, directory, node)?;
+                restart.start_node(&mut supervisor, arrivals.as_mut(), node)?;
             }
         }
     }
@@ -196,7 +192,7 @@ async fn supervise_nodes(
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = Cluster::open(&arguments.directory)?;
     kiroa_node::check_tuning(&cluster.config.tuning)?;
-    let has_sole_replicas = cluster.config.topology.replica_count == 1;
+    let arrivals = Arrivals::new(&cluster);
     let local_nodes = LocalNodes::new(cluster, arguments.host);
     let nodes = local_nodes.list_nodes();
     ensure!(
@@ -222,13 +218,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "starting nodes; Ctrl-C stops them"
     );
     let supervisor = Supervisor::new(&arguments.directory, options)?;
-    supervise_nodes(
-        supervisor,
-        local_nodes,
-        &arguments.directory,
-        has_sole_replicas,
-    )
-    .await
+    supervise_nodes(supervisor, local_nodes, arrivals).await
 }
 
 #[cfg(test)]

@@ -130,7 +130,8 @@ fn replica_without_peers_repairs_its_checkpoint_and_log_and_names_a_damaged_head
         damage.contains("headers is damaged: the header of height 0"),
         "{damage}"
     );
-    assert_eq!(cluster.get_metric(0, "damaged_files"), 1);
+    // The other kind is the retained blocks in the damaged sectors, which no peer can supply.
+    assert_eq!(cluster.get_metric(0, "damaged_files"), 2);
     cluster.restart_node(0);
     cluster.commit_blocks(1);
     cluster.assert_current(0);

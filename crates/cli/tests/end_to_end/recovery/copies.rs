@@ -104,8 +104,8 @@ fn replica_that_moves_before_its_first_start_runs_after_a_confirmation() {
     fixture.submit_prefix(1);
 }
 
-#[test]
-fn up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy() {
+/// Returns the cluster at height 4, the `kiroa up` of the new host, and the path of its log.
+fn start_cluster_with_up() -> (Fixture, Process, PathBuf) {
     let (mut fixture, _) = start_cluster();
     fixture.move_to_new_host(NodeId::Shard(0));
     let log_path = fixture.directory.path().join("up.log");
@@ -113,8 +113,32 @@ fn up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy() {
     command
         .stdout(Stdio::null())
         .stderr(fs::File::create(&log_path).unwrap());
-    let _up = Process(command.spawn().unwrap());
+    let up = Process(command.spawn().unwrap());
     fixture.submit_prefix(4);
+    (fixture, up, log_path)
+}
+
+/// The operator confirms the directory of the killed process, so only the rename marks the end.
+#[test]
+fn up_starts_a_killed_replica_only_after_the_rename_of_its_copy() {
+    let (mut fixture, _up, log_path) = start_cluster_with_up();
+    let mut files = fixture.stop_and_read_files(NODE);
+    files.insert("move_count".into(), b"1\n".into());
+    fixture.stop_and_replace_files(NODE, &files);
+    fixture.move_to_new_host(NODE);
+    wait_until("the start is postponed", || {
+        (fs::read_to_string(&log_path).unwrap()).contains("no file `inventory`")
+    });
+    let directory = fixture.cluster.get_data_directory(NODE);
+    let copy = directory.with_extension("copy");
+    fs::rename(&directory, &copy).unwrap();
+    fs::rename(&copy, &directory).unwrap();
+    fixture.submit_prefix(5);
+}
+
+#[test]
+fn up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy() {
+    let (mut fixture, _up, log_path) = start_cluster_with_up();
     fixture.supervisor.stop_nodes([NODE]).unwrap();
     let files = fixture.stop_and_read_files(NODE);
     let mut partial_files = files.clone();
