@@ -11,3 +11,12 @@
 - **Tests.** `replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps`.
 - **Cost.** It seeks through every file before the first block, and every feeder reads the overlaps. A gap or
   a truncated file now fails before any block commits.
+
+## A fork below an equal block
+
+- **Found by** a model-run test of that fix.
+- **Symptom.** A file whose block 1 differed was replayed, because its empty block at the committed height was equal.
+- **Cause.** A block hash does not cover the ancestors.
+- **Fix.** The command derives the lineage of all blocks that a file shares with the cluster, and compares that.
+- **Test.** The same one, with a file that differs only in its first block.
+- **Cost.** It reads and hashes the skipped blocks instead of seeking over them, also when it is repeated.

@@ -20,8 +20,8 @@ use kiroa_types::{Hash, StateVersion};
 use tokio::time::Instant;
 
 use self::files::{
-    SkippedBlock, Source, check_new_blocks, check_overlaps, derive_version, inspect_files,
-    list_skipped_blocks,
+    Source, check_new_blocks, check_overlaps, derive_skipped_version, derive_version,
+    find_block_hash, inspect_files,
 };
 
 /// Bring a cluster up to date from block files, as fast as it commits.
@@ -52,6 +52,36 @@ pub(crate) struct Arguments {
     share: ShareArguments,
 }
 
+/// Fails unless the blocks of `source` up to `committed_height` are the committed ones. Equal blocks
+/// can have different ancestors, so it compares a lineage. The cluster has no header below its base.
+async fn check_skipped_blocks(
+    client: &Client,
+    source: &Source,
+    committed_height: u64,
+) -> Result<()> {
+    let base = client.cluster().config.base;
+    let last_height = source.last_height.min(committed_height);
+    let parent_height = (source.first_height.saturating_sub(1)).max(base.version.height);
+    if source.first_height > last_height || last_height < parent_height {
+        return Ok(());
+    }
+    let parent = client.get_result(parent_height).await?.header;
+    let expected = client.get_result(last_height).await?.header.version;
+    let source = source.clone();
+    run_blocking(move || {
+        let is_parent_equal =
+            find_block_hash(&source, parent_height)?.is_none_or(|it| it == parent.block_hash);
+        ensure!(
+            is_parent_equal && derive_skipped_version(&source, parent.version, last_height)? == expected,
+            "{} belongs to another chain: its blocks from height {} to {last_height} differ from the committed ones",
+            source.path.display(),
+            source.first_height.max(parent_height)
+        );
+        Ok(())
+    })
+    .await
+}
+
 /// Fails unless the files continue the chain of the cluster, which is at `committed`. Returns them
 /// with the heights to submit.
 async fn check_chain(
@@ -60,19 +90,8 @@ async fn check_chain(
     committed: StateVersion,
     trusted_lineage: Option<Hash>,
 ) -> Result<(Vec<Source>, RangeInclusive<u64>)> {
-    let base_height = client.cluster().config.base.version.height;
-    let (skipped_blocks, sources) = run_blocking(move || {
-        let blocks = list_skipped_blocks(&sources, base_height, committed.height)?;
-        Ok((blocks, sources))
-    })
-    .await?;
-    for SkippedBlock { height, hash, path } in skipped_blocks {
-        let expected = client.get_result(height).await?.header.block_hash;
-        ensure!(
-            hash == expected,
-            "{} belongs to another chain: its block at height {height} is {hash}, but the cluster has {expected}",
-            path.display()
-        );
+    for source in &sources {
+        check_skipped_blocks(client, source, committed.height).await?;
     }
     run_blocking(move || {
         check_new_blocks(&sources, committed.height)?;

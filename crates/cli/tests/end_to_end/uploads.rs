@@ -302,7 +302,9 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
     let blocks = &fixture.vector.blocks;
     let other_blocks = derive_other_chain(blocks);
     let (other_chain, different_chains) = ("belongs to another chain", "different chains");
+    let early_fork = [&other_blocks[..1], &blocks[1..]].concat();
     for (files, cause) in [
+        (vec![&early_fork[..]], other_chain),
         (vec![&other_blocks[..2]], other_chain),
         (vec![&other_blocks[..2], &other_blocks[3..]], other_chain),
         (vec![&blocks[..], &other_blocks[1..]], other_chain),

@@ -13,17 +13,11 @@ use kiroa_harness::create_progress_bar;
 use kiroa_types::{Block, BlockReader, Hash, StateVersion};
 
 /// A block file that is not empty.
+#[derive(Clone)]
 pub(super) struct Source {
     pub(super) first_height: u64,
     pub(super) last_height: u64,
     pub(super) byte_count: u64,
-    pub(super) path: PathBuf,
-}
-
-/// The highest block of a file that the cluster has committed.
-pub(super) struct SkippedBlock {
-    pub(super) height: u64,
-    pub(super) hash: Hash,
     pub(super) path: PathBuf,
 }
 
@@ -163,22 +157,30 @@ pub(super) fn derive_version(
     Ok(version.get())
 }
 
-/// Returns each file's highest block from `base_height` to `committed_height`. The cluster has no
-/// header below `base_height`.
-pub(super) fn list_skipped_blocks(
-    sources: &[Source],
-    base_height: u64,
-    committed_height: u64,
-) -> Result<Vec<SkippedBlock>> {
-    let mut blocks = Vec::new();
-    for source in sources {
-        let height = source.last_height.min(committed_height);
-        let record_block = |block: Block, _| {
-            let (hash, path) = (block.compute_hash(), source.path.clone());
-            blocks.push(SkippedBlock { height, hash, path });
-            Ok(())
-        };
-        source.visit_blocks(|it| it == height && it >= base_height, record_block)?;
-    }
-    Ok(blocks)
+/// Returns the version that the blocks of `source` above `parent` lead to at `last_height`.
+pub(super) fn derive_skipped_version(
+    source: &Source,
+    mut parent: StateVersion,
+    last_height: u64,
+) -> Result<StateVersion> {
+    let heights = parent.height + 1..=last_height;
+    let progress = create_progress_bar("comparing blocks", last_height - parent.height);
+    let add_block = |block: Block, _| {
+        parent = parent.derive_child(&block.compute_hash());
+        progress.inc(1);
+        Ok(())
+    };
+    source.visit_blocks(|height| heights.contains(&height), add_block)?;
+    Ok(parent)
+}
+
+/// Returns the hash of the block of `source` at `height`, if it has one.
+pub(super) fn find_block_hash(source: &Source, height: u64) -> Result<Option<Hash>> {
+    let mut hash = None;
+    let record_block = |block: Block, _| {
+        hash = Some(block.compute_hash());
+        Ok(())
+    };
+    source.visit_blocks(|it| it == height, record_block)?;
+    Ok(hash)
 }
