@@ -19,7 +19,7 @@ from local_cluster import IS_CONTROL, KIROA, Cluster, run_kiroa, run_script
 
 RATE = os.environ.get("RATE", "7mbit")
 TRANSACTION_COUNT = os.environ.get("TRANSACTIONS", "20000")
-BLOCK_COUNT = int(os.environ.get("BLOCKS", "10"))
+BLOCK_COUNT = int(os.environ.get("BLOCKS", "20"))
 TIMEOUT = os.environ.get("TIMEOUT", "60s")
 
 
