@@ -44,11 +44,10 @@ fn verify_record(header: &Header, record: &Record) -> Result<(), ClientError> {
 impl Client {
     async fn request_result(
         &self,
-        height: u64,
-        is_waiting: bool,
+        request: proto::GetResultRequest,
     ) -> Result<BlockResult, ClientError> {
-        let request = proto::GetResultRequest { height, is_waiting };
-        let connection = match is_waiting {
+        let height = request.height;
+        let connection = match request.is_waiting {
             true => Connection::Waiting,
             false => Connection::Default,
         };
@@ -62,12 +61,21 @@ impl Client {
 
     /// Returns the result of a committed `height`.
     pub async fn get_result(&self, height: u64) -> Result<BlockResult, ClientError> {
-        self.request_result(height, false).await
+        let request = proto::GetResultRequest {
+            height,
+            ..Default::default()
+        };
+        self.request_result(request).await
     }
 
     /// Waits until `height` is committed, and returns its result.
     pub async fn wait_for_result(&self, height: u64) -> Result<BlockResult, ClientError> {
-        self.request_result(height, true).await
+        let request = proto::GetResultRequest {
+            height,
+            is_waiting: true,
+            ..Default::default()
+        };
+        self.request_result(request).await
     }
 
     /// Yields every committed result from `start_height` on, across failovers. An error, such as a
@@ -80,7 +88,12 @@ impl Client {
         stream::unfold(
             (self.clone(), start_height),
             |(client, height)| async move {
-                let result = match client.wait_for_result(height).await {
+                let request = proto::GetResultRequest {
+                    height,
+                    is_waiting: true,
+                    is_every_replica_required: true,
+                };
+                let result = match client.request_result(request).await {
                     Ok(result) if height > 0 && result.receipts.is_none() => {
                         Err(ApiError::NotRetained { height }.into())
                     }

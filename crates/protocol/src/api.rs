@@ -85,6 +85,8 @@ pub enum Request {
         height: u64,
         /// Whether to wait for an uncommitted height, up to the request timeout.
         is_waiting: bool,
+        /// Whether to refuse a result without receipts while a silent replica may have them.
+        is_every_replica_required: bool,
     },
     /// Answered by [`Response::Records`].
     GetRecords {

@@ -220,6 +220,14 @@ class Client:
         _, response = self._tracker.call_leader(lambda stub: stub.GetResult.future(request))
         return self._acknowledge_result(response, height)
 
+    def _request_receipts(self, height: int) -> proto.BlockResult:
+        """Returns the result with receipts, and waits for any silent replica that may have them."""
+        request = proto.GetResultRequest(height=height, is_every_replica_required=True)
+        _, response = self._tracker.call_leader(lambda stub: stub.GetResult.future(request))
+        if not response.HasField("receipts"):
+            raise _report_missing_receipts(height)
+        return response
+
     def stream_results(
         self, start_height: int, *, require_receipts: bool = True
     ) -> Generator[BlockResult, None, None]:
@@ -246,7 +254,7 @@ class Client:
                     if response is None:
                         raise InvalidResponseError(f"the stream ended before height {height}")
                     if require_receipts and height > 0 and not response.HasField("receipts"):
-                        raise _report_missing_receipts(height)
+                        response = self._request_receipts(height)
                     yield self._acknowledge_result(response, height)
                     height += 1
 

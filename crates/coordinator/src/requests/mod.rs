@@ -54,6 +54,8 @@ pub(crate) struct RequestContext<'a> {
 #[derive(Clone, Copy)]
 enum Expectation {
     Any,
+    /// Any header, which lacks its receipts only if no replica has them.
+    Receipts,
     /// The block hash, and the version if the block names its parent's.
     Block(Hash, Option<StateVersion>),
     Version(StateVersion),
@@ -267,11 +269,18 @@ impl Requests {
                 }
                 answer_with(Response::Accepted)
             }
-            Request::GetResult { height, is_waiting } => {
+            Request::GetResult {
+                height,
+                is_waiting,
+                is_every_replica_required,
+            } => {
                 if !is_waiting {
                     context.commits.history().check_committed(height)?;
                 }
-                let expectation = Expectation::Any;
+                let expectation = match is_every_replica_required {
+                    true => Expectation::Receipts,
+                    false => Expectation::Any,
+                };
                 Ok(Condition::Committed {
                     height,
                     expectation,
@@ -421,7 +430,8 @@ impl Requests {
                 .sessions()
                 .find_final(height)?
                 .content_error()?;
-            return (!matches!(expectation, Expectation::Any)).then(|| Err(error.clone()));
+            return (!matches!(expectation, Expectation::Any | Expectation::Receipts))
+                .then(|| Err(error.clone()));
         }
         match history.get_result(height) {
             Some(result) if result.receipts.is_some() || height == self.base_height => Some(

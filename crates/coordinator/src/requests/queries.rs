@@ -80,6 +80,24 @@ impl PendingQuery {
         replicas.filter(is_source).collect()
     }
 
+    /// Returns the error if a replica has not replied, and may have the receipts of `height`.
+    fn find_silent_source(&self, height: u64, context: &RequestContext<'_>) -> Option<ApiError> {
+        let is_silent = |replica: &&Replica| {
+            let status = replica.get_voting_status(context.epoch);
+            status.is_none_or(|status| get_durable_height(status) >= height)
+                && !self.replicas_without_receipts.contains(&replica.node())
+                && !self.replicas_without_version.contains(&replica.node())
+        };
+        let mut replicas = context.replicas.get_partition(RECEIPT_PARTITION).iter();
+        Some(ApiError::PartitionUnavailable {
+            partition: RECEIPT_PARTITION,
+            detail: format!(
+                "{} does not answer queries, and no other replica retains the receipts of height {height}",
+                replicas.find(is_silent)?.node()
+            ),
+        })
+    }
+
     /// Returns the error if no responsive voter of `partition` has the version. It is final only
     /// if every replica has said so, because a silent one may still hold the version.
     fn find_refusal(&self, partition: u16, context: &RequestContext<'_>) -> Option<ApiError> {
@@ -121,7 +139,10 @@ impl PendingQuery {
     ) -> Option<Result<(), ApiError>> {
         match self.purpose {
             _ if self.questions.is_empty() => Some(Ok(())),
-            Purpose::Result { height, .. } if self.answer_without_receipts.is_some() => {
+            Purpose::Result {
+                height,
+                expectation,
+            } if self.answer_without_receipts.is_some() => {
                 let sources = self.list_other_sources(height, context);
                 // Only a usable replica is asked.
                 let is_still_silent = |replica: &&Replica| {
@@ -136,6 +157,11 @@ impl PendingQuery {
                     return None;
                 }
                 silent_replicas.extend(sources.into_iter().map(Replica::node));
+                if let Expectation::Receipts = expectation
+                    && let Some(error) = self.find_silent_source(height, context)
+                {
+                    return Some(Err(error));
+                }
                 let answer = self.answer_without_receipts.take()?;
                 self.answers.insert(RECEIPT_PARTITION, answer);
                 Some(Ok(()))

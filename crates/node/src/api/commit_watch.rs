@@ -56,8 +56,13 @@ impl Service<Coordinator> {
             if previous != Ok(committed_height) {
                 drop(commits.progress.send_replace(Ok(committed_height)));
             }
-            let (height, is_waiting) = (committed_height.saturating_add(1), true);
-            let progress = match send_request(Request::GetResult { height, is_waiting }).await? {
+            let height = committed_height.saturating_add(1);
+            let request = Request::GetResult {
+                height,
+                is_waiting: true,
+                is_every_replica_required: false,
+            };
+            let progress = match send_request(request).await? {
                 Ok(_) => Ok(height),
                 Err(ApiError::Timeout) => Ok(committed_height),
                 Err(error) => Err(error),
@@ -70,6 +75,7 @@ impl Service<Coordinator> {
     pub(super) async fn poll_result(
         &self,
         height: u64,
+        is_every_replica_required: bool,
     ) -> Result<Result<Response, ApiError>, Status> {
         let _permit = self.limits.admit_long_poll()?;
         let wait = self.commits.wait_for_height(height);
@@ -77,7 +83,11 @@ impl Service<Coordinator> {
             return Ok(Err(ApiError::Timeout));
         };
         result.map_err(encode_status)?;
-        let is_waiting = false;
-        (self.run_admitted_query(Request::GetResult { height, is_waiting }, 0)).await
+        let request = Request::GetResult {
+            height,
+            is_waiting: false,
+            is_every_replica_required,
+        };
+        self.run_admitted_query(request, 0).await
     }
 }

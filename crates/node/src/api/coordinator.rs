@@ -150,7 +150,7 @@ impl Service<Coordinator> {
 
     async fn wait_for_result(&self, height: u64) -> Result<proto::BlockResult, Status> {
         loop {
-            match self.poll_result(height).await? {
+            match self.poll_result(height, false).await? {
                 Err(ApiError::Timeout) => {}
                 answer => return convert_answer(answer),
             }
@@ -207,7 +207,8 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         let answer = match request.get_ref().is_waiting {
             // The wait for the commit and the query that follows it share one timeout.
             true => {
-                let poll = self.poll_result(request.get_ref().height);
+                let request = request.get_ref();
+                let poll = self.poll_result(request.height, request.is_every_replica_required);
                 let answer = tokio::time::timeout(self.limits.timeout, poll).await;
                 answer.unwrap_or(Ok(Err(ApiError::Timeout)))?
             }

@@ -58,7 +58,7 @@ async fn saturated_queries_keep_out_neither_blocks_nor_the_other_role_p5() {
     assert_eq!(heights, [1], "{error:?}");
     let request = proto::GetResultRequest {
         height: 1,
-        is_waiting: false,
+        ..Default::default()
     };
     let mut coordinator = connect_coordinator(&cluster.admin);
     retry_call(async || coordinator.get_result(request).await)

@@ -35,6 +35,7 @@ impl Client<'_> {
             2..=8 => Request::GetResult {
                 height,
                 is_waiting: self.random.draw_bool(0.2),
+                is_every_replica_required: false,
             },
             _ => {
                 let state = &checker.oracle.get_version(self.get_tip())?.state;

@@ -219,3 +219,28 @@ fn voter_whose_reads_hang_delays_only_the_first_result() {
 fn voter_that_is_too_slow_to_be_asked_delays_only_the_first_result() {
     assert_silent_voter_delays_only_the_first_result(Duration::from_millis(1200));
 }
+
+#[test]
+fn receipts_are_reported_as_gone_only_if_no_silent_replica_may_have_them() {
+    // The third replica's watermark, the count of replies without receipts, and the outcome.
+    for (watermark, reply_count, is_refused) in [
+        (None, 2, true),
+        (Some(1000), 2, true),
+        (Some(1000), 3, false),
+        (Some(6), 2, false),
+    ] {
+        run_with_context([Some(1000), Some(1000), watermark], |context| {
+            let (queries, header, receipts) = (&mut Queries::default(), create_header(7), None);
+            let sequence = queries.query_result(7, Expectation::Receipts, context);
+            let reply = Ok(QueryAnswer::Result { header, receipts });
+            let answer = (0..reply_count).find_map(|replica| {
+                let from = (RECEIPT_PARTITION, replica);
+                deliver_reply((queries, sequence), from, reply.clone(), context)
+            });
+            context.now += context.request_timeout / 2;
+            let answer = answer.or_else(|| Some(queries.take_answer(sequence, context)?.0));
+            let is_retryable = answer.unwrap().err().map(|error| error.is_retryable());
+            assert_eq!(is_retryable, is_refused.then_some(true), "{watermark:?}");
+        });
+    }
+}
