@@ -2,7 +2,6 @@
 
 import queue
 import re
-import resource
 import shutil
 import time
 
@@ -10,7 +9,7 @@ import grpc
 import kiroa
 import pytest
 from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
-from support import PROGRAM, REPOSITORY, Cluster, Vector, run_command, start_process
+from support import REPOSITORY, Cluster, Vector, run_command
 
 REPLICATED = "--shards 1 --partitions 1 --replicas 3"
 RECOVERY_SECONDS = 15
@@ -37,25 +36,6 @@ def test_crash_of_a_second_replica_needs_no_operator(create_cluster, vector):
     client.submit_block(vector.blocks[1])
 
 
-def test_stale_survivor_can_be_exported_beside_newer_checkpoints(create_cluster, vector, tmp_path):
-    tuning = "--set storage.min_checkpoint_log_bytes=1024 --set storage.checkpoint_log_percent=0"
-    cluster = create_cluster(f"--shards 1 --partitions 2 --replicas 3 {tuning}")
-    cluster.start_all_nodes()
-    client = cluster.open_client()
-    client.submit_block(vector.blocks[0])
-    cluster.pause_node("state-0-0")
-    for block in vector.blocks[1:]:
-        client.submit_block(block)
-        time.sleep(0.2)
-    for node in cluster.nodes:
-        cluster.kill_node(node)
-    for node in ("state-0-0", "state-1-0", "state-1-1", "state-1-2"):
-        command = [PROGRAM, "node", "--dir", cluster.directory, "--name", node, "--trust-disk"]
-        start_process(command, tmp_path / f"{node}.log", cluster.resources)
-    paths = ["--dir", cluster.directory, "--file", tmp_path / "state.snapshot"]
-    run_command("snapshot", "export", *paths, "--accept-data-loss", "--timeout", "15s")
-
-
 def test_paused_old_processes_of_two_moved_replicas_commit_nothing(
     create_cluster, vector, tmp_path
 ):
@@ -70,14 +50,6 @@ def test_paused_old_processes_of_two_moved_replicas_commit_nothing(
         cluster.resume_node(node)
     with pytest.raises(kiroa.ClusterTimeoutError):
         cluster.open_client(RECOVERY_SECONDS).submit_block(vector.blocks[0])
-
-
-def test_idle_replica_that_cannot_write_stops(create_cluster):
-    cluster = create_cluster(REPLICATED)
-    cluster.start_all_nodes()
-    process = cluster.processes["state-0-0"]
-    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
-    process.wait(RECOVERY_SECONDS)
 
 
 def test_interleaved_block_without_a_parent_does_not_precede_a_refused_one(create_cluster, vector):

@@ -125,10 +125,9 @@ impl Cluster {
         if stored_count < move_count && !self.is_released(node, move_count)? {
             return Err(ConfigError::InvalidParameter(format!(
                 "the old process of {node} did not load move {move_count} before {} was copied, so it \
-                 could still commit blocks; stop it, write {move_count} to the file move_count in its \
-                 directory, and copy that again, or, if it can never start again, {}",
+                 could still commit blocks; stop it, and create the empty file released-{move_count} in \
+                 its directory and in this copy, or only in this copy if it can never start again",
                 self.get_data_directory(node).display(),
-                self.describe_move_confirmation(node)
             )));
         }
         Ok(())

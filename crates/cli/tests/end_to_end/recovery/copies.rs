@@ -87,8 +87,8 @@ fn moved_replica_refuses_a_copy_that_its_old_host_has_not_released() {
     let mut files = fixture.stop_and_read_files(NODE);
     fixture.move_to_new_host(NODE);
     fixture.stop_and_replace_files(NODE, &files);
-    fixture.assert_start_refused(NODE, "could still commit blocks");
-    files.insert("move_count".into(), b"1\n".into());
+    fixture.assert_start_refused(NODE, "create the empty file released-1");
+    files.insert("released-1".into(), Vec::new());
     fixture.restart_with_files(NODE, &files);
     fixture.submit_prefix(4);
 }
