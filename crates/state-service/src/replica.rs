@@ -534,6 +534,17 @@ impl Machine for Replica {
             "Committed blocks that the replica does not hold durably.",
             lag_blocks,
         );
+        let announced = self.epochs.announced_version().unwrap_or_default();
+        metrics.add_gauge(
+            "announced_height",
+            "The committed height in the last heartbeat of a leader.",
+            announced.height,
+        );
+        metrics.add_gauge(
+            "announced_lineage",
+            "The first 48 bits of the lineage at the announced height.",
+            announced.get_lineage_prefix(),
+        );
         metrics.add_gauge(
             "promised_epoch",
             "The highest durably promised epoch.",

@@ -8,6 +8,7 @@ mod releases;
 mod replicated;
 mod scrubbing;
 mod single_replica;
+mod witnesses;
 
 use std::{
     collections::BTreeMap,

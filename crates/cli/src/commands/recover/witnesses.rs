@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use kiroa_api::proto::DiskEvidence;
-use kiroa_client::Client;
+use kiroa_client::{ApiError, Client};
 use kiroa_types::{NodeId, StateVersion};
 
 use super::silent_peers::is_stopped;
@@ -12,7 +12,8 @@ use super::silent_peers::is_stopped;
 pub(crate) struct Witness {
     pub(crate) height: u64,
     pub(crate) node: NodeId,
-    lineage_prefix: u64,
+    /// `None` for a height from a refusal.
+    lineage_prefix: Option<u64>,
 }
 
 fn find_version(evidence: &DiskEvidence, height: u64) -> Option<StateVersion> {
@@ -25,7 +26,7 @@ impl Witness {
         Self {
             height: version.height,
             node,
-            lineage_prefix: version.get_lineage_prefix(),
+            lineage_prefix: Some(version.get_lineage_prefix()),
         }
     }
 
@@ -37,7 +38,9 @@ impl Witness {
     /// Returns whether the disk has this version, or is too far ahead of it for a comparison.
     pub(crate) fn is_held_by(&self, evidence: &DiskEvidence) -> bool {
         match find_version(evidence, self.height) {
-            Some(version) => version.get_lineage_prefix() == self.lineage_prefix,
+            Some(version) => {
+                (self.lineage_prefix).is_none_or(|it| it == version.get_lineage_prefix())
+            }
             None => self.height < evidence.committed_height,
         }
     }
@@ -50,24 +53,35 @@ pub(crate) fn describe_silence(node: &NodeId) -> String {
 async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
     if let NodeId::Coordinator(index) = node {
         let status = client.get_coordinator_status(index).await.ok()?;
-        return Some(Witness::new(node, status.committed.version));
+        // A coordinator keeps the version of a node that has become unreachable since.
+        return Some(match status.problem {
+            Some(ApiError::StalePartition {
+                committed_height, ..
+            }) if committed_height > status.committed.version.height => Witness {
+                height: committed_height,
+                node,
+                lineage_prefix: None,
+            },
+            _ => Witness::new(node, status.committed.version),
+        });
     }
     let diagnostics = client.get_diagnostics(node, None).await.ok()?;
     Some(Witness {
         height: diagnostics.sum_values("announced_height"),
         node,
-        lineage_prefix: diagnostics.sum_values("announced_lineage"),
+        lineage_prefix: Some(diagnostics.sum_values("announced_lineage")),
     })
 }
 
-/// Asks every coordinator and shard. Returns the versions above height 0, and the nodes that
+/// Asks every node. Returns the versions above height 0, and the coordinators and shards that
 /// neither answer nor are stopped.
 pub(crate) async fn collect_witnesses(client: &Client) -> (Vec<Witness>, Vec<NodeId>) {
-    let mut nodes = client.get_config().list_nodes();
-    nodes.retain(|node| !matches!(node, NodeId::State { .. }));
+    let nodes = client.get_config().list_nodes();
     let inspect_node = async |node| {
         let witness = ask_node(client, node).await;
-        let is_silent = witness.is_none() && !is_stopped(client, node).await;
+        let is_silent = witness.is_none()
+            && !matches!(node, NodeId::State { .. })
+            && !is_stopped(client, node).await;
         (
             witness.filter(|it| it.height > 0),
             is_silent.then_some(node),

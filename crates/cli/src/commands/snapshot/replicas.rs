@@ -405,7 +405,7 @@ impl PieceSource for Replicas {
                 let mut committed_height = committed_height;
                 if witness_height > committed_height {
                     let lag = format!(
-                        "a shard knows that height {witness_height} is committed, but no voting \
+                        "a running node knows that height {witness_height} is committed, but no voting \
                          replica has logged a header above height {logged_height}"
                     );
                     if self.options.is_loss_accepted {

@@ -215,7 +215,11 @@ fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header(
         .supervisor
         .kill_node(NodeId::Coordinator(0))
         .unwrap();
-    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 7);
+    let mut export = crate::snapshot::create_export_command(&fixture);
+    let cause = "a running node knows that height 8 is committed";
+    crate::fixture::assert_refused(export.args(["--timeout", "1s"]), cause);
+    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
+    assert_eq!(exported.get_height(), 7);
 }
 
 #[test]

@@ -1,0 +1,42 @@
+//! A replica has heard of a committed block that no running disk has (P3).
+
+use kiroa_types::NodeId;
+
+use super::{REPLICATED, name_replica};
+use crate::fixture::{Fixture, assert_refused, create_command, run_successfully, wait_until};
+
+#[test]
+fn recover_and_export_respect_the_height_that_only_a_lagging_replica_knows() {
+    let [lagging, restored, missing] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(3);
+    let copy = fixture.stop_and_read_files(restored);
+    fixture.supervisor.start_node(restored).unwrap();
+    fixture.wait_for_admission(restored);
+    fixture.supervisor.kill_node(lagging).unwrap();
+    fixture.submit_prefix(8);
+    // The shard's queue still has the outputs for the lagging replica.
+    let nodes = [restored, missing, NodeId::Shard(0)];
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    fixture.supervisor.start_node(lagging).unwrap();
+    wait_until("the replica has heard of height 8", || {
+        fixture.read_metric(lagging, "announced_height") == Some(8)
+    });
+    let others = [NodeId::Coordinator(0), NodeId::Shard(0)];
+    fixture.supervisor.kill_nodes(others).unwrap();
+    fixture.restart_with_files(restored, &copy);
+    fixture.supervisor.start_nodes(others).unwrap();
+    for node in [lagging, restored] {
+        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
+    }
+    let cause = "state-0-0 knows that height 8 is committed";
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    let mut recover = fixture.create_command("recover --yes --accept-data-loss");
+    assert_refused(&mut recover, "height 8 is committed");
+
+    let mut export = create_command("snapshot export --dir");
+    export.arg(&fixture.cluster.directory).arg("--file");
+    export.arg(fixture.directory.path().join("state.snapshot"));
+    assert_refused(&mut export, "height 8 was committed");
+    run_successfully(export.arg("--accept-data-loss"));
+}
