@@ -8,5 +8,5 @@
   when a preloaded proposal becomes final, and they give its batches its height. A shard that misses that
   message keeps them until its store evicts them.
 - **Tests.** `finalized_proposals_count_against_the_byte_limit_of_final_blocks`,
-  `batch_of_a_proposal_is_freed_only_if_that_became_final`.
+  `batch_of_a_proposal_is_freed_only_if_that_became_final`, `finalizing_a_preloaded_proposal_notifies_its_shards_at_once`.
 - **Cost.** One more message to each shard of a finalized preloaded proposal.

@@ -316,6 +316,30 @@ fn export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained(
     assert_refused(&mut create_command(""), "admin");
 }
 
+#[test]
+fn lowest_height_that_an_export_names_can_be_exported() {
+    let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 8 {SHORT_LOG}"));
+    fixture.submit_prefix(10);
+    // Returns the height in the refusal, or `None` if the export succeeds.
+    let export_height = |height: u64| {
+        let mut command = create_export_command(&fixture);
+        let output = command
+            .args(["--height", &height.to_string()])
+            .output()
+            .unwrap();
+        fs::remove_file(fixture.directory.path().join("state.snapshot")).ok();
+        let log = String::from_utf8(output.stderr).unwrap();
+        (!output.status.success()).then(|| {
+            let (_, number) = log.rsplit_once("the lowest is ").expect(&log);
+            number.trim().parse::<u64>().expect(&log)
+        })
+    };
+    wait_until("the log is truncated", || export_height(0).is_some());
+    let named_height = export_height(0).unwrap();
+    // Only a further truncation explains a second refusal.
+    assert!(export_height(named_height).is_none() || export_height(0) > Some(named_height));
+}
+
 /// Follows "Go back from a wrong block" in docs/operations.md.
 #[test]
 fn halted_cluster_stops_at_its_height_and_exports_an_earlier_one() {

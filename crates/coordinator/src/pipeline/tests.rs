@@ -29,6 +29,16 @@ impl Fixture {
 
     /// Adds a manifest of `run_count` runs on shard 0, and returns its version.
     fn insert_manifest(&mut self, base: StateVersion, name: u8, run_count: usize) -> StateVersion {
+        self.insert_proposal(base, name, run_count, RunSource::Sender)
+    }
+
+    fn insert_proposal(
+        &mut self,
+        base: StateVersion,
+        name: u8,
+        run_count: usize,
+        source: RunSource,
+    ) -> StateVersion {
         let run = RunPlacement {
             digest: Hash::ZERO,
             is_whole_batch: false,
@@ -43,7 +53,7 @@ impl Fixture {
             },
             hash: Hash::digest(&[name]),
             runs: vec![run; run_count],
-            source: RunSource::Sender,
+            source,
             parent: None,
         };
         let id = (self.pipeline).insert_block(Timestamp::ZERO, base, block, false);
@@ -86,6 +96,18 @@ impl Fixture {
         };
         self.pipeline.advance(true, context);
     }
+}
+
+#[test]
+fn finalizing_a_preloaded_proposal_notifies_its_shards_at_once() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let version = fixture.insert_proposal(create_genesis().version, 0, 1, RunSource::Preloaded);
+    fixture.advance_pipeline(Timestamp::ZERO);
+    let pipeline = &mut fixture.pipeline;
+    pipeline.attempts.send_assignments(&mut Outbox::default());
+    assert!(!pipeline.attempts.has_unsent_assignments());
+    pipeline.finalize_version(Timestamp::ZERO, version).unwrap();
+    assert!(pipeline.attempts.has_unsent_assignments());
 }
 
 #[test]
