@@ -92,11 +92,12 @@ impl Sequencer {
 }
 
 impl Service<Coordinator> {
+    /// Returns whether the block is due, and false if its predecessor is lost.
     async fn wait_for_turn(
         &self,
         (height, byte_count): (u64, usize),
         acknowledged_height: u64,
-    ) -> Result<(), Status> {
+    ) -> Result<bool, Status> {
         let sequencer = &self.driver.resources.sequencer;
         let mut progress = sequencer.0.subscribe();
         let is_due = |progress: &Progress| progress.is_due(height, byte_count);
@@ -106,9 +107,9 @@ impl Service<Coordinator> {
                 Ok(Response::Status(status)) if status.is_active => {
                     let committed_height = status.committed.version.height;
                     sequencer.record_commit(committed_height);
-                    // The predecessor is lost. The machine confirms its epoch and says so.
+                    // The machine confirms its epoch, and answers `BehindClient`.
                     if acknowledged_height > committed_height {
-                        break;
+                        return Ok(false);
                     }
                     // After a final refusal such as `Halted`, the predecessor never arrives.
                     let refusal = status.problem.filter(|problem| !problem.is_retryable());
@@ -119,7 +120,7 @@ impl Service<Coordinator> {
                 _ => return Err(encode_status(ApiError::NotActive)),
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns once the block has gone to the machine, after its predecessor.
@@ -132,7 +133,7 @@ impl Service<Coordinator> {
             (received.block, received.message.acknowledged_height);
         let (height, hash, byte_count) = (block.context.height, block.hash, block.count_bytes());
         let turn = self.wait_for_turn((height, byte_count), acknowledged_height);
-        (timeout(PREDECESSOR_TIMEOUT, turn).await)
+        let is_due = (timeout(PREDECESSOR_TIMEOUT, turn).await)
             .map_err(|_| encode_status(ApiError::Timeout))??;
         let resources = self.driver.resources.clone();
         block.parent = block.parent.or(resources.sequencer.find_parent(height));
@@ -142,7 +143,9 @@ impl Service<Coordinator> {
             stream: Some(stream),
         };
         let answer = self.send_command(request, received.byte_count).await?;
-        (resources.sequencer).record_submission(height, hash, byte_count);
+        if is_due {
+            (resources.sequencer).record_submission(height, hash, byte_count);
+        }
         let result = async move {
             let answer = answer.await.map_err(report_stop)?;
             match answer {

@@ -16,7 +16,7 @@ use tonic::Status;
 
 use crate::{
     cluster::{SHARD, TestCluster, connect_coordinator, encode_block, submit_blocks},
-    retry::{expect_refusal, retry_call, wait_until},
+    retry::{CallError, expect_refusal, retry_call, wait_until},
 };
 
 async fn start_cluster() -> TestCluster {
@@ -297,6 +297,10 @@ async fn interleaved_block_above_lost_blocks_gets_behind_client() {
         acknowledged_height: 4,
     };
     assert_eq!(decode_status(&error), Some(expected));
+    // The refused block lets no other skip the wait for its predecessor, which would end in a gap.
+    let blocks = [(encode_whole(&create_block(3, 1, 1)), true)];
+    let error = submit_once(&cluster, &blocks).await.unwrap_err();
+    assert!(error.is_transient(), "{error}");
 }
 
 /// Returns references to two batches of one transaction, whose block has `byte_count` bytes.
