@@ -102,6 +102,18 @@ impl Network {
         self.latency + random.draw_delay(self.latency)
     }
 
+    /// Returns whether no frame passes between `first` and `second` in one of the directions.
+    pub(crate) fn is_cut(&self, now: Timestamp, first: usize, second: usize) -> bool {
+        self.rules.iter().any(|rule| {
+            let is_selected =
+                |sender: usize, receiver: usize| rule.senders[sender] && rule.receivers[receiver];
+            now < rule.end
+                && matches!(rule.filter, FrameFilter::All)
+                && matches!(rule.action, FrameAction::Drop | FrameAction::Stall)
+                && (is_selected(first, second) || is_selected(second, first))
+        })
+    }
+
     pub(crate) fn limit_rate(&mut self, node: usize, bits_per_second: u64, end: Timestamp) {
         self.interfaces[node].limit = Some((bits_per_second, end));
     }

@@ -258,13 +258,13 @@ impl World<'_> {
             return;
         }
         node.next_port_probe_at = self.now + millis(100);
-        let is_stopped = |node: &&Node| node.process.is_none() && node.is_host_running;
-        let nodes = Vec::from_iter(
-            self.nodes[..self.name_count]
-                .iter()
-                .filter(is_stopped)
-                .map(|node| node.id),
-        );
+        let is_stopped = |&(peer, node): &(usize, &Node)| {
+            node.process.is_none()
+                && node.is_host_running
+                && !self.network.is_cut(self.now, index, peer)
+        };
+        let peers = self.nodes[..self.name_count].iter().enumerate();
+        let nodes = Vec::from_iter(peers.filter(is_stopped).map(|(_, node)| node.id));
         if let Some(process) = self.nodes[index]
             .process
             .as_mut()
