@@ -173,3 +173,32 @@ fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
     scenario.client.upload_probability = 1.0;
     assert_seeds_pass(scenario, 2000);
 }
+
+/// A known issue; see README.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
+/// link with a low rate, and few of its relays work.
+#[test]
+#[should_panic(expected = "cadence")]
+fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
+    let [first, second, third] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let links = [
+        (third, LEADER, LimitRate(100_000)),
+        (LEADER, Shard(1), Delay(millis(500))),
+        (Shard(1), LEADER, Delay(millis(500))),
+        (LEADER, first, Delay(millis(100))),
+        (STANDBY, first, Delay(millis(500))),
+        (LEADER, second, Drop),
+        (Shard(0), STANDBY, Drop),
+        (Shard(0), Shard(1), Drop),
+        (Shard(1), Shard(0), Drop),
+        (Shard(0), second, Drop),
+        (Shard(0), third, Drop),
+        (first, Shard(1), Drop),
+        (first, second, Drop),
+        (second, first, Drop),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 1, 3), &links);
+    scenario.options.coordinator.pipeline_depth = 2;
+    scenario.client.interval = millis(100);
+    scenario.client.speculation_probability = 0.3;
+    assert_seeds_pass(scenario, 2000);
+}
