@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kiroa_protocol::{
     Outcome, RECEIPT_PARTITION, ReplicaStatus, Timestamp,
     api::{ApiError, BlockResult},
+    precedes_recovery,
 };
 use kiroa_types::{
     BuildId, Hash, Header, NodeId, SessionId, StateVersion, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
@@ -14,7 +15,7 @@ use kiroa_types::{
 use crate::{
     history::History,
     receipt_requests::ReceiptRequests,
-    replicas::{Replica, Replicas, has_state},
+    replicas::{Replica, Replicas, has_state, holds_version},
 };
 
 /// What a majority of every partition must have done with a version.
@@ -104,6 +105,8 @@ pub(crate) struct Commits {
     receipt_requests: ReceiptRequests,
     /// Set once results disagree. Nothing commits until the process restarts.
     divergence: Option<ApiError>,
+    /// The highest `log_epoch` in any status.
+    latest_log_epoch: u64,
     block_count: u64,
     transaction_count: u64,
 }
@@ -115,6 +118,7 @@ impl Commits {
             receipts: BTreeMap::new(),
             receipt_requests: ReceiptRequests::default(),
             divergence: None,
+            latest_log_epoch: 0,
             block_count: 0,
             transaction_count: 0,
         }
@@ -122,6 +126,10 @@ impl Commits {
 
     pub(crate) fn history(&self) -> &History {
         &self.history
+    }
+
+    pub(crate) fn latest_log_epoch(&self) -> u64 {
+        self.latest_log_epoch
     }
 
     pub(crate) fn divergence(&self) -> Option<&ApiError> {
@@ -146,6 +154,35 @@ impl Commits {
         }
     }
 
+    /// A recovery may have given up blocks. So a log from before it is ignored, and the first log
+    /// from after it replaces a history that it does not continue.
+    fn observe_headers(&mut self, from: NodeId, status: &ReplicaStatus, is_leading: bool) {
+        let Some(header) = status.headers.last().filter(|_| has_state(status)) else {
+            return;
+        };
+        if precedes_recovery(status.log_epoch, self.latest_log_epoch) {
+            return;
+        }
+        let committed = self.history.committed();
+        if precedes_recovery(self.latest_log_epoch, status.log_epoch)
+            && !is_leading
+            && !status.headers.contains(committed)
+            && !holds_version(status, committed.version)
+        {
+            tracing::info!(previous = %committed.version, "following a recovered history");
+            self.history = History::new(status.headers[0]);
+        }
+        self.latest_log_epoch = self.latest_log_epoch.max(status.log_epoch);
+        let known = self.history.get_result(header.version.height);
+        if known.is_some_and(|known| known.header != *header) {
+            let detail = format!("{from} has committed another header");
+            self.report_divergence(header.version.height, detail);
+        }
+        if !is_leading {
+            self.history.merge_headers(&status.headers);
+        }
+    }
+
     /// Takes the receipts from any `status`, also an overtaken one, and checks its watermark. A
     /// coordinator that does not lead learns the committed headers from it.
     pub(crate) fn observe_status(
@@ -154,16 +191,7 @@ impl Commits {
         status: &mut ReplicaStatus,
         is_leading: bool,
     ) {
-        if let Some(header) = status.headers.last().filter(|_| has_state(status)) {
-            let known = self.history.get_result(header.version.height);
-            if known.is_some_and(|known| known.header != *header) {
-                let detail = format!("{from} has committed another header");
-                self.report_divergence(header.version.height, detail);
-            }
-            if !is_leading {
-                self.history.merge_headers(&status.headers);
-            }
-        }
+        self.observe_headers(from, status, is_leading);
         if !matches!(from, NodeId::State { partition, .. } if partition == RECEIPT_PARTITION) {
             return;
         }

@@ -125,7 +125,8 @@ impl NodeError {
                     | StorageError::Bootstrap { .. },
                 )
                 | ReplicaError::DamagedWithoutPeer(_)
-                | ReplicaError::ForeignHistory { .. },
+                | ReplicaError::ForeignHistory { .. }
+                | ReplicaError::AbandonedHistory { .. },
             ) => STARTUP_EXIT_CODE,
             _ => 1,
         }

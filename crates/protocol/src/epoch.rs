@@ -14,6 +14,16 @@ pub fn compute_next_epoch(epoch: u64, coordinator_id: u16) -> Option<u64> {
     Some(first_epoch | u64::from(coordinator_id))
 }
 
+/// An election that may have given up blocks leads an epoch this far above those of its logs, and
+/// so above every epoch of those blocks. It equals 65,536 ordinary elections.
+pub const RECOVERY_EPOCH_STEP: u64 = 1 << 32;
+
+/// Returns whether such an election lies between a log of `log_epoch` and `epoch`. Committed blocks
+/// that only that log has were then given up.
+pub fn precedes_recovery(log_epoch: u64, epoch: u64) -> bool {
+    log_epoch > 0 && epoch.saturating_sub(log_epoch) > RECOVERY_EPOCH_STEP / 2
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

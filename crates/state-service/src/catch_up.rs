@@ -325,6 +325,15 @@ impl CatchUp {
                 }
             }
             Err(refusal) => {
+                // The peer has the committed `target`, but this watermark is not among its ancestors.
+                if let Some(chain) = state.map(|state| state.chain())
+                    && refusal == Refusal::NoCommonVersion
+                    && chain.headers().is_committed(target)
+                    && chain.get_watermark().height < target.height
+                {
+                    let (own, other) = (chain.get_watermark(), target);
+                    return Err(crate::error::ReplicaError::ForeignHistory { own, other });
+                }
                 tracing::debug!(%target, ?refusal, "a peer refused a request");
                 self.peers
                     .fail_request(now, refusal == Refusal::LogTruncated);

@@ -31,8 +31,18 @@ pub enum ReplicaError {
     ForeignHistory {
         /// The version that this replica committed.
         own: StateVersion,
-        /// The cluster's version at the same height.
+        /// A version of the cluster that is neither `own` nor its descendant.
         other: StateVersion,
+    },
+    /// The cluster has recovered from other disks, and is below this replica's watermark.
+    #[error(
+        "this replica committed height {own_height}, but the cluster was recovered without it and is at height {height}; its data directory belongs to another history (see docs/operations.md)"
+    )]
+    AbandonedHistory {
+        /// The replica's watermark.
+        own_height: u64,
+        /// The height of the cluster.
+        height: u64,
     },
     /// The in-memory store refused an operation on a retained version.
     #[error("in-memory store failed: {0}")]

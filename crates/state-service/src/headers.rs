@@ -128,6 +128,11 @@ impl Headers {
             check_peer_root(header.version, own.header.subtree_root, peer_root)?;
         }
         let watermark_height = self.get_watermark().height;
+        let child = self.get_watermark().derive_child(&header.block_hash);
+        if child.height == header.version.height && child != header.version {
+            let (own, other) = (self.get_watermark(), header.version);
+            return Err(ReplicaError::ForeignHistory { own, other });
+        }
         if header.version.height > watermark_height {
             let (_, root) = self
                 .pending
@@ -220,6 +225,12 @@ mod tests {
         let rival = create_version(2).derive_child(&Hash([1; 32]));
         assert!(matches!(
             headers.check_history(rival),
+            Err(ReplicaError::ForeignHistory { .. })
+        ));
+        let mut header = create_header(4).header;
+        header.version = rival.derive_child(&header.block_hash);
+        assert!(matches!(
+            headers.insert_header(header, None),
             Err(ReplicaError::ForeignHistory { .. })
         ));
     }

@@ -5,7 +5,7 @@ mod actions;
 use kiroa_protocol::{
     Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
     RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp,
-    VotingStatus, get_epoch_owner,
+    VotingStatus, get_epoch_owner, precedes_recovery,
 };
 use kiroa_storage::StorageError;
 use kiroa_types::{NodeId, Topology};
@@ -61,6 +61,8 @@ pub struct Replica {
     partition: u16,
     /// The height with which the cluster was initialized.
     base_height: u64,
+    /// The watermark from before the promised epoch; 0 after a snapshot of this epoch.
+    inherited_height: u64,
     generations: ReplicaGenerations,
     epochs: Epochs,
     promisees: Promisees,
@@ -90,6 +92,7 @@ impl Replica {
             incarnation,
             partition: disk.identity.partition,
             base_height: disk.identity.base.version.height,
+            inherited_height: 0,
             generations: ReplicaGenerations::default(),
             epochs: Epochs::default(),
             promisees: Promisees::default(),
@@ -305,6 +308,7 @@ impl Replica {
         self.catch_up.end_epoch(epoch);
         if let Some(state) = self.slot.get_loaded_mut() {
             state.end_epoch();
+            self.inherited_height = state.chain().get_watermark().height;
         }
         let retired = self.intake.attempts().create_retired_revision(epoch);
         self.intake
@@ -317,11 +321,19 @@ impl Replica {
             self.counters.rejected_heartbeat_count += 1;
             return Ok(());
         };
-        self.epochs.follow_leader(
-            *start,
-            last.version,
-            leadership.admitted_incarnation == Some(self.incarnation),
-        );
+        let is_admitted = leadership.admitted_incarnation == Some(self.incarnation);
+        // A log whose last blocks a recovery gave up must not follow that epoch. Only an admission
+        // shows that the heartbeat is recent and that its leader is not deposed.
+        let (own_height, height) = (self.inherited_height, start.height.max(last.version.height));
+        if let Some(state) = self.slot.get_loaded().filter(|_| own_height > height)
+            && precedes_recovery(state.log().aligned_epoch(), self.epochs.promise())
+        {
+            return match is_admitted {
+                true => Err(ReplicaError::AbandonedHistory { own_height, height }),
+                false => Ok(()),
+            };
+        }
+        self.epochs.follow_leader(*start, last.version, is_admitted);
         if let Some(state) = self.slot.get_loaded_mut() {
             state.insert_headers(headers, &leadership.committed_roots)?;
         }
@@ -385,6 +397,12 @@ impl Replica {
                 self.coordinators.forget_stagings();
                 // The state must not vote before it is compared with the roots of a heartbeat.
                 self.epochs.forget_admission();
+                let is_first_load = self.slot.load_count() == 0 && self.restart.has_initial_disk();
+                self.inherited_height = recovered.committed.get_height() * u64::from(is_first_load);
+                if is_first_load && precedes_recovery(recovered.log_epoch, self.epochs.promise()) {
+                    // No heartbeat so far was compared with this height.
+                    self.epochs.forget_leader();
+                }
                 self.slot.install_state(*recovered, headers);
                 epoch
             }

@@ -13,8 +13,8 @@ use std::{
 };
 
 use kiroa_protocol::{
-    AdoptedBuild, Backoff, LEADER_LEASE, ReplicaStatus, Timestamp, VotingStatus, api::ApiError,
-    compute_next_epoch, get_epoch_owner,
+    AdoptedBuild, Backoff, LEADER_LEASE, RECOVERY_EPOCH_STEP, ReplicaStatus, Timestamp,
+    VotingStatus, api::ApiError, compute_next_epoch, get_epoch_owner, precedes_recovery,
 };
 use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
 
@@ -235,7 +235,9 @@ impl Election {
         next_sequence: u64,
     ) {
         self.known_heights.remove_versions_through(status.log_epoch);
-        let is_ahead = has_state(status) && get_watermark(status) > committed_height;
+        let is_ahead = has_state(status)
+            && get_watermark(status) > committed_height
+            && !precedes_recovery(status.log_epoch, self.epoch);
         let is_epoch_shared = matches!(self.role, Role::Electing { .. })
             && status.promised_epoch == self.epoch
             && status.promise_incarnation != Some(self.incarnation);
@@ -284,6 +286,11 @@ impl Election {
         if self.is_standby() || !self.known_heights.record_answer(node, sequence) {
             return;
         }
+        // A recovery has given up what only such a node knows.
+        let committed = match precedes_recovery(epoch, context.commits.latest_log_epoch()) {
+            true => StateVersion::default(),
+            false => committed,
+        };
         let (history, next_sequence) = (
             context.commits.history(),
             context.heartbeats.get_next_sequence(),
@@ -525,6 +532,16 @@ impl Election {
         if now < quorum_since + ANSWER_TIMEOUT && replicas.iter().any(is_awaited) {
             (context.heartbeats).schedule_round(quorum_since + ANSWER_TIMEOUT);
             return self.wait_for_promises(Some(quorum_since), None);
+        }
+        let log_epochs = (replicas.iter().filter(|it| is_confirmed(it)))
+            .filter_map(|replica| Some(replica.status()?.log_epoch));
+        if kind == QuorumKind::Assumed
+            && epoch.saturating_sub(log_epochs.max().unwrap_or(0)) < RECOVERY_EPOCH_STEP
+            && let Some(raised) = epoch.checked_add(RECOVERY_EPOCH_STEP)
+        {
+            // A missing disk may return with blocks that this quorum lacks. It must not outrank it.
+            (self.epoch, self.role) = (raised, Role::Standby);
+            return self.start_due_election(context);
         }
         let is_excluded = |replica: &Replica| self.excluded.contains(&replica.node());
         self.excluded = select_exclusions(replicas, is_excluded, is_confirmed);

@@ -1,9 +1,10 @@
 //! Replicas have old disks, and a running node knows more than they do. Every test proves P3.
 
-use kiroa_types::NodeId;
+use kiroa_node::STARTUP_EXIT_CODE;
+use kiroa_types::{Block, BlockContext, NodeId};
 
 use super::{Files, REPLICATED, name_replica};
-use crate::fixture::{Fixture, assert_refused, run_successfully, wait_until};
+use crate::fixture::{Fixture, assert_refused, encode_block_file, run_successfully, wait_until};
 
 const RESTORED: NodeId = name_replica(0, 0);
 const LAGGING: NodeId = name_replica(0, 1);
@@ -138,6 +139,104 @@ fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag
         fixture.wait_until_healthy();
         fixture.assert_height(8);
     }
+}
+
+/// Commits empty blocks at `heights`. Each `chain_id` gives other blocks.
+fn submit_empty_blocks(fixture: &Fixture, chain_id: u8, heights: std::ops::RangeInclusive<u64>) {
+    let blocks = Vec::from_iter(heights.map(|height| {
+        let context = BlockContext {
+            height,
+            fee_recipient: [chain_id; 32],
+        };
+        Block::from_batches(context, &[] as &[&[u8]]).unwrap()
+    }));
+    run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks)));
+}
+
+/// Gives up heights 4 to `last_height + 1`, which only `MISSING` and a paused standby know, in a later
+/// epoch than the remaining disks. Commits other blocks up to height 6, and returns that standby.
+fn give_up_blocks(last_height: u64) -> (Fixture, NodeId) {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    fixture.submit_prefix(3);
+    let copies = [RESTORED, LAGGING].map(|node| (node, fixture.stop_and_read_files(node)));
+    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
+    for _ in 0..3 {
+        fixture.supervisor.kill_nodes(COORDINATORS).unwrap();
+        fixture.supervisor.start_nodes(COORDINATORS).unwrap();
+        fixture.wait_until_healthy();
+    }
+    submit_empty_blocks(&fixture, 1, 4..=last_height);
+    wait_for_known_height(&fixture, MISSING, last_height);
+    // The header of `last_height` reaches the disk with the next block at the latest.
+    submit_empty_blocks(&fixture, 1, last_height + 1..=last_height + 1);
+    wait_for_known_height(&fixture, MISSING, last_height + 1);
+    let standby = find_standby(&fixture);
+    wait_for_known_height(&fixture, standby, last_height + 1);
+    fixture.supervisor.pause_node(standby).unwrap();
+    let mut nodes = fixture.list_nodes();
+    nodes.retain(|&node| node != standby);
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    for (node, copy) in &copies {
+        fixture.stop_and_replace_files(*node, copy);
+    }
+    nodes.retain(|&node| node != MISSING);
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    fixture.submit_prefix(3);
+    submit_empty_blocks(&fixture, 2, 4..=6);
+    (fixture, standby)
+}
+
+#[test]
+fn replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues() {
+    // Height 300 is further away than the headers that a node keeps in memory.
+    for (last_height, new_height, is_cluster_restarted) in [
+        (4, 6, true),
+        (4, 300, false),
+        (300, 6, false),
+        (300, 6, true),
+    ] {
+        let (mut fixture, standby) = give_up_blocks(last_height);
+        submit_empty_blocks(&fixture, 2, 4..=new_height);
+        fixture.supervisor.kill_node(standby).unwrap();
+        let mut nodes = Vec::new();
+        if is_cluster_restarted {
+            nodes.extend(fixture.supervisor.list_running_nodes());
+            fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        }
+        fixture.supervisor.start_nodes([MISSING, standby]).unwrap();
+        if is_cluster_restarted {
+            // The standby hears of the given-up blocks first.
+            wait_until("the standby has the replica's watermark", || {
+                fixture.read_metric(standby, "committed_height") >= Some(last_height)
+            });
+        }
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        wait_until("the replica refuses its directory", || {
+            let exits = fixture.supervisor.collect_exits().unwrap();
+            let codes = Vec::from_iter(exits.iter().map(|(node, it)| (*node, it.code())));
+            codes == [(MISSING, Some(STARTUP_EXIT_CODE.into()))]
+        });
+        assert!(
+            fixture
+                .read_log(MISSING)
+                .contains("belongs to another history")
+        );
+        submit_empty_blocks(&fixture, 2, new_height..=new_height + 1);
+        wait_for_known_height(&fixture, standby, new_height + 1);
+    }
+}
+
+#[test]
+fn coordinator_that_knows_given_up_blocks_follows_the_recovered_cluster() {
+    let (mut fixture, standby) = give_up_blocks(20);
+    let leader = fixture.find_active_coordinator();
+    fixture.supervisor.resume_node(standby).unwrap();
+    wait_for_known_height(&fixture, standby, 6);
+    submit_empty_blocks(&fixture, 2, 4..=7);
+    fixture.supervisor.kill_node(leader).unwrap();
+    submit_empty_blocks(&fixture, 2, 4..=8);
 }
 
 #[test]
