@@ -95,8 +95,10 @@ fn statuses_bypass_a_link_with_a_low_rate() {
     assert_seeds_pass(scenario, 100);
 }
 
-/// Seed 52009250 at `f2412e7`.
+/// A known issue; see README.md. Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
+/// low too, and return to the slower direct link when that relay has a queue.
 #[test]
+#[should_panic(expected = "cadence")]
 fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     let get_replica = |partition| name_replica(partition, 0);
     let links = [
@@ -125,7 +127,7 @@ fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     });
     (scenario.client.window, scenario.client.query_probability) = (1, 0.2);
     scenario.client.speculation_probability = 0.3;
-    assert_seeds_pass(scenario, 30);
+    assert_seeds_pass(scenario, 3000);
 }
 
 /// A known issue; see README.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
