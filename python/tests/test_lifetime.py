@@ -42,6 +42,17 @@ with kiroa.Client(sys.argv[1]) as client:
 run_workers()
 """
 
+EXIT_PROGRAM = """
+import queue, sys
+import kiroa, kiroa._source
+
+kiroa._source._HANDOVER_TIMEOUT_SECONDS = 3600
+blocks = queue.Queue()
+blocks.put(kiroa.Block(1, bytes(32), []))
+results = kiroa.Client(sys.argv[1]).submit_blocks(iter(blocks.get, None))
+next(results)
+"""
+
 
 def iter_queue(blocks, is_waiting):
     """Sets `is_waiting` whenever the reader asks for a block."""
@@ -90,6 +101,11 @@ def test_ended_submitter_leaves_later_blocks_in_its_queue(start_cluster, dense):
         blocks.put(block)
     results = cluster.open_client().submit_blocks(iter(blocks.get, None))
     dense.assert_results(list(results), range(2, 5))
+
+
+def test_exit_does_not_wait_for_the_reader_of_an_open_submitter(start_cluster):
+    command = [sys.executable, "-c", EXIT_PROGRAM, start_cluster().directory]
+    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
 
 
 def test_reader_waits_for_no_item_of_a_queue_that_is_shut_down():

@@ -1,6 +1,7 @@
 """The caller's iterators of blocks, which a reader thread can outlive."""
 
 import queue
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
@@ -49,7 +50,8 @@ class BlockSource:
 
     def interrupt_reader(self) -> None:
         """After a submitter has stopped, waits until its reader no longer uses a queue."""
-        if (items := _find_queue(self._blocks)) is not None:
+        # At the interpreter's exit, the reader no longer runs and never releases its locks.
+        if not sys.is_finalizing() and (items := _find_queue(self._blocks)) is not None:
             with items.not_empty:
                 items.not_empty.notify_all()
             # The reader blocks in `next` if a concurrent consumer has taken its item.
