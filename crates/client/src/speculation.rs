@@ -109,18 +109,28 @@ impl Client {
             return Err(ApiError::InvalidRequest(reason).into());
         }
         let mut committed = self.wait_for_leader().await?.committed.version;
-        if committed.height + 1 < height && is_parent_due {
-            committed = self.wait_for_result(height - 1).await?.header.version;
-        }
-        let expected_height = committed.height + 1;
-        if height > expected_height {
-            return Err(ApiError::HeightGap {
-                expected_height,
-                height,
+        // The status of a deposed leader may lag, but its refusal of a query needs a quorum.
+        if committed.height + 1 < height {
+            let parent = match is_parent_due {
+                true => self.wait_for_result(height - 1).await,
+                false => self.get_result(height - 1).await,
+            };
+            if let Err(ClientError::Api(ApiError::NotCommitted {
+                committed_height, ..
+            })) = parent
+            {
+                let expected_height = committed_height + 1;
+                return Err(ApiError::HeightGap {
+                    expected_height,
+                    height,
+                }
+                .into());
             }
-            .into());
+            committed = parent?.header.version;
         }
-        if height == expected_height && committed.derive_child(&block.compute_hash()) != version {
+        if height == committed.height + 1
+            && committed.derive_child(&block.compute_hash()) != version
+        {
             return Err(ApiError::UnknownVersion {
                 version,
                 has_final_rival: true,
