@@ -318,23 +318,41 @@ fn export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained(
 
 #[test]
 fn lowest_height_that_an_export_names_can_be_exported() {
-    let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 8 {SHORT_LOG}"));
+    let mut fixture = Fixture::start("dense", &format!("--shards 1 --partitions 2 {SHORT_LOG}"));
+    // Only partition 0 loads the longer retention.
+    let mut config = fixture.cluster.config.clone();
+    (config
+        .tuning
+        .apply_assignment("storage.retained_block_count=5"))
+    .unwrap();
+    fs::write(
+        fixture.cluster.directory.join("cluster.toml"),
+        config.to_toml(),
+    )
+    .unwrap();
+    let node = "state-0-0".parse().unwrap();
+    fixture.supervisor.restart_node(node).unwrap();
     fixture.submit_prefix(10);
     // Returns the height in the refusal, or `None` if the export succeeds.
-    let export_height = |height: u64| {
-        let mut command = create_export_command(&fixture);
-        let output = command
-            .args(["--height", &height.to_string()])
-            .output()
-            .unwrap();
-        fs::remove_file(fixture.directory.path().join("state.snapshot")).ok();
+    let export_with = |flags: &str| {
+        let directory = tempfile::TempDir::new().unwrap();
+        let mut command = create_command(&format!("snapshot export --file state {flags} --dir"));
+        let command = command
+            .arg(&fixture.cluster.directory)
+            .current_dir(&directory);
+        let output = command.output().unwrap();
         let log = String::from_utf8(output.stderr).unwrap();
         (!output.status.success()).then(|| {
             let (_, number) = log.rsplit_once("the lowest is ").expect(&log);
             number.trim().parse::<u64>().expect(&log)
         })
     };
-    wait_until("the log is truncated", || export_height(0).is_some());
+    let export_height = |height: u64| export_with(&format!("--height {height}"));
+    wait_until("both logs are truncated, to different heights", || {
+        let [first, second] =
+            [0, 1].map(|it| export_with(&format!("--height 0 --split --partition {it}")));
+        first.is_some() && first < second
+    });
     let named_height = export_height(0).unwrap();
     // Only a further truncation explains a second refusal.
     assert!(export_height(named_height).is_none() || export_height(0) > Some(named_height));
