@@ -9,7 +9,9 @@
   not, the parent is the last interleaved block that the coordinator received at the previous height.
 - **Tests.** `block_that_names_its_parent_follows_no_other_chain`, `feeder_of_a_replay_does_not_follow_a_rival_block` and
   `interleaved_block_does_not_follow_a_refusal_on_another_stream`. All fail without the check.
-- **Cost.** Each feeder of a replay reads and hashes all new blocks, not only its share.
+- **Cost.** Each feeder of a replay reads and hashes all new blocks, not only its share. After an interleaved rival of the
+  last block, a correct interleaved block without `parent_lineage` is refused too, because it has the same form as the
+  rival's successor. A model-run test of this fix showed that; CHANGELOG.md gives the ways to continue.
 - **Open.** Without the field, no full fix exists. Let B1 be committed, and let A2 arrive before A1, or at a new leader.
   The request has the same bytes as the first one of a feeder whose chain is B1, A2, which the released API must accept.
   `test_interleaved_block_without_a_parent_does_not_precede_a_refused_one` is expected to fail. `kiroa feed` is such a client,

@@ -1,17 +1,17 @@
 //! Admission control: which sessions get an attempt.
 
 use kiroa_protocol::{
-    Stage,
+    Stage, Timestamp,
     api::{ApiError, RunSource},
 };
 use kiroa_types::{NodeId, SessionId, limits::MAX_BLOCK_BYTES};
 
 use super::{PipelineContext, Session, Sessions, attempts::Attempts, placement::Placer};
-use crate::CoordinatorOptions;
+use crate::{CoordinatorOptions, timeouts::RESPONSE_WINDOW};
 
 /// The number of final blocks that may execute at once after an idle period.
 const MIN_WINDOW_BLOCKS: usize = 4;
-/// Bound on the slices of the final blocks in flight, and separately of the unexecuted proposals. Each
+/// Bound on the slices of the final blocks in flight, and separately of the recent proposals. Each
 /// sends a few messages on a link, whose queue drops those of the lowest block first once it holds 4,096.
 const MAX_WINDOW_SLICES: usize = 1024;
 /// While every shard's link holds this many bytes, no further runs are queued: the programs of
@@ -49,7 +49,6 @@ pub(super) fn start_attempts(
     context: &mut PipelineContext<'_>,
 ) -> Vec<(SessionId, ApiError)> {
     let (mut block_count, mut byte_count, mut slice_count) = (0, 0, 0);
-    let mut proposal_slice_count = 0;
     // The versions whose children cannot start.
     let (mut unstarted, mut content_errors) = (Vec::new(), Vec::new());
     for session in sessions.iter() {
@@ -57,15 +56,12 @@ pub(super) fn start_attempts(
         if session.is_final() {
             (block_count, byte_count) = (block_count + 1, byte_count + count_max_bytes(session));
             slice_count += session.block().runs.len();
-        } else if !session.is_executed() && session.content_error().is_none() {
-            proposal_slice_count += session.block().runs.len();
         }
         if attempts.get(&id).is_some() {
             continue;
         }
-        // No commit ends the wait of a proposal, so those leave their own window when they execute.
         let is_admitted = match session.is_final() {
-            false => proposal_slice_count <= MAX_WINDOW_SLICES,
+            false => has_proposal_room(session, sessions, attempts, context.now),
             true => {
                 block_count == 1
                     || (block_count <= options.pipeline_depth.min(window.block_count)
@@ -86,6 +82,27 @@ pub(super) fn start_attempts(
         }
     }
     content_errors
+}
+
+/// Returns whether the proposals' own window has room for `session`.
+///
+/// A proposal may never execute, as when it or an ancestor lacks content, and no commit removes it.
+/// So it leaves the window when it executes, or else after a time for its messages to be sent.
+/// One that waits for its parent takes no room from one that does not.
+fn has_proposal_room(
+    session: &Session,
+    sessions: &Sessions,
+    attempts: &Attempts,
+    now: Timestamp,
+) -> bool {
+    let is_in_window = |other: &&Session| {
+        !other.is_final()
+            && !other.is_executed()
+            && (sessions.is_runnable(other) || !sessions.is_runnable(session))
+            && (attempts.get(&other.id())).is_some_and(|it| now < it.started_at() + RESPONSE_WINDOW)
+    };
+    let proposals = sessions.iter().filter(is_in_window).chain([session]);
+    proposals.map(|it| it.block().runs.len()).sum::<usize>() <= MAX_WINDOW_SLICES
 }
 
 /// Returns the size of `session` for the window. References to preloaded batches state none, so

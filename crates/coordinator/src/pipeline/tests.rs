@@ -137,6 +137,26 @@ fn unexecuted_proposals_are_bounded_in_slices() {
     }
 }
 
+/// No run of the earlier proposals ever arrives. They form one chain, or are rivals.
+#[test]
+fn proposals_that_cannot_execute_leave_the_window() {
+    for (is_chain, proposal_count, max_delay_ms) in [(true, 15, 0), (false, 4, 2000)] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        let mut base = create_genesis().version;
+        for name in 0..proposal_count {
+            let version = fixture.insert_manifest(base, name, 256);
+            base = if is_chain { version } else { base };
+        }
+        let rival = fixture.insert_manifest(create_genesis().version, proposal_count, 1);
+        let id = fixture.pipeline.sessions.find_session(rival).unwrap().id();
+        let is_started = (0..=max_delay_ms).step_by(10).any(|time| {
+            fixture.advance_pipeline(Duration::from_millis(time));
+            fixture.pipeline.attempts.get(&id).is_some()
+        });
+        assert!(is_started, "is_chain = {is_chain}");
+    }
+}
+
 #[test]
 fn backups_for_lost_assignments_need_no_credit() {
     let mut fixture = Fixture::new(CoordinatorOptions {
