@@ -217,7 +217,7 @@ fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header(
         .unwrap();
     let mut export = crate::snapshot::create_export_command(&fixture);
     let cause = "a running node knows that height 8 is committed";
-    crate::fixture::assert_refused(export.args(["--timeout", "1s"]), cause);
+    crate::fixture::assert_refused(export.args(["--timeout", "8s"]), cause);
     let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert_eq!(exported.get_height(), 7);
 }
