@@ -10,6 +10,10 @@
 | 7024802 at `d1c0908` | The leader's only route to the only usable shard has 500 kbit/s. Each block takes up to 160 ms, and they do not overlap. | Open; 8 of 400 timings fail. |
 | 7036583 at `d1c0908` | The leader has 2 Mbit/s, and forwards the runs of a burst of proposals. | Open; 25 of 400 timings fail. |
 
+A further open case is in the same file. If four shards all drop each other's data but pass probes, blocks find the pairs one
+retry at a time. That also takes `reelected_coordinator_handles_shards_that_cannot_reach_each_other` past its limit of 1 s in about
+one of 100 timings.
+
 - **Fix.** The return probe of the control channel has the size of the largest control message, as that of the bulk
   channel already had padding. With the faults of 52000717, failures fell from 86 of 301 timings to none.
 - **Tests.** `small_messages_do_not_return_to_a_link_with_a_low_rate` and `statuses_bypass_a_link_with_a_low_rate` fail

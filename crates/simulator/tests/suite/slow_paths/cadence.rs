@@ -7,7 +7,7 @@ use std::time::Duration;
 use kiroa_simulator::{
     Fault, FaultKind,
     FrameAction::{self, Delay, Drop, LimitRate},
-    FrameFilter, LatencyLimit, Phase, Scenario, TrafficProfile, Workload,
+    FrameFilter, LatencyLimit, NodeSet, Phase, Scenario, TrafficProfile, Workload,
 };
 use kiroa_types::{
     NodeId::{self, Coordinator, Shard},
@@ -202,5 +202,17 @@ fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
     scenario.options.coordinator.pipeline_depth = 2;
     scenario.client.interval = millis(100);
     scenario.client.speculation_probability = 0.3;
+    assert_seeds_pass(scenario, 2000);
+}
+
+/// A known issue; see README.md. Probes pass between the shards, so only blocks find each pair that
+/// drops their data, with a retry each time.
+#[test]
+#[should_panic(expected = "cadence")]
+fn shards_that_all_drop_each_others_data_are_separated_in_time() {
+    let mut scenario = build_scenario(build_topology(1, 4, 1, 1), &[]);
+    let kind = FaultKind::affect_links(NodeSet::Shards, FrameFilter::DataPath, Drop);
+    let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, NodeSet::Shards, kind);
+    scenario.phases[2].faults.push(fault);
     assert_seeds_pass(scenario, 2000);
 }
