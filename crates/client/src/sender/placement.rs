@@ -110,6 +110,9 @@ impl Sender {
             for probe in due_probes {
                 probes.spawn(self.clone().run_probe(probe));
             }
+            if (self.state.lock().tracker).take_coordinator_probe(self.origin.elapsed()) {
+                probes.spawn(self.clone().probe_coordinator());
+            }
         }
     }
 }

@@ -30,6 +30,8 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(250);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(4);
+/// The pause after a probe of the coordinator is this multiple of its latency.
+const PROBE_PAUSE_RATIO: u32 = 32;
 /// A shard that receives less than its share of the client's link, divided by this, is itself slow.
 const MIN_SHARE_RATIO: u64 = 8;
 /// Pings alone deliver fewer bytes than this between two samples.
@@ -72,6 +74,18 @@ struct TransferSample {
     total_bytes: u64,
     /// The number of shards that received bytes or have an open upload.
     busy_count: u64,
+}
+
+/// Measures the path to the coordinator, which tells a slow link of the client from a slow path
+/// that only shards share.
+#[derive(Default)]
+struct CoordinatorProbe {
+    /// Whether an upload has been excused by its share since the last probe began.
+    is_needed: bool,
+    /// `Timestamp::MAX` while a probe runs.
+    next_start: Timestamp,
+    /// The end of the last successful probe, and its bytes a second.
+    result: Option<(Timestamp, f64)>,
 }
 
 /// One run on its way to a shard.
@@ -159,6 +173,7 @@ pub(super) struct UploadTracker {
     acknowledged_latency: Duration,
     repeat_credit: isize,
     sample: TransferSample,
+    coordinator_probe: CoordinatorProbe,
 }
 
 impl UploadTracker {
@@ -179,6 +194,7 @@ impl UploadTracker {
             acknowledged_latency: Duration::ZERO,
             repeat_credit: MAX_REPEAT_CREDIT,
             sample: TransferSample::default(),
+            coordinator_probe: CoordinatorProbe::default(),
         }
     }
 
@@ -306,9 +322,11 @@ impl UploadTracker {
     }
 
     /// Extends the deadline of `upload` if its shard got its share of the last sample of a slow link.
-    pub(super) fn apply_sample(&self, upload: &mut Upload) {
+    pub(super) fn apply_sample(&mut self, upload: &mut Upload) {
         // The link has room for a copy, and delivered bytes do not show that the shard runs.
-        if self.get_peer_age(upload).is_some() && self.acknowledged_latency < MIN_TIMEOUT {
+        if (self.get_peer_age(upload).is_some() && self.acknowledged_latency < MIN_TIMEOUT)
+            || self.is_coordinator_faster(upload)
+        {
             upload.advancing_until = Timestamp::ZERO;
             return;
         }
@@ -325,7 +343,42 @@ impl UploadTracker {
             // On a congested link, TCP's backoff can pause one connection for seconds.
             let age = sample.ended_at - upload.started_at;
             upload.advancing_until = sample.ended_at + MIN_TIMEOUT.max(age);
+            self.coordinator_probe.is_needed = true;
         }
+    }
+
+    /// Returns whether a probe during `upload` reached the coordinator at over twice the rate of all
+    /// shards together.
+    fn is_coordinator_faster(&self, upload: &Upload) -> bool {
+        let sample_seconds = (self.sample.ended_at - self.sample.started_at).as_secs_f64();
+        (self.coordinator_probe.result.zip(upload.peak_bytes)).is_some_and(
+            |((ended_at, rate), peak_bytes)| {
+                ended_at >= upload.started_at && rate * sample_seconds > 2.0 * peak_bytes as f64
+            },
+        )
+    }
+
+    /// Returns whether to probe the coordinator now.
+    pub(super) fn take_coordinator_probe(&mut self, now: Timestamp) -> bool {
+        let probe = &mut self.coordinator_probe;
+        let is_due = std::mem::take(&mut probe.is_needed) && now >= probe.next_start;
+        if is_due {
+            probe.next_start = Timestamp::MAX;
+        }
+        is_due
+    }
+
+    /// `latency` is that of `byte_count` bytes, or `None` if the probe failed.
+    pub(super) fn finish_coordinator_probe(
+        &mut self,
+        now: Timestamp,
+        byte_count: usize,
+        latency: Option<Duration>,
+    ) {
+        let probe = &mut self.coordinator_probe;
+        probe.result = latency.map(|it| (now, byte_count as f64 / it.as_secs_f64()));
+        let delay = latency.map_or(MAX_PROBE_DELAY, |it| it * PROBE_PAUSE_RATIO);
+        probe.next_start = now + delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY);
     }
 
     /// Returns the age that `upload` had at the last acknowledgement, if that is evidence.

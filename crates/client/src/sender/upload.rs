@@ -23,6 +23,13 @@ const PROBE_BYTES: usize = 128 << 10;
 /// A probe fails after this long without progress.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Returns a run of a committed height, which no node keeps.
+fn create_probe_request() -> proto::UploadRunRequest {
+    let run = Run::from_batch(encode_batch(&[vec![0; PROBE_BYTES]]).into());
+    let run = run.expect("the batch is valid");
+    BlockRun { height: 0, run }.into()
+}
+
 impl Sender {
     /// Starts one task for each run of one block, given with its shard and its digest.
     pub(super) fn start_uploads(
@@ -162,7 +169,7 @@ impl Sender {
         loop {
             let deadlines_changed = self.deadlines_changed.notified();
             let deadline = {
-                let tracker = &self.state.lock().tracker;
+                let tracker = &mut self.state.lock().tracker;
                 tracker.apply_sample(upload);
                 tracker.compute_deadline(upload)
             };
@@ -192,8 +199,7 @@ impl Sender {
 
     /// Returns the time in which `shard` takes a run that it does not store, on both connections.
     async fn measure_link(&self, shard: u16) -> Option<Duration> {
-        let run = Run::from_batch(encode_batch(&[vec![0; PROBE_BYTES]]).into()).ok()?;
-        let (request, start) = (BlockRun { height: 0, run }.into(), Instant::now());
+        let (request, start) = (create_probe_request(), Instant::now());
         let send = |index| self.send_directly(shard, index, &request);
         let mut calls = pin!(try_join(send(0), send(1)));
         let mut deadline = start + PROBE_TIMEOUT;
@@ -210,6 +216,18 @@ impl Sender {
         };
         (result.inspect_err(|cause| tracing::debug!(%cause, "a probe failed"))).ok()?;
         Some(start.elapsed())
+    }
+
+    pub(super) async fn probe_coordinator(self: Arc<Self>) {
+        let leader = *self.client.shared.leader.borrow();
+        let (request, start) = (create_probe_request(), Instant::now());
+        let result = self.send_through_coordinator(0, request).await;
+        // A call without a leader, or to a deposed one, ends without a transfer.
+        let is_measured =
+            result.is_ok() && leader.is_some() && leader == *self.client.shared.leader.borrow();
+        let (now, latency) = (self.origin.elapsed(), is_measured.then(|| start.elapsed()));
+        (self.state.lock().tracker).finish_coordinator_probe(now, PROBE_BYTES, latency);
+        self.deadlines_changed.notify_waiters();
     }
 
     pub(super) async fn run_probe(self: Arc<Self>, probe: Probe) {

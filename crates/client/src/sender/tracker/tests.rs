@@ -257,3 +257,23 @@ fn delivered_bytes_delay_no_copy_once_another_upload_has_ended_in_time() {
     assert_eq!(step, (362, Escalation::Repeat));
     assert!(!last.is_on_time(millis(362)));
 }
+
+#[test]
+fn equally_slow_uploads_are_late_if_the_coordinator_is_faster() {
+    for (latency, is_late) in [(Some(5), true), (Some(2_000), false), (None, false)] {
+        let mut tracker = create_tracker(SHARD_COUNT);
+        let mut upload = start_block(&mut tracker, millis(0)).remove(0);
+        assert!(!tracker.take_coordinator_probe(millis(100)));
+        tracker.record_sample(
+            millis(200),
+            (0..SHARD_COUNT).map(|it| (it, 2_000)).collect(),
+        );
+        for is_due in [true, false] {
+            tracker.apply_sample(&mut upload);
+            assert_eq!(tracker.take_coordinator_probe(millis(200)), is_due);
+        }
+        tracker.finish_coordinator_probe(millis(300), 128 << 10, latency.map(millis));
+        tracker.apply_sample(&mut upload);
+        assert_eq!(tracker.compute_deadline(&upload) == MIN_TIMEOUT, is_late);
+    }
+}
