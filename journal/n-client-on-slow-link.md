@@ -35,3 +35,13 @@
   replaces the comparison with that upload's rate.
 - **Test.** `delivered_bytes_delay_no_copy_once_another_upload_has_ended_in_time`.
 - **Cost.** The wait for a failed shard, at least 1 s, remains on links that need over 1 s for a block anyway.
+
+## Shards on one slow path excused each other
+
+- **Found by** a model-run test of those two fixes.
+- **Symptom.** With two shards behind one path of 1 Mbit/s, a block took 4 to 16 s, against about 1 s at `d1c0908`.
+- **Cause.** Uploads alone cannot tell that path from the client's own link.
+- **Fix.** While an upload is excused by its share, the client sends 128 KiB to the coordinator. If those arrive at over twice
+  the rate of all shards together, no open upload is excused. No block of 105 trials then took over 3 s, with the 1 s interval.
+- **Test.** `equally_slow_uploads_are_late_if_the_coordinator_is_faster`.
+- **Cost.** One such probe every 0.25 to 4 s while uploads last over 200 ms. At 7 Mbit/s, 20 blocks of 67 MiB took 81 to 83 MiB.
