@@ -12,8 +12,10 @@
 - a replica from before it that is above the leader does not follow it, and exits with 78 at its admission;
 - a replica that is below the leader exits when the next header, or a peer, shows that its watermark is no ancestor. It used to stay unverified for ever.
 
+An election still takes the watermark of each partition's best log. The first version did not, and refused for ever after a recovery that a crash had interrupted between two partitions.
+
 **Rejected.** Ignoring unverified replicas while a majority votes. After a restart of all nodes none votes, and a coordinator may hear the returning replica first.
 
-**Tests.** `replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues`, `coordinator_that_knows_given_up_blocks_follows_the_recovered_cluster`.
+**Tests.** `replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues`, `coordinator_that_knows_given_up_blocks_follows_the_recovered_cluster`, `election_after_an_interrupted_recovery_takes_the_watermark_of_each_best_log`.
 
 **Cost.** One more round of promises in such an election. A replica that is ahead on the same blocks exits too, although it sometimes restored them before; it rejoins once the cluster has reached its height. A restore of all replicas from old copies, and a recovery by an earlier build, leave no such step in the epochs.

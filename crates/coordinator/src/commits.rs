@@ -183,6 +183,14 @@ impl Commits {
         }
     }
 
+    /// Takes the headers of a quorum's best log. If that precedes a recovery, the recovery did not
+    /// reach a majority of this partition, so it has given up nothing yet.
+    pub(crate) fn merge_best_log(&mut self, status: &ReplicaStatus) {
+        if precedes_recovery(status.log_epoch, self.latest_log_epoch) {
+            self.history.merge_headers(&status.headers);
+        }
+    }
+
     /// Takes the receipts from any `status`, also an overtaken one, and checks its watermark. A
     /// coordinator that does not lead learns the committed headers from it.
     pub(crate) fn observe_status(

@@ -23,7 +23,7 @@ use self::{
     lease::Lease,
     prefix::{
         contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
-        list_best_log_epochs, select_prefix,
+        list_best_log_epochs, list_best_logs, select_prefix,
     },
     token_holders::TokenHolders,
 };
@@ -553,6 +553,9 @@ impl Election {
                     .collect()
             })
             .collect();
+        for (_, status) in list_best_logs(&quorums) {
+            context.commits.merge_best_log(status);
+        }
         let committed = context.commits.history().committed();
         let selection = select_prefix(committed, &quorums)
             .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));

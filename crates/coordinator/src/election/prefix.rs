@@ -11,6 +11,15 @@ use crate::{
 /// The replicas of one partition whose logs an election considers.
 pub(super) type Quorum<'a> = Vec<(NodeId, &'a ReplicaStatus)>;
 
+/// Returns the log with the highest `(log_epoch, height)` in each quorum.
+pub(super) fn list_best_logs<'a>(quorums: &[Quorum<'a>]) -> Vec<(NodeId, &'a ReplicaStatus)> {
+    let get_rank =
+        |(_, status): &(NodeId, &ReplicaStatus)| (status.log_epoch, get_durable_height(status));
+    Vec::from_iter(
+        (quorums.iter()).filter_map(|quorum| quorum.iter().copied().max_by_key(get_rank)),
+    )
+}
+
 /// Returns the sessions above `committed` that an earlier epoch may have committed, each with
 /// a build that every partition has logged.
 ///
@@ -20,11 +29,7 @@ pub(super) fn select_prefix(
     committed: &Header,
     quorums: &[Quorum<'_>],
 ) -> Result<Vec<(SessionId, BuildId)>, ApiError> {
-    let get_rank =
-        |(_, status): &&(NodeId, &ReplicaStatus)| (status.log_epoch, get_durable_height(status));
-    let best_logs: Vec<_> = (quorums.iter())
-        .filter_map(|quorum| quorum.iter().max_by_key(get_rank))
-        .collect();
+    let best_logs = list_best_logs(quorums);
     if let Some((node, status)) =
         (best_logs.iter()).find(|(_, status)| !holds_version(status, committed.version))
     {

@@ -278,3 +278,27 @@ fn replicas_that_never_followed_a_leader_are_bound_by_the_version_of_a_shard() {
     fixture.announce_first_block(SHARD, EPOCH);
     fixture.assert_stale_refusal();
 }
+
+/// Only the first partition has followed the recovery, and it has not logged the last header.
+#[test]
+fn election_after_an_interrupted_recovery_takes_the_watermark_of_each_best_log() {
+    let mut fixture = Fixture::new(VOTERS);
+    let header = kiroa_types::Header {
+        version: create_session().derive_version(),
+        block_hash: create_session().block_hash,
+        ..create_genesis()
+    };
+    for (&node, status) in &mut fixture.statuses {
+        status.promised_epoch += RECOVERY_EPOCH_STEP;
+        if matches!(node, NodeId::State { partition: 0, .. }) {
+            status.log_epoch += RECOVERY_EPOCH_STEP;
+            status.versions.push(create_report(&[1]));
+        } else {
+            status.headers.push(header);
+        }
+        fixture.commits.observe_status(node, status, false);
+    }
+    fixture.run_seconds(1);
+    assert_eq!(fixture.election.get_refusal(), None);
+    assert_eq!(fixture.commits.history().committed(), &header);
+}
