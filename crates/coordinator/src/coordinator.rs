@@ -121,7 +121,7 @@ impl Coordinator {
     fn borrow_election(&mut self) -> (&mut Election, ElectionContext<'_>) {
         let context = ElectionContext {
             now: self.now,
-            lag: self.load.get_lag(self.now),
+            lag: (self.load.get_lag(self.now)).max(self.load.compute_overload_margin()),
             latency: self.measure_latency(),
             is_quiet: self.load.is_quiet(self.now),
             replicas: &self.replicas,

@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use kiroa_protocol::{LEADER_LEASE, TimerLag, Timestamp};
 
-use crate::timeouts::{HEARTBEAT_INTERVAL, MAX_BACKOFF, MIN_LAG};
+use crate::timeouts::{HEARTBEAT_INTERVAL, MAX_BACKOFF, MIN_LAG, RESPONSE_WINDOW};
 
 /// The base latency rises by the elapsed time divided by this, so that it follows a slower network.
 const BASE_RISE_DIVISOR: u32 = 100;
+/// A lag is sustained once this many of the last 32 rounds were late. A pause makes one or two late.
+const MIN_LATE_ROUNDS: u32 = 5;
+/// A sustained lag falls by the elapsed time divided by this.
+const SUSTAINED_DECAY_DIVISOR: u32 = 16;
 
 /// Returns whether so many nodes are late by `lag` that a shard's silence shows nothing about it.
 pub(crate) fn is_overloaded(lag: Duration) -> bool {
@@ -21,6 +25,11 @@ pub(crate) struct Load {
     base_latency: Option<(Duration, Timestamp)>,
     /// The worst lateness of a timer since the last round.
     round_lag: Duration,
+    /// The worst excess of an answer over the base latency since the last round.
+    round_excess: Duration,
+    /// One bit for each of the last rounds, set if a timer or an answer was late in it.
+    late_rounds: u32,
+    sustained_lag: Duration,
     /// For each of the last rounds, that lateness plus the time that the replicas took to answer.
     round_latencies: [Duration; 4],
     last_round_at: Timestamp,
@@ -54,12 +63,28 @@ impl Load {
         if self.get_lag(now) > 2 * MIN_LAG {
             self.noisy_until = now + MAX_BACKOFF;
         }
+        self.update_sustained_lag(elapsed);
         self.round_latencies.rotate_left(1);
         self.round_latencies[0] = answer_latency + std::mem::take(&mut self.round_lag);
         let decay = LEADER_LEASE.div_duration_f64(LEADER_LEASE + elapsed);
         let new_bytes =
             executed_bytes - std::mem::replace(&mut self.executed_bytes, executed_bytes);
         self.recent_bytes = (self.recent_bytes as f64 * decay) as usize + new_bytes as usize;
+    }
+
+    fn update_sustained_lag(&mut self, elapsed: Duration) {
+        let lag = self.round_lag.max(std::mem::take(&mut self.round_excess));
+        self.late_rounds = self.late_rounds << 1 | u32::from(is_overloaded(lag));
+        self.sustained_lag = (self.sustained_lag).saturating_sub(elapsed / SUSTAINED_DECAY_DIVISOR);
+        if is_overloaded(lag) && self.late_rounds.count_ones() >= MIN_LATE_ROUNDS {
+            self.sustained_lag = self.sustained_lag.max(lag.min(RESPONSE_WINDOW));
+        }
+    }
+
+    /// Returns the time by which periodic work and the waits for a takeover grow under lasting
+    /// overload, in which the next delay can be several times the worst recent one.
+    pub(crate) fn compute_overload_margin(&self) -> Duration {
+        RESPONSE_WINDOW.min(self.sustained_lag * 4)
     }
 
     /// Returns whether this node and the replicas have been punctual for a long time.
@@ -84,12 +109,13 @@ impl Load {
         let base = (self.base_latency).map(|(base, time)| base + (now - time) / BASE_RISE_DIVISOR);
         let base = base.unwrap_or(latency).min(latency);
         self.base_latency = Some((base, now));
+        self.round_excess = self.round_excess.max(latency - base);
         self.lag
             .record_wakeup(now, now.saturating_sub(latency - base) + MIN_LAG);
     }
 
     pub(crate) fn get_lag(&self, now: Timestamp) -> Duration {
-        self.lag.get_lag(now)
+        self.lag.get_lag(now).max(self.sustained_lag)
     }
 }
 
@@ -110,6 +136,26 @@ mod tests {
         };
         let latencies = Vec::from_iter((1..).zip([3, 3, 3, 3, 300, 3, 33]).map(&mut record_round));
         assert_eq!(latencies[3..], [3, 3, 3, 13]);
+    }
+
+    /// Returns the margin in milliseconds after each of `lags`, which are those of consecutive rounds.
+    fn list_margins(lags: impl IntoIterator<Item = u64>) -> Vec<u128> {
+        let (mut load, mut now) = (Load::default(), Timestamp::ZERO);
+        let record_round = |lag| {
+            let deadline = now + HEARTBEAT_INTERVAL;
+            now = deadline + Duration::from_millis(lag);
+            load.record_wakeup(now, deadline);
+            load.record_round(now, Duration::ZERO, 0);
+            load.compute_overload_margin().as_millis()
+        };
+        Vec::from_iter(lags.into_iter().map(record_round))
+    }
+
+    #[test]
+    fn pauses_are_no_overload_but_repeated_lags_outlast_seconds_of_calm() {
+        assert_eq!(list_margins([5000, 0, 0, 5000, 0]), [0; 5]);
+        let margins = list_margins([500; 5].into_iter().chain([0; 200]));
+        assert_eq!([3, 4, 80, 204].map(|it| margins[it]), [0, 1000, 1000, 0]);
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub(crate) struct Replica {
     min_generation: u32,
     /// The time that its latest answer to a heartbeat took.
     answer_latency: Duration,
+    /// The age of a heartbeat up to which its answer counts as recent.
+    response_window: Duration,
 }
 
 impl Replica {
@@ -68,7 +70,7 @@ impl Replica {
 
     /// Returns the status if the replica is responsive.
     pub(crate) fn get_recent_status(&self, now: Timestamp) -> Option<&ReplicaStatus> {
-        self.get_status_since(to_sequence(now.saturating_sub(RESPONSE_WINDOW)))
+        self.get_status_since(to_sequence(now.saturating_sub(self.response_window)))
             .filter(|_| self.is_reachable)
     }
 
@@ -148,6 +150,7 @@ impl Replicas {
             promise_sequence: 0,
             min_generation: 0,
             answer_latency: Duration::ZERO,
+            response_window: RESPONSE_WINDOW,
         };
         Self {
             topology,
@@ -199,6 +202,13 @@ impl Replicas {
         replica.answer_latency =
             is_first.then(|| now.saturating_sub(Duration::from_nanos(sequence)))?;
         Some(self.find_majority_latency(self.get_partition(partition), |it| it.answer_latency))
+    }
+
+    /// Lets a status stay recent for `margin` longer than usual.
+    pub(crate) fn extend_response_window(&mut self, margin: Duration) {
+        for replica in &mut self.all {
+            replica.response_window = RESPONSE_WINDOW + margin;
+        }
     }
 
     /// Returns the lowest latency that a majority of `partition` does not exceed.

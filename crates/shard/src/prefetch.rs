@@ -12,6 +12,9 @@ const LATENCY_MULTIPLE: u32 = 4;
 /// Multiplies the delay before a replica is asked again. The link layer already resends late
 /// frames, so this helps only if the replica refused or restarted.
 const REPEAT_MULTIPLE: u32 = 4;
+/// Without a sign of either, the replica is only slow. It is then asked again after the maximum
+/// delay, which doubles this many times.
+const MAX_REPEAT_DOUBLINGS: usize = 3;
 
 /// Derives hedge delays from measured read latencies.
 pub(crate) struct HedgePolicy {
@@ -52,6 +55,8 @@ pub(crate) struct PartitionRead {
     requests: Vec<(usize, Timestamp)>,
     /// When the wait for the latest request began. `None` while the read may be parked.
     waiting_since: Option<Timestamp>,
+    /// Whether the replica of a request refused it, or became unreachable, while it was the latest.
+    has_failed: bool,
     /// Present once the read is complete.
     pub(crate) values: Option<ValueList>,
     /// The replica that answered.
@@ -79,6 +84,7 @@ impl PartitionRead {
             replicas,
             requests: Vec::new(),
             waiting_since: None,
+            has_failed: false,
             source: None,
         }
     }
@@ -156,6 +162,7 @@ impl PartitionRead {
         if latest != Some(replica) {
             return false;
         }
+        self.has_failed = true;
         let next = self.select_position(unreachable);
         let is_untried = self.requests.iter().all(|&(position, _)| position != next);
         let is_hedged = is_untried && !unreachable.contains(&self.get_node(next));
@@ -190,7 +197,11 @@ impl PartitionRead {
         let waiting_since = self.waiting_since.filter(|_| self.is_retryable())?;
         let count = self.requests.len();
         let mut multiple = 1 << count.saturating_sub(1).min(16);
-        if count >= self.replicas.len() {
+        if let Some(repeat_count) = count.checked_sub(self.replicas.len()) {
+            if !self.has_failed {
+                let multiple = 1 << repeat_count.min(MAX_REPEAT_DOUBLINGS);
+                return Some(waiting_since + policy.max_delay * multiple);
+            }
             multiple *= REPEAT_MULTIPLE;
         }
         Some(waiting_since + policy.get_delay(multiple))

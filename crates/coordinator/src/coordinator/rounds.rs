@@ -97,7 +97,7 @@ impl Coordinator {
         if self.now < self.next_shard_heartbeat {
             return;
         }
-        self.next_shard_heartbeat = self.now + PROBE_INTERVAL;
+        self.next_shard_heartbeat = self.now + PROBE_INTERVAL + self.load.compute_overload_margin();
         if !is_overloaded(self.load.get_lag(self.now)) {
             self.health.compare_controls(self.now);
         }
@@ -165,6 +165,7 @@ impl Coordinator {
     fn report_latency(&mut self) -> Duration {
         let answer_latency = self.replicas.measure_answer_latency(self.now);
         (self.load).record_round(self.now, answer_latency, self.pipeline.executed_bytes());
+        (self.replicas).extend_response_window(self.load.compute_overload_margin() * 4);
         let is_productive = self.load.recent_bytes() > self.options.backup_burst_bytes;
         let late_latency = Some(answer_latency + HEARTBEAT_INTERVAL)
             .filter(|&it| it > SLOW_LEADER_LATENCY && !is_productive);

@@ -85,14 +85,14 @@ fn reply_from_another_partition_starts_the_hedge_timer() {
 #[test]
 fn unanswered_read_cycles_through_the_replicas_with_backoff() {
     let mut cluster = start_reading(1, &[]);
-    cluster.advance_time(2200);
+    cluster.advance_time(7100);
     let replicas = take_requests(&mut cluster)
         .into_iter()
         .map(|(replica, _)| replica);
-    // The requests are due at 0, 10, 30, 190, 510, 1150 and 2150 ms.
-    assert_eq!(Vec::from_iter(replicas), [0, 1, 2, 0, 1, 2, 0]);
-    cluster.advance_time(1000);
-    cluster.finish_attempt("eighth request");
+    // The requests are due at 0, 10, 30, 1,030, 3,030 and 7,030 ms.
+    assert_eq!(Vec::from_iter(replicas), [0, 1, 2, 0, 1, 2]);
+    cluster.advance_time(8000);
+    cluster.finish_attempt("seventh request");
 }
 
 #[test]
