@@ -13,8 +13,8 @@ const LATENCY_MULTIPLE: u32 = 4;
 /// frames, so this helps only if the replica refused or restarted.
 const REPEAT_MULTIPLE: u32 = 4;
 /// Without a sign of either, the replica is only slow. It is then asked again after the maximum
-/// delay, which doubles this many times.
-const MAX_REPEAT_DOUBLINGS: usize = 3;
+/// delay, which doubles up to this multiple while the replica is reachable.
+const MAX_SLOW_MULTIPLE: u32 = 8;
 
 /// Derives hedge delays from measured read latencies.
 pub(crate) struct HedgePolicy {
@@ -55,8 +55,9 @@ pub(crate) struct PartitionRead {
     requests: Vec<(usize, Timestamp)>,
     /// When the wait for the latest request began. `None` while the read may be parked.
     waiting_since: Option<Timestamp>,
-    /// Whether the replica of a request refused it, or became unreachable, while it was the latest.
-    has_failed: bool,
+    /// The multiple of the maximum delay before a replica is asked again. `None` if the replica of
+    /// the latest request has refused it or become unreachable.
+    slow_multiple: Option<u32>,
     /// Present once the read is complete.
     pub(crate) values: Option<ValueList>,
     /// The replica that answered.
@@ -84,7 +85,7 @@ impl PartitionRead {
             replicas,
             requests: Vec::new(),
             waiting_since: None,
-            has_failed: false,
+            slow_multiple: None,
             source: None,
         }
     }
@@ -140,6 +141,10 @@ impl PartitionRead {
             self.waiting_since = Some(now);
             return None;
         }
+        let is_slow = self.requests.len() >= self.replicas.len()
+            && !unreachable.contains(&self.get_node(position));
+        let previous = self.slow_multiple.filter(|_| is_slow);
+        self.slow_multiple = Some(previous.map_or(1, |it| MAX_SLOW_MULTIPLE.min(it * 2)));
         self.requests.push((position, now));
         self.waiting_since = self.waiting_since.and(Some(now));
         Some((self.get_node(position), (self.requests.len() - 1) as u8))
@@ -162,7 +167,7 @@ impl PartitionRead {
         if latest != Some(replica) {
             return false;
         }
-        self.has_failed = true;
+        self.slow_multiple = None;
         let next = self.select_position(unreachable);
         let is_untried = self.requests.iter().all(|&(position, _)| position != next);
         let is_hedged = is_untried && !unreachable.contains(&self.get_node(next));
@@ -197,9 +202,8 @@ impl PartitionRead {
         let waiting_since = self.waiting_since.filter(|_| self.is_retryable())?;
         let count = self.requests.len();
         let mut multiple = 1 << count.saturating_sub(1).min(16);
-        if let Some(repeat_count) = count.checked_sub(self.replicas.len()) {
-            if !self.has_failed {
-                let multiple = 1 << repeat_count.min(MAX_REPEAT_DOUBLINGS);
+        if count >= self.replicas.len() {
+            if let Some(multiple) = self.slow_multiple {
                 return Some(waiting_since + policy.max_delay * multiple);
             }
             multiple *= REPEAT_MULTIPLE;

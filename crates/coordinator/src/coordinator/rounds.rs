@@ -35,7 +35,7 @@ impl Coordinator {
             .then(|| self.commits.take_receipt_request(self.now))
             .flatten();
         let committed = self.commits.history().committed().version;
-        let latency = self.report_latency();
+        let latency = self.report_latency(is_round);
         let live_attempts =
             (self.led_epoch).map(|_| self.pipeline.publish_live_attempts(committed).clone());
         for replica in self.replicas.iter() {
@@ -162,9 +162,12 @@ impl Coordinator {
     /// Returns the latency to report in heartbeats. A leader that is saturated, or idle as at
     /// its start, reports only a late round. One that executes blocks at a high rate reports nothing:
     /// that load would delay any successor as much.
-    fn report_latency(&mut self) -> Duration {
+    fn report_latency(&mut self, is_round: bool) -> Duration {
         let answer_latency = self.replicas.measure_answer_latency(self.now);
-        (self.load).record_round(self.now, answer_latency, self.pipeline.executed_bytes());
+        // An update is sent when an input arrives, so it samples no timer's lateness.
+        if is_round {
+            (self.load).record_round(self.now, answer_latency, self.pipeline.executed_bytes());
+        }
         (self.replicas).extend_response_window(self.load.compute_overload_margin() * 4);
         let is_productive = self.load.recent_bytes() > self.options.backup_burst_bytes;
         let late_latency = Some(answer_latency + HEARTBEAT_INTERVAL)

@@ -26,11 +26,33 @@ impl Persistence {
     }
 }
 
+/// Accumulates the time with a condition. Time without it subtracts a quarter as much.
+#[derive(Default)]
+struct Prevalence {
+    total: Duration,
+    /// The time and the result of the last observation.
+    last: (Timestamp, bool),
+}
+
+impl Prevalence {
+    const DECAY_DIVISOR: u32 = 4;
+
+    fn has_prevailed(&mut self, now: Timestamp, is_present: bool, duration: Duration) -> bool {
+        let (time, was_present) = std::mem::replace(&mut self.last, (now, is_present));
+        self.total = match was_present {
+            true => (self.total + (now - time)).min(duration),
+            false => (self.total).saturating_sub((now - time) / Self::DECAY_DIVISOR),
+        };
+        is_present && self.total >= duration
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Lease {
     impairment: Persistence,
     leader_silence: Persistence,
-    leader_slowness: Persistence,
+    /// A starved leader is prompt in some rounds.
+    leader_slowness: Prevalence,
     /// The highest recent latency of this coordinator as a leader, and when it had that.
     peak_latency: (Duration, Timestamp),
     is_withheld: bool,
@@ -126,7 +148,7 @@ impl Lease {
         let is_faster = leader > compute_limit(own * factor, MIN_LAG)
             && (is_quiet || (is_very_slow && own < HEARTBEAT_INTERVAL / 2));
         let delay = HEARTBEAT_INTERVAL * round_count + lag * LAG_FACTOR;
-        self.leader_slowness.has_lasted(now, is_faster, delay)
+        self.leader_slowness.has_prevailed(now, is_faster, delay)
     }
 
     /// Returns whether this standby may replace the leader of `epoch`. After a failed handover the
@@ -167,6 +189,23 @@ mod tests {
     fn slower_leader_is_replaced_sooner_the_slower_it_is() {
         let delays = [20, 25, 200].map(|it| measure_replacement_delay(&mut Lease::default(), it));
         assert_eq!(delays, [None, Some(250), Some(100)]);
+    }
+
+    #[test]
+    fn leader_that_is_prompt_in_some_rounds_is_replaced_and_one_that_is_rarely_slow_is_not() {
+        let is_replaced = [(4, 5), (1, 10)].map(|(slow_round_count, period)| {
+            let mut lease = Lease::default();
+            (0..100).any(|round| {
+                let leader = if round % period < slow_round_count {
+                    40
+                } else {
+                    4
+                };
+                let latencies = [leader, 4].map(Duration::from_millis).into();
+                lease.is_replacement_due(HEARTBEAT_INTERVAL * round, (PUNCTUAL, true), latencies)
+            })
+        });
+        assert_eq!(is_replaced, [true, false]);
     }
 
     #[test]
