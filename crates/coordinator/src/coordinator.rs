@@ -20,6 +20,7 @@ use crate::{
     pipeline::{Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
+    timeouts::HEARTBEAT_INTERVAL,
 };
 
 /// The result of a coordinator's job.
@@ -121,8 +122,10 @@ impl Coordinator {
     fn borrow_election(&mut self) -> (&mut Election, ElectionContext<'_>) {
         let context = ElectionContext {
             now: self.now,
-            lag: (self.load.get_lag(self.now)).max(self.load.compute_overload_margin()),
-            latency: self.measure_latency(),
+            lag: self.load.get_lag(self.now),
+            // A standby is prompt between the lags of an overload only because it has no work.
+            latency: (self.measure_latency())
+                .max(HEARTBEAT_INTERVAL * self.load.was_overloaded(self.now).into()),
             is_quiet: self.load.is_quiet(self.now),
             replicas: &self.replicas,
             heartbeats: &mut self.heartbeats,

@@ -12,6 +12,8 @@ const BASE_RISE_DIVISOR: u32 = 100;
 const MIN_LATE_ROUNDS: u32 = 5;
 /// A sustained lag falls by the elapsed time divided by this.
 const SUSTAINED_DECAY_DIVISOR: u32 = 16;
+/// Bound on the time for which noise after a sustained lag counts as overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(60);
 
 /// Returns whether so many nodes are late by `lag` that a shard's silence shows nothing about it.
 pub(crate) fn is_overloaded(lag: Duration) -> bool {
@@ -30,6 +32,8 @@ pub(crate) struct Load {
     /// One bit for each of the last rounds, set if a timer or an answer was late in it.
     late_rounds: u32,
     sustained_lag: Duration,
+    /// Until then, noise is the rest of an overload.
+    overloaded_until: Timestamp,
     /// For each of the last rounds, that lateness plus the time that the replicas took to answer.
     round_latencies: [Duration; 4],
     last_round_at: Timestamp,
@@ -63,7 +67,7 @@ impl Load {
         if self.get_lag(now) > 2 * MIN_LAG {
             self.noisy_until = now + MAX_BACKOFF;
         }
-        self.update_sustained_lag(elapsed);
+        self.update_sustained_lag(now, elapsed);
         self.round_latencies.rotate_left(1);
         self.round_latencies[0] = answer_latency + std::mem::take(&mut self.round_lag);
         let decay = LEADER_LEASE.div_duration_f64(LEADER_LEASE + elapsed);
@@ -72,19 +76,27 @@ impl Load {
         self.recent_bytes = (self.recent_bytes as f64 * decay) as usize + new_bytes as usize;
     }
 
-    fn update_sustained_lag(&mut self, elapsed: Duration) {
+    fn update_sustained_lag(&mut self, now: Timestamp, elapsed: Duration) {
         let lag = self.round_lag.max(std::mem::take(&mut self.round_excess));
         self.late_rounds = self.late_rounds << 1 | u32::from(is_overloaded(lag));
         self.sustained_lag = (self.sustained_lag).saturating_sub(elapsed / SUSTAINED_DECAY_DIVISOR);
         if is_overloaded(lag) && self.late_rounds.count_ones() >= MIN_LATE_ROUNDS {
             self.sustained_lag = self.sustained_lag.max(lag.min(RESPONSE_WINDOW));
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        } else if self.is_quiet(now) {
+            self.overloaded_until = now;
         }
+    }
+
+    /// Returns whether a lag was sustained recently, and there has been no quiet time since.
+    pub(crate) fn was_overloaded(&self, now: Timestamp) -> bool {
+        now < self.overloaded_until
     }
 
     /// Returns the time by which periodic work and the waits for a takeover grow under lasting
     /// overload, in which the next delay can be several times the worst recent one.
     pub(crate) fn compute_overload_margin(&self) -> Duration {
-        RESPONSE_WINDOW.min(self.sustained_lag * 4)
+        RESPONSE_WINDOW.min(self.sustained_lag.saturating_sub(HEARTBEAT_INTERVAL) * 4)
     }
 
     /// Returns whether this node and the replicas have been punctual for a long time.
@@ -115,7 +127,7 @@ impl Load {
     }
 
     pub(crate) fn get_lag(&self, now: Timestamp) -> Duration {
-        self.lag.get_lag(now).max(self.sustained_lag)
+        self.lag.get_lag(now).max(self.compute_overload_margin())
     }
 }
 

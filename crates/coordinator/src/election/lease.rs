@@ -50,7 +50,9 @@ impl Prevalence {
 #[derive(Default)]
 pub(super) struct Lease {
     impairment: Persistence,
-    leader_silence: Persistence,
+    /// One for a client's report, and one for each partition. Under overload some partition has
+    /// nearly always missed a heartbeat, but none for long.
+    leader_silences: Vec<Persistence>,
     /// A starved leader is prompt in some rounds.
     leader_slowness: Prevalence,
     /// The highest recent latency of this coordinator as a leader, and when it had that.
@@ -116,7 +118,7 @@ impl Lease {
 
     /// Forgets what was observed under the previous epoch.
     pub(super) fn restart_timers(&mut self) {
-        (self.impairment, self.leader_silence, self.leader_slowness) = Default::default();
+        (self.impairment, self.leader_silences, self.leader_slowness) = Default::default();
     }
 
     /// Records the `latency` of this coordinator as a candidate or leader.
@@ -158,7 +160,7 @@ impl Lease {
         now: Timestamp,
         lag: Duration,
         (epoch, committed_height): (u64, u64),
-        is_leader_silent: bool,
+        partition_silences: &[bool],
     ) -> bool {
         let is_reported = (self.client_report)
             .is_some_and(|(reported, time)| reported == epoch && now < time + LEADER_LEASE);
@@ -167,7 +169,12 @@ impl Lease {
             _ => (self.handover_backoff).compute_delay(LEADER_LEASE / 2, MAX_BACKOFF),
         };
         let delay = delay + lag * LAG_FACTOR;
-        (self.leader_silence).has_lasted(now, is_leader_silent || is_reported, delay)
+        (self.leader_silences).resize_with(partition_silences.len() + 1, Default::default);
+        let silences = [&is_reported].into_iter().chain(partition_silences);
+        (self.leader_silences.iter_mut().zip(silences))
+            .fold(false, |is_due, (timer, &is_silent)| {
+                timer.has_lasted(now, is_silent, delay) || is_due
+            })
     }
 }
 
@@ -246,11 +253,24 @@ mod tests {
     }
 
     #[test]
+    fn silences_of_different_partitions_do_not_add_up() {
+        let is_due = [[0, 1], [1, 1]].map(|silent_partitions| {
+            let mut lease = Lease::default();
+            (0..100).any(|round| {
+                let silences = [0, 1].map(|it| it == silent_partitions[round as usize % 2]);
+                let now = HEARTBEAT_INTERVAL * round;
+                lease.is_takeover_due(now, HEARTBEAT_INTERVAL, (1, 0), &silences)
+            })
+        });
+        assert_eq!(is_due, [false, true]);
+    }
+
+    #[test]
     fn client_report_counts_only_for_its_epoch_and_on_a_punctual_standby() {
         let is_due = |epoch, lag| {
             let mut lease = Lease::default();
             lease.record_client_report(Duration::ZERO, 5);
-            lease.is_takeover_due(Duration::ZERO, lag, (epoch, 0), false)
+            lease.is_takeover_due(Duration::ZERO, lag, (epoch, 0), &[false])
         };
         assert!(is_due(5, PUNCTUAL));
         assert!(!is_due(6, PUNCTUAL));

@@ -447,13 +447,16 @@ impl Election {
                 status.voting_status != VotingStatus::Loading && status.is_leader_silent
             })
         };
-        let is_silent = (replicas.iter_partitions())
-            .any(|partition| replicas.has_majority(partition, reports_silence));
+        let silences = Vec::from_iter(
+            (replicas.iter_partitions())
+                .map(|partition| replicas.has_majority(partition, reports_silence)),
+        );
+        let is_silent = silences.contains(&true);
         let latencies = (self.find_leader_latency(now, replicas), context.latency);
         let is_replacement_due =
             (self.lease).is_replacement_due(now, (context.lag, context.is_quiet), latencies);
         let position = (self.epoch, context.commits.history().committed_height());
-        let is_due = (self.lease).is_takeover_due(now, context.lag, position, is_silent)
+        let is_due = (self.lease).is_takeover_due(now, context.lag, position, &silences)
             || is_replacement_due
             || (self.is_epoch_owner() && !self.has_rival_process);
         let has_quorum = |partition| {
