@@ -114,7 +114,10 @@ impl Sender {
         }
         let is_overdue = self.is_overdue(now, connection, context);
         let routes = self.get_flow(connection).channel.list_used_routes();
+        let overload_delay = context.compute_overload_delay();
+        let may_compare = overload_delay.is_zero() || now >= self.next_comparison_at;
         match connection {
+            Control if !may_compare => self.probe_routes(now, routes, context),
             Control if is_overdue || self.unresponsive_since.is_some() => {
                 // A payload that tried another route without success returns to the current one.
                 let channel = &mut self.get_flow_mut(Control).channel;
@@ -131,7 +134,9 @@ impl Sender {
                     self.bulk_route_probed_at.get_or_insert(now);
                 }
                 match is_overdue && !self.is_overdue(now, Control, context) {
-                    true if self.may_hedge(now, context) => self.compare_routes(now, context),
+                    true if may_compare && self.may_hedge(now, context) => {
+                        self.compare_routes(now, context)
+                    }
                     true => self.probe_routes(now, routes, context),
                     false => {}
                 }
@@ -146,8 +151,10 @@ impl Sender {
             _ => MAX_PROBE_INTERVAL,
         };
         // The first two intervals are equal, since a probe is as likely to be late as a message.
-        let interval =
-            (silence.backoff).compute_delay(self.compute_probe_interval(context), max_interval);
+        let interval = (silence.backoff).compute_delay(
+            self.compute_probe_interval(context) + overload_delay / 2,
+            max_interval + overload_delay,
+        );
         silence.backoff.advance();
         let deadlines = [
             self.compute_route_deadline(connection, context),
