@@ -8,4 +8,4 @@
 
 **Fix.** It does after a quarter of that timeout, and at least 5 s. Such a stall costs 15 s by default, against 5 s at `d1c0908`, and a ping that waits longer on a slow link closes its connection again.
 
-**Test.** None in the project yet; a script with a stalling proxy showed the bug and the fix.
+**Test.** `block_commits_after_its_connection_has_stalled_at_a_proxy`.

@@ -1,6 +1,10 @@
 //! The client library against a running cluster.
 
-use std::{pin::pin, process::Command, time::Duration};
+use std::{
+    pin::pin,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use futures::{StreamExt, TryStreamExt, future::select_all, poll};
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
@@ -90,31 +94,28 @@ async fn references_to_other_content_are_refused_after_the_earlier_results() {
     assert_eq!(header.block_hash, valid.block.compute_hash());
 }
 
-#[tokio::test]
-async fn late_ping_response_does_not_close_the_connection_of_a_block() {
-    let mut fixture = Fixture::start("tiny", CLUSTER);
-    fixture.wait_until_healthy();
+/// Opens a client that reaches the coordinator through a proxy. The proxy forwards nothing on the
+/// connections that it accepted before the time in the returned channel.
+fn open_proxied_client(fixture: &Fixture) -> (Client, watch::Sender<Instant>) {
     let coordinator = NodeId::Coordinator(0);
     let port = fixture.cluster.config.nodes[&coordinator].port;
     let listeners = [create_listener(coordinator)];
-    let client = open_cut_off_client(&fixture, &listeners);
+    let client = open_cut_off_client(fixture, &listeners);
     let [(_, listener)] = listeners;
     listener.set_nonblocking(true).unwrap();
     let listener = TcpListener::from_std(listener).unwrap();
-    // The proxy forwards nothing while `is_paused`.
-    let is_paused = watch::Sender::new(false);
-    let pause_receiver = is_paused.subscribe();
+    let (pause_cutoff, cutoff_receiver) = watch::channel(Instant::now());
     tokio::spawn(async move {
         while let Ok((mut inbound, _)) = listener.accept().await {
-            let mut is_paused = pause_receiver.clone();
+            let (mut cutoff, accepted_at) = (cutoff_receiver.clone(), Instant::now());
             tokio::spawn(async move {
                 let mut outbound = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
                 let mut copy = pin!(copy_bidirectional(&mut inbound, &mut outbound));
                 loop {
-                    let is_forwarding = !*is_paused.borrow_and_update();
+                    let is_forwarding = accepted_at >= *cutoff.borrow_and_update();
                     tokio::select! {
                         biased;
-                        Ok(()) = is_paused.changed() => {}
+                        Ok(()) = cutoff.changed() => {}
                         _ = &mut copy, if is_forwarding => return,
                         else => return,
                     }
@@ -122,14 +123,31 @@ async fn late_ping_response_does_not_close_the_connection_of_a_block() {
             });
         }
     });
+    (client, pause_cutoff)
+}
+
+#[tokio::test]
+async fn block_commits_after_its_connection_has_stalled_at_a_proxy() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    let (client, pause_cutoff) = open_proxied_client(&fixture);
+    commit_block(&client, fixture.vector.blocks[0].clone().into()).await;
+    pause_cutoff.send_replace(Instant::now());
+    commit_block(&client, fixture.vector.blocks[1].clone().into()).await;
+}
+
+#[tokio::test]
+async fn late_ping_response_does_not_close_the_connection_of_a_block() {
+    let mut fixture = Fixture::start("tiny", CLUSTER);
+    fixture.wait_until_healthy();
+    let (client, pause_cutoff) = open_proxied_client(&fixture);
     commit_block(&client, fixture.vector.blocks[0].clone().into()).await;
     // As behind a backlog on a slow link, TCP makes progress while no ping is answered.
-    is_paused.send_replace(true);
+    let initial_cutoff = pause_cutoff.send_replace(Instant::now() + TIMEOUT);
     let submission = commit_block(&client, fixture.vector.blocks[1].clone().into());
     let mut submission = pin!(submission);
     let result = timeout(Duration::from_secs(7), &mut submission).await;
     assert!(result.is_err());
-    is_paused.send_replace(false);
+    pause_cutoff.send_replace(initial_cutoff);
     assert_eq!(submission.await.send_count, 1);
 }
 

@@ -2,15 +2,17 @@
 
 use futures::stream;
 use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
+use kiroa_config::Tuning;
 use kiroa_node::NodeOptions;
 use kiroa_protocol::api::BlockContent;
-use kiroa_types::{Block, BlockContext, encode_batch};
+use kiroa_types::{Block, BlockContext, NodeId, encode_batch};
 use tonic::Status;
 use tower::ServiceExt;
 
 use crate::{
     cluster::{
-        COORDINATOR, TestCluster, connect_coordinator, derive_key, get_diagnostics, wrap_bytes,
+        COORDINATOR, TestCluster, connect_coordinator, derive_key, encode_block, get_diagnostics,
+        submit_blocks, wrap_bytes,
     },
     retry::{CallError, TIMEOUT, expect_refusal, retry_call, wait_until},
 };
@@ -179,4 +181,39 @@ async fn slices_of_a_truncated_invalid_or_replaced_block_are_not_executed_p1_p4(
         (cluster.read_counter(7).await, cluster.read_counter(8).await),
         (0, 3000)
     );
+}
+
+/// The first block is forwarded as it arrives, the second is sent by its attempt, and the others wait.
+#[tokio::test]
+async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
+    const BLOCK_BYTES: usize = 40 << 20;
+    // With these timeouts, links that discard every frame are only slow.
+    let mut tuning = Tuning::default();
+    for name in [
+        "link.peer_timeout",
+        "coordinator.min_attempt_timeout",
+        "coordinator.request_timeout",
+    ] {
+        tuning.apply_assignment(&format!("{name}=600s")).unwrap();
+    }
+    let options = NodeOptions {
+        is_fault_control_enabled: true,
+        ..NodeOptions::default()
+    };
+    let cluster = TestCluster::start_with(options, 1, tuning).await;
+    cluster.wait_for_placement(2).await;
+    let nodes = cluster.cluster.config.list_nodes();
+    for shard in [0, 1].map(NodeId::Shard) {
+        let peers = Vec::from_iter(nodes.iter().copied().filter(|&node| node != shard));
+        cluster.block_peers(shard, &peers, &[]).await.unwrap();
+    }
+    let transactions = vec![vec![7; 1 << 10]; BLOCK_BYTES >> 10];
+    let blocks = Vec::from_iter((1..=4).map(|height| encode_block(height, &transactions)));
+    let read_metric = async |name| get_diagnostics(&cluster.query).await.sum_values(name);
+    tokio::select! {
+        result = submit_blocks(&cluster.admin, blocks) => panic!("{result:?}"),
+        () = wait_until("4 blocks are pending", async || read_metric("pending_blocks").await == 4) => {}
+    }
+    let block_count = read_metric("link_pending_bytes").await as usize / BLOCK_BYTES;
+    assert!((1..=2).contains(&block_count), "{block_count} blocks");
 }
