@@ -9,7 +9,8 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use kiroa_api::{
-    FILE_DESCRIPTOR_SET, HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, MAX_MESSAGE_BYTES,
+    FILE_DESCRIPTOR_SET, HTTP2_FRAME_BYTES, HTTP2_REQUEST_WINDOW_BYTES, HTTP2_WINDOW_BYTES,
+    MAX_MESSAGE_BYTES,
     proto::{admin_server::AdminServer, diagnostics_server::DiagnosticsServer},
 };
 use kiroa_config::{CertificateError, ClientRole, Identity};
@@ -236,7 +237,7 @@ async fn serve_stream(
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder
         .http2()
-        .initial_stream_window_size(window_bytes)
+        .initial_stream_window_size(window_bytes.min(HTTP2_REQUEST_WINDOW_BYTES))
         .initial_connection_window_size(window_bytes * 4)
         .max_frame_size(HTTP2_FRAME_BYTES)
         // After a pause the server finds every call that its client has cancelled meanwhile. At

@@ -1,6 +1,12 @@
 //! Whole blocks, whose slices the coordinator forwards while they arrive.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
 use futures::stream;
+use kiroa_api::HTTP2_REQUEST_WINDOW_BYTES;
 use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_config::Tuning;
 use kiroa_node::NodeOptions;
@@ -183,10 +189,7 @@ async fn slices_of_a_truncated_invalid_or_replaced_block_are_not_executed_p1_p4(
     );
 }
 
-/// The first block is forwarded as it arrives, the second is sent by its attempt, and the others wait.
-#[tokio::test]
-async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
-    const BLOCK_BYTES: usize = 40 << 20;
+async fn start_with_silent_shards() -> TestCluster {
     // With these timeouts, links that discard every frame are only slow.
     let mut tuning = Tuning::default();
     for name in [
@@ -207,6 +210,14 @@ async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
         let peers = Vec::from_iter(nodes.iter().copied().filter(|&node| node != shard));
         cluster.block_peers(shard, &peers, &[]).await.unwrap();
     }
+    cluster
+}
+
+/// The first block is forwarded as it arrives, the second is sent by its attempt, and the others wait.
+#[tokio::test]
+async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
+    const BLOCK_BYTES: usize = 40 << 20;
+    let cluster = start_with_silent_shards().await;
     let transactions = vec![vec![7; 1 << 10]; BLOCK_BYTES >> 10];
     let blocks = Vec::from_iter((1..=4).map(|height| encode_block(height, &transactions)));
     let read_metric = async |name| get_diagnostics(&cluster.query).await.sum_values(name);
@@ -216,4 +227,49 @@ async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
     }
     let block_count = read_metric("link_pending_bytes").await as usize / BLOCK_BYTES;
     assert!((1..=2).contains(&block_count), "{block_count} blocks");
+}
+
+/// Each message has its own HTTP/2 frame, as with most gRPC libraries.
+#[tokio::test]
+async fn flow_control_holds_back_a_stream_of_empty_blocks() {
+    let cluster = start_with_silent_shards().await;
+    let sent_bytes = Arc::new(AtomicUsize::new(0));
+    let counter = sent_bytes.clone();
+    let create_frame = move |height| {
+        let context = BlockContext {
+            height,
+            fee_recipient: [0; 32],
+        };
+        let block = Block::from_batches(context, &[] as &[Vec<u8>]).unwrap();
+        let frame = frame_request(&[block.as_bytes()]);
+        counter.fetch_add(frame.len(), Ordering::Relaxed);
+        Ok::<_, Status>(frame)
+    };
+    let replace_body = move |request: tonic::codegen::http::Request<tonic::body::Body>| {
+        let frames = stream::iter((1..).map(create_frame.clone()));
+        request.map(|_| tonic::body::Body::new(axum::body::Body::from_stream(frames)))
+    };
+    let channel = cluster.admin.get_channel(COORDINATOR).unwrap();
+    let mut coordinator = CoordinatorClient::new(channel.map_request(replace_body));
+    let mut results = coordinator
+        .submit_blocks(stream::empty())
+        .await
+        .unwrap()
+        .into_inner();
+    let fill_window = async {
+        let is_full =
+            async || sent_bytes.load(Ordering::Relaxed) >= HTTP2_REQUEST_WINDOW_BYTES as usize;
+        wait_until("the window is full", is_full).await;
+        // This call follows the frames on their connection.
+        let request = proto::GetStatusRequest {};
+        connect_coordinator(&cluster.admin)
+            .get_status(request)
+            .await
+            .unwrap();
+    };
+    tokio::select! {
+        biased;
+        result = results.message() => panic!("{result:?}"),
+        () = fill_window => {}
+    }
 }
