@@ -13,7 +13,7 @@ replica of the partition that has a revoked generation must itself report that i
 the process that is about to be replaced had stored its revocation. `--old-processes-stopped` is for hosts that are
 gone for good.
 
-With the option, `move` still refuses a replica that answers at its old address. Two replicas that started empty also
+With the option, `move` still refuses a replica that answers at its old address, also as the first of the two. Two replicas that started empty also
 left the partition without a quorum, which nothing had said. The command and the manual now ask to move their data
 directories and delete the originals, which also keeps a restarted old process from voting.
 

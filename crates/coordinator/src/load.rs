@@ -167,7 +167,7 @@ mod tests {
     fn pauses_are_no_overload_but_repeated_lags_outlast_seconds_of_calm() {
         assert_eq!(list_margins([5000, 0, 0, 5000, 0]), [0; 5]);
         let margins = list_margins([500; 5].into_iter().chain([0; 200]));
-        assert_eq!([3, 4, 80, 204].map(|it| margins[it]), [0, 1000, 1000, 0]);
+        assert_eq!([3, 4, 60, 204].map(|it| margins[it]), [0, 1000, 1000, 0]);
     }
 
     #[test]

@@ -172,14 +172,19 @@ async fn check_earlier_moves(
     let NodeId::State { partition, .. } = node else {
         return Ok(None);
     };
+    let open_client = || open_query_client(directory, ClientOptions::default());
+    ensure!(
+        !are_old_processes_stopped || fetch_diagnostics(&open_client()?, node).await.is_err(),
+        "--old-processes-stopped was given, but {node} still answers at its old address; stop it, \
+         or omit the option"
+    );
     for replica in 0..config.topology.replica_count {
         let peer = NodeId::State { partition, replica };
         let record = config.get_credential_record(&peer.to_string());
         if peer == node || record.min_generation == 0 {
             continue;
         }
-        let client = open_query_client(directory, ClientOptions::default())?;
-        if is_replica_voting(&client, peer).await {
+        if is_replica_voting(&open_client()?, peer).await {
             continue;
         }
         ensure!(
@@ -188,11 +193,6 @@ async fn check_earlier_moves(
              wait until it does, or move the data directories too and pass --old-processes-stopped \
              if no old process of {peer} or {node} can run again (see \"Move a node\" in \
              docs/operations.md)"
-        );
-        ensure!(
-            fetch_diagnostics(&client, node).await.is_err(),
-            "--old-processes-stopped was given, but {node} still answers at its old address; stop \
-             it, or wait until {peer} votes"
         );
         return Ok(Some(peer));
     }

@@ -261,10 +261,11 @@ fn two_stopped_replicas_move_together_with_their_data() {
     let nodes = ["state-0-0", "state-0-1"].map(|name| name.parse::<NodeId>().unwrap());
     let mut errors = String::new();
     for (node, host) in nodes.into_iter().zip(["127.0.0.2", "127.0.0.3"]) {
-        fixture.supervisor.kill_node(node).unwrap();
         let port = fixture.cluster.config.nodes[&node].port;
         let arguments =
             format!("cluster move {node} --host {host} --port {port} --old-processes-stopped");
+        assert_refused(&mut fixture.create_command(&arguments), "still answers");
+        fixture.supervisor.kill_node(node).unwrap();
         let output = fixture.create_command(&arguments).output().unwrap();
         errors = String::from_utf8(output.stderr).unwrap();
         assert!(output.status.success(), "{errors}");
