@@ -226,7 +226,6 @@ fn overload_causes_no_election_and_little_repeated_work() {
 #[test]
 fn starvation_of_every_node_causes_no_election_and_few_probes() {
     let mut scenario = Scenario::new(0, build_topology(2, 8, 4, 1));
-    scenario.options.coordinator.request_timeout = millis(60_000);
     scenario.client.timeout = millis(60_000);
     let healthy = Phase {
         duration: millis(500),
