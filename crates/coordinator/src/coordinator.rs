@@ -123,9 +123,9 @@ impl Coordinator {
         let context = ElectionContext {
             now: self.now,
             lag: self.load.get_lag(self.now),
-            // A standby is prompt between the lags of an overload only because it has no work.
+            // On a busy host, a standby is faster than the leader only because it has no work.
             latency: (self.measure_latency())
-                .max(HEARTBEAT_INTERVAL * self.load.was_overloaded(self.now).into()),
+                .max(HEARTBEAT_INTERVAL * self.load.is_host_busy(self.now).into()),
             is_quiet: self.load.is_quiet(self.now),
             replicas: &self.replicas,
             heartbeats: &mut self.heartbeats,

@@ -12,8 +12,8 @@ const BASE_RISE_DIVISOR: u32 = 100;
 const MIN_LATE_ROUNDS: u32 = 5;
 /// A sustained lag falls by the elapsed time divided by this.
 const SUSTAINED_DECAY_DIVISOR: u32 = 16;
-/// Bound on the time for which noise after a sustained lag counts as overload.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(60);
+/// Bound on the time for which single lags after repeated ones show a busy host.
+const BUSY_MEMORY: Duration = Duration::from_secs(60);
 
 /// Returns whether so many nodes are late by `lag` that a shard's silence shows nothing about it.
 pub(crate) fn is_overloaded(lag: Duration) -> bool {
@@ -32,8 +32,10 @@ pub(crate) struct Load {
     /// One bit for each of the last rounds, set if a timer or an answer was late in it.
     late_rounds: u32,
     sustained_lag: Duration,
-    /// Until then, noise is the rest of an overload.
-    overloaded_until: Timestamp,
+    /// As `late_rounds`, for any lateness above noise.
+    noisy_rounds: u128,
+    /// See [`Self::is_host_busy`].
+    busy_until: Timestamp,
     /// For each of the last rounds, that lateness plus the time that the replicas took to answer.
     round_latencies: [Duration; 4],
     last_round_at: Timestamp,
@@ -82,15 +84,19 @@ impl Load {
         self.sustained_lag = (self.sustained_lag).saturating_sub(elapsed / SUSTAINED_DECAY_DIVISOR);
         if is_overloaded(lag) && self.late_rounds.count_ones() >= MIN_LATE_ROUNDS {
             self.sustained_lag = self.sustained_lag.max(lag.min(RESPONSE_WINDOW));
-            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+        let is_noisy = lag > 2 * MIN_LAG;
+        self.noisy_rounds = self.noisy_rounds << 1 | u128::from(is_noisy);
+        if is_noisy && self.noisy_rounds.count_ones() >= MIN_LATE_ROUNDS {
+            self.busy_until = now + BUSY_MEMORY;
         } else if self.is_quiet(now) {
-            self.overloaded_until = now;
+            self.busy_until = now;
         }
     }
 
-    /// Returns whether a lag was sustained recently, and there has been no quiet time since.
-    pub(crate) fn was_overloaded(&self, now: Timestamp) -> bool {
-        now < self.overloaded_until
+    /// Returns whether timers or answers were late repeatedly, and there has been no quiet time since.
+    pub(crate) fn is_host_busy(&self, now: Timestamp) -> bool {
+        now < self.busy_until
     }
 
     /// Returns the time by which periodic work and the waits for a takeover grow under lasting
@@ -168,6 +174,22 @@ mod tests {
         assert_eq!(list_margins([5000, 0, 0, 5000, 0]), [0; 5]);
         let margins = list_margins([500; 5].into_iter().chain([0; 200]));
         assert_eq!([3, 4, 60, 204].map(|it| margins[it]), [0, 1000, 1000, 0]);
+    }
+
+    #[test]
+    fn host_is_busy_from_repeated_lags_until_a_quiet_time() {
+        let mut load = Load::default();
+        let is_busy = Vec::from_iter((1..400).map(|round| {
+            let now = HEARTBEAT_INTERVAL * round;
+            let is_late = round <= 100 && round % 20 == 0;
+            load.record_wakeup(now, now - Duration::from_millis(30) * is_late.into());
+            load.record_round(now, Duration::ZERO, 0);
+            load.is_host_busy(now)
+        }));
+        assert_eq!(
+            [90, 100, 250, 300].map(|it| is_busy[it]),
+            [false, true, true, false]
+        );
     }
 
     #[test]

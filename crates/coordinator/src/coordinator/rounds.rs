@@ -16,6 +16,10 @@ use crate::{
     timeouts::{HEARTBEAT_INTERVAL, MIN_LAG, RESPONSE_WINDOW},
 };
 
+/// Bound on the links between shards that the path probes of several idle shards visit. More would
+/// themselves make further paths slow.
+const MAX_PROBED_LINKS: usize = 128;
+
 impl Coordinator {
     /// Sends the round that is due, or else the live attempts to the replicas if they need them.
     pub(super) fn send_heartbeats(&mut self, outbox: &mut Outbox<Self>) {
@@ -141,12 +145,18 @@ impl Coordinator {
         let lag = self.load.get_lag(self.now);
         let tolerance = (!is_overloaded(lag) && !self.is_saturated()).then_some(MIN_LAG + lag * 2);
         let (selection, is_quiet) = (self.select_shards(), self.load.is_quiet(self.now));
+        let idle_count = self
+            .health
+            .iter_members()
+            .count()
+            .saturating_sub(selection.shards.len());
         for shard in self
             .health
             .start_path_probes(self.now, (tolerance, is_quiet), is_poll)
         {
             // A shard without work may have lost it for a slow link to one with work.
             let needs_peers = tolerance.is_some()
+                && (idle_count == 1 || idle_count * selection.shards.len() <= MAX_PROBED_LINKS)
                 && !self.election.is_standby()
                 && !selection.shards.contains(&shard);
             let probe = PathProbe {

@@ -233,7 +233,10 @@ fn starvation_of_every_node_causes_no_election_and_few_probes() {
     };
     let starved = Phase {
         duration: millis(30_000),
-        faults: vec![build_lasting_fault(NodeSet::All, FaultKind::Starve(200))],
+        faults: vec![build_lasting_fault(
+            NodeSet::All,
+            FaultKind::Starve(std::env::var("S").unwrap().parse().unwrap()),
+        )],
         ..Phase::default()
     };
     scenario.phases.extend([healthy, starved]);
