@@ -222,38 +222,6 @@ fn overload_causes_no_election_and_little_repeated_work() {
     assert!(verified * 9 <= ordered * 10, "{coverage:#?}");
 }
 
-/// Every node waits up to 0.8 s for each 2 ms on a core, as on one host with far too many processes.
-#[test]
-fn starvation_of_every_node_causes_no_election_and_few_probes() {
-    let mut scenario = Scenario::new(0, build_topology(2, 8, 4, 1));
-    scenario.client.timeout = millis(60_000);
-    let healthy = Phase {
-        duration: millis(500),
-        ..Phase::default()
-    };
-    let starved = Phase {
-        duration: millis(30_000),
-        faults: vec![build_lasting_fault(
-            NodeSet::All,
-            FaultKind::Starve(std::env::var("S").unwrap().parse().unwrap()),
-        )],
-        ..Phase::default()
-    };
-    scenario.phases.extend([healthy, starved]);
-    let coverage = assert_scenario_passes(scenario, &["fault.starvation"]);
-    eprintln!(
-        "ZZ {:?}",
-        [
-            "node.elections",
-            "node.link_probes",
-            "node.link_messages",
-            "node.committed_blocks"
-        ]
-        .map(|it| coverage.get_count(it))
-    );
-    assert_eq!(coverage.get_count("node.elections"), SEED_COUNT);
-}
-
 /// P5: evidence from the other coordinator's epoch must not hide that from the current one.
 #[test]
 fn reelected_coordinator_handles_shards_that_cannot_reach_each_other() {
