@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kiroa_protocol::{
     Message, Outbox, RequestId, Timestamp,
-    api::{ApiError, BlockResult, Request, Response, SubmittedBlock},
+    api::{ApiError, BlockResult, Request, Response, RunSource, SubmittedBlock},
 };
 use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
 
@@ -131,6 +131,8 @@ impl Condition {
 struct Waiter {
     id: RequestId,
     deadline: Timestamp,
+    /// The committed height when `deadline` was set.
+    start_height: u64,
     condition: Condition,
     is_query: bool,
     stream: Option<u64>,
@@ -220,6 +222,7 @@ impl Requests {
         self.waiters.push(Waiter {
             id,
             deadline: context.now + timeout,
+            start_height: context.commits.history().committed_height(),
             condition: Condition::from_result(result, context),
             is_query,
             stream,
@@ -263,7 +266,10 @@ impl Requests {
             }
             Request::ForwardRun { shard, run } => {
                 let committed_height = context.commits.history().committed_height();
-                if context.health.is_known(shard) && run.height > committed_height {
+                // A resubmission of a whole block would be cut, sent and verified a second time.
+                let is_held = (context.pipeline.sessions().find_final(run.height))
+                    .is_some_and(|it| matches!(it.block().source, RunSource::Coordinator(_)));
+                if context.health.is_known(shard) && run.height > committed_height && !is_held {
                     self.forwarded_run_count += 1;
                     (context.outbox).send_message(NodeId::Shard(shard), Message::Run(run));
                 }
@@ -377,6 +383,10 @@ impl Requests {
         waiter: &mut Waiter,
         context: &mut RequestContext<'_>,
     ) -> Option<Answer> {
+        if context.now >= waiter.deadline && is_behind_commits(waiter, context) {
+            waiter.deadline = context.now + context.request_timeout;
+            waiter.start_height = context.commits.history().committed_height();
+        }
         let is_expired = context.now >= waiter.deadline;
         let answer = match waiter.condition {
             Condition::Committed {
@@ -446,6 +456,22 @@ impl Requests {
             }
         }
     }
+}
+
+/// Returns whether `waiter` is a block of a stream that lacks nothing, and lower blocks have committed
+/// during its wait. An error would make its client send every pending block again.
+fn is_behind_commits(waiter: &Waiter, context: &RequestContext<'_>) -> bool {
+    let Condition::Committed { height, .. } = waiter.condition else {
+        return false;
+    };
+    waiter.stream.is_some()
+        && context.commits.history().committed_height() > waiter.start_height
+        && (context.pipeline.sessions().find_final(height)).is_some_and(|it| {
+            context
+                .pipeline
+                .find_missing_content(it.version())
+                .is_none()
+        })
 }
 
 /// Returns the error for `waiter` at its deadline.

@@ -69,3 +69,41 @@ fn block_is_accepted_neither_before_nor_after_an_earlier_refusal_on_its_stream()
         assert_eq!(context.pipeline.sessions().iter().len(), session_count);
     }
 }
+
+#[test]
+fn block_of_a_stream_times_out_only_once_no_lower_block_commits() {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let mut first_header = create_genesis();
+    first_header.version = first_header.version.derive_child(&Hash::ZERO);
+    let mut later_commits = Commits::new(first_header);
+    let context = &mut RequestContext {
+        now: Timestamp::ZERO,
+        request_timeout: TIMEOUT,
+        halt_height: u64::MAX,
+        epoch: EPOCH,
+        is_active: true,
+        problem: None,
+        replicas: &create_replicas(Default::default()),
+        health: &Health::new(Build::default(), 1),
+        commits: &mut Commits::new(create_genesis()),
+        pipeline: &mut Pipeline::new(CoordinatorOptions::default(), 1),
+        heartbeats: &mut Heartbeats::new(1),
+        outbox: &mut Outbox::default(),
+    };
+    let mut requests = Requests::new(0);
+    for height in [1, 2] {
+        let mut request = create_submission(height, 7);
+        if let Request::Submit { block, .. } = &mut request {
+            block.source = RunSource::Coordinator(Vec::new());
+        }
+        requests.handle_request(height, request, context);
+        requests.resolve_waiters(context);
+    }
+    requests.waiters.remove(0);
+    context.commits = &mut later_commits;
+    for (now, waiter_count) in [(TIMEOUT, 1), (2 * TIMEOUT, 0)] {
+        context.now = now;
+        requests.resolve_waiters(context);
+        assert_eq!(requests.count_waiters(), waiter_count);
+    }
+}

@@ -273,3 +273,27 @@ async fn flow_control_holds_back_a_stream_of_empty_blocks() {
         () = fill_window => {}
     }
 }
+
+#[tokio::test]
+async fn resubmitted_whole_block_is_not_forwarded_again() {
+    let cluster = start_with_silent_shards().await;
+    let block = wrap_bytes(create_large_block(1, 7).as_bytes().to_vec());
+    let mut slice_counts = Vec::new();
+    // Each stream has one more block, whose acceptance shows that the first one was processed.
+    for last_height in [2, 3] {
+        let others = (2..=last_height).map(|height| encode_block(height, &[]));
+        let blocks = [block.clone()].into_iter().chain(others).collect();
+        let is_accepted = async || {
+            get_diagnostics(&cluster.query)
+                .await
+                .sum_values("pending_blocks")
+                == last_height
+        };
+        tokio::select! {
+            result = submit_blocks(&cluster.admin, blocks) => panic!("{result:?}"),
+            () = wait_until("the last block is pending", is_accepted) => {}
+        }
+        slice_counts.push(cluster.count_forwarded_slices().await);
+    }
+    assert_eq!(slice_counts[0], slice_counts[1]);
+}

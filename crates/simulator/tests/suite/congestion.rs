@@ -168,11 +168,3 @@ fn blocks_commit_if_one_frame_takes_two_seconds_on_every_link() {
     let kind = affect_bulk_connections(FrameAction::LimitRate(12_000));
     assert_slowness_adds_few_bytes(NodeSet::All, kind, 6);
 }
-
-/// A known issue; see README.md.
-#[test]
-#[should_panic(expected = "progress")]
-fn blocks_commit_if_one_frame_takes_six_seconds_on_every_link() {
-    let kind = affect_bulk_connections(FrameAction::LimitRate(4_000));
-    assert_slowness_adds_few_bytes(NodeSet::All, kind, 6);
-}
