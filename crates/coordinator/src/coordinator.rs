@@ -20,7 +20,7 @@ use crate::{
     pipeline::{Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
-    timeouts::HEARTBEAT_INTERVAL,
+    timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
 };
 
 /// The result of a coordinator's job.
@@ -120,9 +120,12 @@ impl Coordinator {
     }
 
     fn borrow_election(&mut self) -> (&mut Election, ElectionContext<'_>) {
+        // A standby whose own rounds take seconds would keep a lease no better than the leader.
+        let round_latency = Some(self.load.compute_round_latency())
+            .filter(|&latency| latency > RESPONSE_WINDOW && self.election.is_standby());
         let context = ElectionContext {
             now: self.now,
-            lag: self.load.get_lag(self.now),
+            lag: (self.load.get_lag(self.now)).max(round_latency.unwrap_or_default()),
             // On a busy host, a standby is faster than the leader only because it has no work.
             latency: (self.measure_latency())
                 .max(HEARTBEAT_INTERVAL * self.load.is_host_busy(self.now).into()),

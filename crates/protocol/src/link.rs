@@ -121,12 +121,6 @@ impl LinkContext {
         self.timer_lag <= self.options.probe_delay
     }
 
-    /// Returns by how much the intervals between probes grow because this node waits long for a core.
-    /// At a fixed interval, the probes for each message would grow with the delay that they cause.
-    fn compute_overload_delay(&self) -> Duration {
-        self.timer_lag.saturating_sub(self.options.peer_timeout) * 8
-    }
-
     /// Records an input at `now`, when the earliest timer of a link was due at `deadline`.
     pub(crate) fn record_wakeup(&mut self, now: Timestamp, deadline: Option<Timestamp>) {
         self.lag_monitor.record_wakeup(now, deadline.unwrap_or(now));

@@ -38,6 +38,14 @@ impl Sender {
         context.options.probe_delay + self.round_trip.mean() * 3 / 2 + self.get_lag(context)
     }
 
+    /// Returns by how much the intervals between probes grow because this node or the peer waits long
+    /// for a core. At a fixed interval, the probes for each message would grow with the delay that
+    /// they cause.
+    fn compute_overload_delay(&self, context: &LinkContext) -> Duration {
+        let peer_delay = (self.round_trip.mean()).saturating_sub(context.best_round_trip);
+        (peer_delay.max(context.timer_lag)).saturating_sub(context.options.peer_timeout) * 8
+    }
+
     pub(super) fn compute_peer_timeout(&self, context: &LinkContext) -> Duration {
         context.options.peer_timeout + self.round_trip.mean() * 12 + self.get_lag(context)
     }
@@ -114,7 +122,7 @@ impl Sender {
         }
         let is_overdue = self.is_overdue(now, connection, context);
         let routes = self.get_flow(connection).channel.list_used_routes();
-        let overload_delay = context.compute_overload_delay();
+        let overload_delay = self.compute_overload_delay(context);
         let may_compare = overload_delay.is_zero() || now >= self.next_comparison_at;
         match connection {
             Control if !may_compare => self.probe_routes(now, routes, context),
