@@ -131,8 +131,6 @@ impl Condition {
 struct Waiter {
     id: RequestId,
     deadline: Timestamp,
-    /// The committed height when `deadline` was set.
-    start_height: u64,
     condition: Condition,
     is_query: bool,
     stream: Option<u64>,
@@ -222,7 +220,6 @@ impl Requests {
         self.waiters.push(Waiter {
             id,
             deadline: context.now + timeout,
-            start_height: context.commits.history().committed_height(),
             condition: Condition::from_result(result, context),
             is_query,
             stream,
@@ -383,10 +380,6 @@ impl Requests {
         waiter: &mut Waiter,
         context: &mut RequestContext<'_>,
     ) -> Option<Answer> {
-        if context.now >= waiter.deadline && is_behind_commits(waiter, context) {
-            waiter.deadline = context.now + context.request_timeout;
-            waiter.start_height = context.commits.history().committed_height();
-        }
         let is_expired = context.now >= waiter.deadline;
         let answer = match waiter.condition {
             Condition::Committed {
@@ -456,22 +449,6 @@ impl Requests {
             }
         }
     }
-}
-
-/// Returns whether `waiter` is a block of a stream that lacks nothing, and lower blocks have committed
-/// during its wait. An error would make its client send every pending block again.
-fn is_behind_commits(waiter: &Waiter, context: &RequestContext<'_>) -> bool {
-    let Condition::Committed { height, .. } = waiter.condition else {
-        return false;
-    };
-    waiter.stream.is_some()
-        && context.commits.history().committed_height() > waiter.start_height
-        && (context.pipeline.sessions().find_final(height)).is_some_and(|it| {
-            context
-                .pipeline
-                .find_missing_content(it.version())
-                .is_none()
-        })
 }
 
 /// Returns the error for `waiter` at its deadline.
