@@ -127,8 +127,10 @@ impl Channel {
     }
 
     /// Returns when the message of the oldest payload was queued.
+    /// A payload that was overtaken twice is being lost and is not waiting, so it is skipped.
     pub(super) fn find_oldest_queue_time(&self) -> Option<Timestamp> {
-        Some(self.iter_payloads().next()?.1.queued_at)
+        let mut payloads = self.iter_payloads().map(|(_, payload)| payload);
+        Some(payloads.find(|payload| payload.loss_count < 2)?.queued_at)
     }
 
     /// Returns whether a frame before `sequence` is unacknowledged on the current route.
