@@ -133,11 +133,17 @@ impl Client {
         node: NodeId,
     ) -> Result<proto::DiskEvidence, ClientError> {
         self.wait_for_lookup(node).await;
+        // It is read before the address, so a new generation never goes to an old address.
+        let generation = Some(
+            self.get_config()
+                .get_credential_record(&node.to_string())
+                .generation,
+        );
         let mut service = StateClient::new(self.get_channel(node)?);
         call_node(
             node,
             CALL_TIMEOUT,
-            service.get_disk_evidence(proto::GetDiskEvidenceRequest {}),
+            service.get_disk_evidence(proto::GetDiskEvidenceRequest { generation }),
         )
         .await
     }

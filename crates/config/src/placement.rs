@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{IpAddr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, ToSocketAddrs},
 };
 
 use kiroa_types::{NodeId, Topology};
@@ -105,8 +105,13 @@ impl Hosts {
 /// Returns whether `host` resolves to an address of this machine, or the error of its lookup. The
 /// result is false for this machine's public address behind NAT.
 pub fn is_local_host(host: &str) -> io::Result<bool> {
+    // A successful `bind` would show nothing, because `ip_nonlocal_bind` permits any address.
+    let interfaces = if_addrs::get_if_addrs()?;
+    let is_local = |ip: IpAddr| {
+        ip.is_loopback() || ip.is_unspecified() || interfaces.iter().any(|it| it.ip() == ip)
+    };
     let mut addresses = (host, 0).to_socket_addrs()?;
-    Ok(addresses.any(|address| UdpSocket::bind(address).is_ok()))
+    Ok(addresses.any(|address| is_local(address.ip().to_canonical())))
 }
 
 /// Returns a text that is equal for all spellings of `host`.

@@ -285,3 +285,11 @@ fn every_spelling_of_a_loopback_host_listens_on_it_and_a_name_on_both_families()
         assert_eq!(address.get_listen_address().to_string(), expected);
     }
 }
+
+/// A socket can be bound to a multicast address, as to any other with `ip_nonlocal_bind`.
+#[test]
+fn address_that_can_be_bound_but_is_on_no_interface_is_not_local() {
+    let is_local = ["127.0.0.2", "::ffff:127.0.0.1", "233.252.0.1", "192.0.2.1"]
+        .map(|host| kiroa_config::is_local_host(host).unwrap());
+    assert_eq!(is_local, [true, true, false, false]);
+}

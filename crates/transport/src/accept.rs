@@ -100,7 +100,8 @@ impl Transport {
 
     /// A move revokes a node's generations. So a dialer that knows a valid one has used the current
     /// address, and any other may have reached a second process of this node on its old host.
-    fn check_dialed_generation(&self, generation: u32) -> io::Result<()> {
+    /// Confirms the address in the first case, and fails if it is still unconfirmed.
+    pub fn check_dialed_generation(&self, generation: u32) -> io::Result<()> {
         let record = self.credentials.borrow().get_node_record(self.node);
         if generation >= record.min_generation {
             self.confirm_address();

@@ -131,12 +131,14 @@ impl State for Service<Replica> {
 
     async fn get_disk_evidence(
         &self,
-        _: Request<proto::GetDiskEvidenceRequest>,
+        request: Request<proto::GetDiskEvidenceRequest>,
     ) -> Result<Response<proto::DiskEvidence>, Status> {
         // A recovery may run without a coordinator, so behind NAT no peer would dial this replica.
         let transport = &self.driver.resources.transport;
-        if !transport.is_address_confirmed() {
-            transport.confirm_address();
+        if !transport.is_address_confirmed()
+            && let Some(generation) = request.get_ref().generation
+            && transport.check_dialed_generation(generation).is_ok()
+        {
             tokio::time::sleep(PEER_CONNECTION_DELAY).await;
         }
         let response = self.run_command(ReplicaRequest::GetEvidence, 0).await?;

@@ -403,3 +403,38 @@ fn replicas_behind_nat_commit_blocks_and_are_recovered_without_a_coordinator() {
         fixture.submit_prefix(2);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_without_a_revocation_does_not_confirm_the_address_of_a_replica() {
+    let layout = "--coordinators 1 --shards 1 --partitions 1 --replicas 2";
+    let mut fixture = Fixture::create("tiny", layout);
+    let [replica, peer] = ["state-0-0", "state-0-1"].map(|name| name.parse().unwrap());
+    let outdated_client = crate::uploads::open_cut_off_client(&fixture, &[]);
+    fixture.run_change("credentials rotate state-0-0");
+    fixture.run_change("credentials revoke --previous state-0-0");
+    let _process = start_behind_nat(&fixture, replica);
+    fixture.supervisor.start_node(peer).unwrap();
+    let client = fixture.open_client();
+    let count_connections = async |node| {
+        get_diagnostics(&client, node)
+            .await
+            .sum_values("transport_connects")
+    };
+    for node in [replica, peer] {
+        assert_eq!(count_connections(node).await, 0);
+    }
+    let fetch_evidence = async |client: &kiroa_client::Client| {
+        while let Err(error) = client.get_disk_evidence(replica).await {
+            assert!(error.is_retryable(), "{error}");
+        }
+    };
+    let check_connections = async {
+        fetch_evidence(&outdated_client).await;
+        assert_eq!(count_connections(peer).await, 0);
+        fetch_evidence(&client).await;
+        while count_connections(peer).await == 0 {}
+    };
+    tokio::time::timeout(crate::fixture::TIMEOUT, check_connections)
+        .await
+        .unwrap();
+}
