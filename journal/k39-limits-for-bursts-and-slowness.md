@@ -7,6 +7,5 @@
   every log write by 0.4 and 2 s, every job of the shards by 1 s, and every bulk frame by 2 and 10 s, and limit every
   link to 240 and 24 kbit/s. They require progress, and most bound the bytes of a transaction: by 2 to 5 times those of a healthy run.
 - **Tests.** `shard_of_two_with_a_low_rate_loses_its_work`, and those of `congestion.rs`.
-- **Open.** At 12 kbit/s on every link, where one frame takes two seconds, a transaction takes 11 to 16 times its bytes and
-  commits stop: `blocks_commit_if_one_frame_takes_two_seconds_on_every_link` is expected to fail. The simulator drops a frame
-  that is 3 s behind, which TCP does not, so real nodes may differ.
+- **Limit.** `blocks_commit_if_one_frame_takes_two_seconds_on_every_link` passes. Slower links cannot be simulated, because
+  the simulator drops a frame that is 3 s behind, which TCP does not.

@@ -235,6 +235,21 @@ fn peer_that_is_slow_on_every_route_gets_no_copies() {
 }
 
 #[test]
+fn peer_whose_answers_take_seconds_gets_few_probes() {
+    let mut network = start_network();
+    let get_delay = |packet: &Packet| Some(LATENCY + millis(2000) * (packet.ends[0] == 1).into());
+    for _ in 0..20 {
+        // Node 2 shows that the delay is not that of the sender's own link.
+        for peer in [1, 2] {
+            network.send_between([0, peer], vec![0; LARGE].into());
+        }
+        network.run_until(network.now + millis(3000), get_delay);
+    }
+    let probe_count = network.get_sender_metric("link_probes");
+    assert!(probe_count <= 20 * 11, "{probe_count}");
+}
+
+#[test]
 fn overloaded_peer_gets_few_copies() {
     let share_queue = |packet: &Packet| (packet.ends[1] == 1).then_some(0);
     let separate_control =
