@@ -475,6 +475,26 @@ fn outdated_authority_file_does_not_replace_a_key_that_has_signed() {
 }
 
 #[test]
+fn rotation_that_an_earlier_build_interrupted_completes_as_the_refusal_advises() {
+    let (directory, cluster) = create_cluster();
+    let marker_path = cluster.get_credentials_directory().join("ca.pending");
+    let blocking_path = marker_path.with_file_name("ca.key.partial");
+    fs::create_dir(&blocking_path).unwrap();
+    apply_change(directory.path(), |it| it.rotate_credentials("ca")).unwrap_err();
+    fs::remove_dir(blocking_path).unwrap();
+    fs::remove_file(&marker_path).unwrap();
+    let error = apply_change(directory.path(), |it| it.rotate_credentials("query")).unwrap_err();
+    let advice = "write the line 1 to ca.pending";
+    assert!(error.to_string().contains(advice), "{error}");
+
+    fs::write(&marker_path, "1\r\n").unwrap();
+    let cluster = apply_change(directory.path(), |it| it.rotate_credentials("query")).unwrap();
+    let credentials = cluster.load_credentials(ADMIN).unwrap();
+    cluster.check_credentials_current(&credentials).unwrap();
+    assert!(!marker_path.exists());
+}
+
+#[test]
 fn older_copy_with_a_current_configuration_creates_no_second_authority() {
     let (directory, cluster) = create_cluster();
     let credentials_directory = cluster.get_credentials_directory();

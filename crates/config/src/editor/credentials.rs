@@ -109,18 +109,15 @@ impl ClusterEditor {
     pub(super) fn write_authority_marker(&self) -> Result<(), ConfigError> {
         let path = self.get_authority_marker_path();
         let key_path = path.with_file_name(AUTHORITY_KEY_FILE);
+        let generation = self.get_record(AUTHORITY_NAME).generation;
         match self.new_files.iter().any(|file| file.0 == key_path) {
-            true => update_file(&path, self.format_authority_marker(), PUBLIC_MODE),
+            true => update_file(&path, format!("{generation}\n"), PUBLIC_MODE),
             false => Ok(()),
         }
     }
 
     pub(super) fn get_authority_marker_path(&self) -> PathBuf {
         (self.cluster.get_credentials_directory()).join(AUTHORITY_MARKER_FILE)
-    }
-
-    fn format_authority_marker(&self) -> String {
-        format!("{}\n", self.get_record(AUTHORITY_NAME).generation)
     }
 
     /// Adds the authority that an interrupted change has recorded in `cluster.toml` only. Without
@@ -133,13 +130,14 @@ impl ClusterEditor {
             return Ok(());
         }
         let marker = read_file(&self.get_authority_marker_path());
-        if marker.is_ok_and(|marker| marker == self.format_authority_marker().as_bytes()) {
+        if marker.is_ok_and(|marker| marker.trim_ascii() == generation.to_string().as_bytes()) {
             return self.add_authority(generation);
         }
         let detail = format!(
             "it lacks generation {generation} of the authority, which cluster.toml names, so this \
              directory is an older copy; change the current one, or copy ca.crt from a host and \
-             run `kiroa credentials rotate ca`"
+             run `kiroa credentials rotate ca`. If no host has it, because an earlier build's \
+             `rotate ca` was interrupted, write the line {generation} to {AUTHORITY_MARKER_FILE} beside it"
         );
         let path = directory.join(AUTHORITY_FILE);
         Err(ConfigError::reject_file(&path, detail))
