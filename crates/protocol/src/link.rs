@@ -247,7 +247,10 @@ impl Link {
         self.acknowledgements.handle_timeout(now);
         self.reassembly.handle_timeout(now);
         self.sender.handle_timeout(now, context);
-        if self.sender.is_abandoned(now) {
+        if self
+            .sender
+            .is_abandoned(now, self.reassembly.find_max_message_bytes())
+        {
             self.reassembly.discard_incomplete();
         }
     }

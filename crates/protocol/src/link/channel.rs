@@ -112,6 +112,13 @@ impl Channel {
         self.queue.byte_count() + self.payload_bytes
     }
 
+    /// Returns the size of the largest message that is queued or has an unacknowledged fragment.
+    pub(super) fn find_max_message_bytes(&self) -> usize {
+        let fragments = (self.iter_payloads()).filter_map(|(_, payload)| payload.fragment.as_ref());
+        (fragments.map(|fragment| fragment.message_bytes))
+            .fold(self.queue.find_max_message_bytes(), Ord::max)
+    }
+
     fn iter_payloads(&self) -> impl Iterator<Item = (&Transmission, &Payload)> {
         (self.unacknowledged.values()).filter_map(|(transmission, content)| match content {
             Content::Payload(payload) => Some((transmission, payload)),

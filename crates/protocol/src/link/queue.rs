@@ -119,6 +119,12 @@ impl MessageQueue {
         self.byte_count
     }
 
+    /// Returns the whole size of the largest message, part of which may have been taken.
+    pub(super) fn find_max_message_bytes(&self) -> usize {
+        let sizes = self.entries.iter().map(|entry| entry.remainder.end);
+        sizes.max().unwrap_or(0)
+    }
+
     /// Appends `message`, whose encoding has `byte_count` bytes. Drops the oldest other messages
     /// until at most `max_bytes` wait, and returns their number. A partly sent message stays: if
     /// each were displaced before its last fragment, the link would deliver none. So do the messages

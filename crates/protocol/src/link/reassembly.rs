@@ -118,6 +118,11 @@ impl Reassembly {
         });
     }
 
+    pub(super) fn find_max_message_bytes(&self) -> usize {
+        let sizes = self.incomplete.iter().map(|it| it.message_bytes);
+        sizes.max().unwrap_or(0)
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
         (self
             .incomplete

@@ -24,12 +24,19 @@ use crate::{
 
 /// Messages of this age are dropped once their peer has been unreachable for this long.
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(1);
+/// A second is added to that for each this many bytes of the largest message. A node can be silent
+/// while it handles a message of that size, and every retry would lose the others again.
+const BYTES_PER_LIFETIME_SECOND: u32 = 32 << 20;
 /// Upper bound on the interval between comparisons that late acknowledgements start.
 const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(4);
 /// After this many losses a payload tries other routes.
 const MAX_SAME_ROUTE_LOSSES: u8 = 3;
 /// A payload with more losses is blocked: every route passes only some frames.
 const MAX_LOSSES: u8 = 10;
+
+fn compute_lifetime(message_bytes: usize) -> Duration {
+    MESSAGE_LIFETIME + Duration::from_secs(message_bytes as u64) / BYTES_PER_LIFETIME_SECOND
+}
 
 /// A route that answered a control probe while a channel waited on another.
 #[derive(Clone, Copy, Debug)]
@@ -134,9 +141,11 @@ impl Sender {
         self.unresponsive_since.is_none() && self.blocked.is_none()
     }
 
-    /// Returns whether the peer has been silent for so long that its messages expire.
-    pub(super) fn is_abandoned(&self, now: Timestamp) -> bool {
-        (self.unresponsive_since).is_some_and(|since| now >= since + MESSAGE_LIFETIME)
+    /// Returns whether the peer has been silent for so long that messages expire, if the largest
+    /// has `message_bytes`.
+    pub(super) fn is_abandoned(&self, now: Timestamp, message_bytes: usize) -> bool {
+        (self.unresponsive_since)
+            .is_some_and(|since| now >= since + compute_lifetime(message_bytes))
     }
 
     pub(super) fn count_pending_bytes(&self) -> usize {
@@ -413,10 +422,13 @@ impl Sender {
             self.send_due_probes(now, connection, context);
             self.send_return_probe(now, connection, context);
         }
-        if self.is_abandoned(now) {
+        let message_bytes = (self.unresponsive_since)
+            .map_or(0, |_| self.get_flow(Bulk).channel.find_max_message_bytes());
+        if self.is_abandoned(now, message_bytes) {
+            let cutoff = now - compute_lifetime(message_bytes);
             for flow in &mut self.flows {
-                context.counters.drops += (flow.channel)
-                    .expire_messages(now - MESSAGE_LIFETIME, |it| it.loss_count > MAX_LOSSES);
+                context.counters.drops +=
+                    (flow.channel).expire_messages(cutoff, |it| it.loss_count > MAX_LOSSES);
             }
         }
         self.fill_windows(now, context);

@@ -70,6 +70,24 @@ fn silent_peer_is_reported_and_gets_recent_messages_when_it_returns() {
     assert_eq!(network.get_sender_metric("link_drops"), 1);
 }
 
+/// Each end finds the other unreachable in the middle of the message.
+#[test]
+fn large_message_outlasts_a_silence_in_proportion_to_its_size() {
+    for (silence_seconds, is_delivered) in [(3, true), (10, false)] {
+        let mut network = Network::new(2);
+        network.send_message(vec![0; 128 << 20].into());
+        network.run_until(LATENCY * 5, |_| Some(LATENCY));
+        network.send_between([1, 0], Bytes::new());
+        network.run_until(Duration::from_secs(silence_seconds), |_| None);
+        network.run_until(network.now + Duration::from_secs(2), |_| Some(LATENCY));
+        assert_eq!(
+            network.endpoints[1].machine().messages.len(),
+            usize::from(is_delivered)
+        );
+        assert_eq!(network.get_sender_metric("link_pending_bytes"), 0);
+    }
+}
+
 #[test]
 fn queue_for_a_silent_peer_is_bounded() {
     let mut network = Network::new(NODES.len());
