@@ -11,8 +11,7 @@
 | 7036583 at `d1c0908` | The leader has 2 Mbit/s, and forwards the runs of a burst of proposals. | Open; 25 of 400 timings fail. |
 
 A further open case is in the same file. If four shards all drop each other's data but pass probes, blocks find the pairs one
-retry at a time. That also takes `reelected_coordinator_handles_shards_that_cannot_reach_each_other` past its limit of 1 s in about
-one of 100 timings.
+retry at a time.
 
 - **Fix.** The return probe of the control channel has the size of the largest control message, as that of the bulk
   channel already had padding. With the faults of 52000717, failures fell from 86 of 301 timings to none.
@@ -20,4 +19,5 @@ one of 100 timings.
   without it. The open cases are expected to fail. In the last two the leader keeps its role, and a stricter rule for replacing it
   has deposed healthy leaders before.
 - **Cost.** Each return probe of a relayed link has 4 KiB, once a second for a lasting fault.
-- **Failed attempt.** Ignoring the peer's lag when a relay answers on time only halved the failures, and was dropped.
+- **Failed attempts.** Ignoring the peer's lag when a relay answers on time only halved the failures of 52000717, and was
+  dropped. Returning after a late probe only if the relay takes twice as long left 52009250 at 4 of 1,200 timings, against 3.
