@@ -17,7 +17,7 @@ use kiroa_types::NodeId;
 
 use self::{
     outcome::{Outcome, REFUSAL_ADVICE, wait_for_outcome},
-    witnesses::{Witness, collect_witnesses, describe_silence},
+    witnesses::{Witness, collect_witnesses, describe_silence, list_superseded_replicas},
 };
 
 /// Let restarted replicas vote when their partition cannot verify them
@@ -230,6 +230,17 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         .find(|(_, evidence)| evidence.standing() == Standing::Loading)
     {
         bail!("{node} is still loading its disk; run this command again when it has finished");
+    }
+    let partitions = replicas.chunks(topology.replica_count.into());
+    let superseded = Vec::from_iter(partitions.flat_map(list_superseded_replicas));
+    witnesses.retain(|witness| !superseded.contains(&witness.node));
+    for (node, evidence) in replicas.iter_mut().filter(|it| superseded.contains(&it.0)) {
+        writeln!(
+            output,
+            "{node} has a log from before a recovery, so its blocks do not count"
+        )?;
+        (evidence.committed_height, evidence.durable_height) = (0, 0);
+        evidence.versions.clear();
     }
     witnesses.extend((replicas.iter()).filter_map(|(node, it)| Witness::from_evidence(*node, it)));
     let committed_height = witnesses.iter().max().map_or(0, |it| it.height);

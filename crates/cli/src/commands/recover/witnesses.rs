@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use kiroa_api::proto::DiskEvidence;
 use kiroa_client::{ApiError, Client};
+use kiroa_protocol::precedes_recovery;
 use kiroa_types::{NodeId, StateVersion};
 
 use super::silent_peers::is_stopped;
@@ -44,6 +45,19 @@ impl Witness {
             None => self.height < evidence.committed_height,
         }
     }
+}
+
+/// Lists the replicas of `partition` whose log precedes a recovery that a peer's log follows. That
+/// peer has every block of theirs that the recovery did not give up.
+pub(crate) fn list_superseded_replicas(partition: &[(NodeId, DiskEvidence)]) -> Vec<NodeId> {
+    let latest_epoch = partition
+        .iter()
+        .map(|(_, it)| it.log_epoch)
+        .max()
+        .unwrap_or(0);
+    let superseded =
+        (partition.iter()).filter(|(_, it)| precedes_recovery(it.log_epoch, latest_epoch));
+    superseded.map(|(node, _)| *node).collect()
 }
 
 pub(crate) fn describe_silence(node: &NodeId) -> String {

@@ -3,13 +3,16 @@
 use std::{
     collections::BTreeMap,
     path::Path,
-    sync::atomic::{AtomicU16, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use futures::future::join_all;
-use kiroa_api::proto::Standing;
+use kiroa_api::proto::{DiskEvidence, Standing};
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_storage::{
     ExportTarget, LogTail, PieceSource, Selection, SnapshotError, TransferPiece, TransferRequest,
@@ -18,7 +21,9 @@ use kiroa_types::NodeId;
 use tokio::{runtime::Runtime, time::timeout};
 
 use super::heights::{HeightRange, ReplicaHeights};
-use crate::commands::recover::witnesses::{Witness, collect_witnesses, describe_silence};
+use crate::commands::recover::witnesses::{
+    Witness, collect_witnesses, describe_silence, list_superseded_replicas,
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time for which an export without a coordinator waits for replicas that do not listen yet.
@@ -50,6 +55,8 @@ pub(super) struct Replicas {
     options: ReplicaOptions,
     /// For each partition, the replica that answered last.
     preferred_replicas: Vec<AtomicU16>,
+    /// The replicas that may hold blocks which a recovery gave up. The export reads nothing of theirs.
+    superseded_replicas: OnceLock<Vec<NodeId>>,
 }
 
 impl Replicas {
@@ -67,7 +74,12 @@ impl Replicas {
             client,
             options,
             preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
+            superseded_replicas: OnceLock::new(),
         })
+    }
+
+    fn is_superseded(&self, node: NodeId) -> bool {
+        (self.superseded_replicas.get()).is_some_and(|nodes| nodes.contains(&node))
     }
 
     async fn request_piece(
@@ -75,6 +87,10 @@ impl Replicas {
         node: NodeId,
         request: TransferRequest,
     ) -> Result<TransferPiece, ClientError> {
+        if self.is_superseded(node) {
+            let cause = format!("{node} has a log from before a recovery");
+            return Err(ClientError::InvalidResponse(cause));
+        }
         let payload = postcard::to_stdvec(&request).expect("a request has a known length");
         let call = self.client.get_snapshot_piece(node, payload.into());
         postcard::from_bytes(&call.await?).map_err(|error| {
@@ -125,23 +141,28 @@ impl Replicas {
         ReplicaHeights(answers.into_iter().flatten().collect())
     }
 
-    /// Returns the highest committed height on the disk of any running replica that does not vote,
-    /// and that replica. [`Self::survey_replicas`] omits those, because they serve no export yet.
-    fn find_highest_disk(&self) -> Option<(u64, NodeId)> {
+    /// Returns the evidence of the replicas that answer, except the superseded ones, which it records.
+    fn inspect_disks(&self) -> Vec<(NodeId, DiskEvidence)> {
         let topology = self.client.topology();
-        let calls = (0..topology.partitioning.partition_count()).flat_map(|partition| {
-            (0..topology.replica_count).map(move |replica| async move {
-                let node = NodeId::State { partition, replica };
-                let evidence = self.client.get_disk_evidence(node).await.ok()?;
-                (evidence.standing() != Standing::Voting)
-                    .then_some((evidence.committed_height, node))
-            })
+        let calls = topology.list_state_nodes().map(async |node| {
+            (
+                node,
+                self.client
+                    .get_disk_evidence(node)
+                    .await
+                    .unwrap_or_default(),
+            )
         });
-        self.runtime
-            .block_on(join_all(calls))
-            .into_iter()
-            .flatten()
-            .max()
+        let mut disks = self.runtime.block_on(join_all(calls));
+        let partitions = disks.chunks(topology.replica_count.into());
+        let list_superseded = || partitions.flat_map(list_superseded_replicas).collect();
+        for node in self.superseded_replicas.get_or_init(list_superseded) {
+            eprintln!("{node} has a log from before a recovery, so its blocks do not count");
+        }
+        disks.retain(|(node, it)| {
+            it.standing() != Standing::Unreachable && !self.is_superseded(*node)
+        });
+        disks
     }
 
     /// Fails with `loss` and `remedy`, or only warns if the operator accepts the loss.
@@ -246,13 +267,28 @@ impl Replicas {
         }
     }
 
+    /// Returns the result of [`Self::fetch_log_tails`] for each partition, up to the first that has
+    /// no trusted replica.
+    fn collect_log_tails(&self) -> Result<Vec<BTreeMap<u16, LogTail>>, SnapshotError> {
+        let (grace_deadline, mut partitions) = (Instant::now() + STARTUP_GRACE, Vec::new());
+        for partition in 0..self.client.topology().partitioning.partition_count() {
+            partitions.push(self.fetch_log_tails(partition, grace_deadline)?);
+            if partitions.last().is_some_and(BTreeMap::is_empty) {
+                break;
+            }
+        }
+        Ok(partitions)
+    }
+
     /// Selects the longest prefix of the trusted replicas' logs, whose `best_indices` are replica indexes.
     /// Returns `None` if a partition has no trusted replica.
-    fn select_header(&self) -> Result<Option<Selection>, SnapshotError> {
-        let grace_deadline = Instant::now() + STARTUP_GRACE;
+    fn select_header(
+        &self,
+        log_tails: Vec<BTreeMap<u16, LogTail>>,
+    ) -> Result<Option<Selection>, SnapshotError> {
         let (mut replicas, mut partitions) = (Vec::new(), Vec::new());
-        for partition in 0..self.client.topology().partitioning.partition_count() {
-            let tails = self.fetch_log_tails(partition, grace_deadline)?;
+        for (partition, mut tails) in (0..).zip(log_tails) {
+            tails.retain(|&replica, _| !self.is_superseded(NodeId::State { partition, replica }));
             if tails.is_empty() {
                 return Ok(None);
             }
@@ -349,12 +385,29 @@ impl PieceSource for Replicas {
         let (exact_height, mut selection) = (self.options.exact_height, None);
         let (mut highest_disk, mut witnesses, mut silent_nodes) = (None, Vec::new(), Vec::new());
         if !is_active && exact_height.is_none() {
-            selection = self.select_header()?;
-            highest_disk = self.find_highest_disk();
+            let log_tails = self.collect_log_tails()?;
+            let disks = self.inspect_disks();
+            selection = self.select_header(log_tails)?;
+            // `survey_replicas` omits the replicas that do not vote, because they serve no export yet.
+            let unverified = disks
+                .iter()
+                .filter(|it| it.1.standing() != Standing::Voting);
+            highest_disk = unverified
+                .map(|(node, it)| (it.committed_height, *node))
+                .max();
             (witnesses, silent_nodes) = self.runtime.block_on(collect_witnesses(&self.client));
+            witnesses.retain(|witness| !self.is_superseded(witness.node));
+            // Disks with different histories must not pass as one that lags behind the other.
+            witnesses.extend(
+                disks
+                    .iter()
+                    .filter_map(|(node, it)| Witness::from_evidence(*node, it)),
+            );
             // A coordinator may have become active meanwhile.
             let (is_active_now, height) = self.query_coordinators();
             (is_active, coordinator_height) = (is_active_now, coordinator_height.max(height));
+        } else if !is_active {
+            self.inspect_disks();
         }
         let heights = self.survey_replicas(match is_active {
             true => SURVEY_TIMEOUT,

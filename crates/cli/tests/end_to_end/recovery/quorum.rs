@@ -249,6 +249,43 @@ fn export_from_an_old_disk_reaches_the_height_that_a_shard_knows_or_fails() {
 }
 
 #[test]
+fn export_leaves_out_the_disk_with_given_up_blocks() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
+    let [current, lost, superseded] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    fixture.submit_prefix(3);
+    for node in [current, lost] {
+        fixture.wait_for_logged_header(node, 3);
+    }
+    let copies = [current, lost].map(|node| (node, fixture.stop_and_read_files(node)));
+    fixture.supervisor.start_nodes([current, lost]).unwrap();
+    fixture.submit_empty_blocks(4..=8);
+    fixture.wait_for_logged_header(superseded, 8);
+    let mut nodes = fixture.list_nodes();
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    for (node, files) in &copies {
+        fixture.stop_and_replace_files(*node, files);
+    }
+    nodes.retain(|&node| node != superseded);
+    fixture.supervisor.start_nodes(nodes.clone()).unwrap();
+    for node in [current, lost] {
+        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
+    }
+    crate::fixture::run_successfully(
+        &mut fixture.create_command("recover --yes --accept-data-loss"),
+    );
+    fixture.submit_prefix(6);
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    for node in [current, superseded] {
+        restart_trusted(&mut fixture, node);
+        wait_until("the replica has loaded", || {
+            fixture.read_metric(node, "durable_height") >= Some(6)
+        });
+    }
+    let exported = ExportedFile::export_from(&fixture);
+    assert_eq!(exported.get_height(), 6);
+}
+
+#[test]
 fn stale_survivor_is_exported_beside_newer_checkpoints() {
     let layout = "--shards 1 --partitions 2 --replicas 3 --set storage.min_checkpoint_log_bytes=1 \
         --set storage.checkpoint_log_percent=0";

@@ -20,7 +20,7 @@ const SLOT_BYTES: usize = 256;
 const BLOCK_COUNT: u64 = RECENT_HEADER_COUNT as u64 + 10;
 
 impl Fixture {
-    fn submit_empty_blocks(&self, heights: RangeInclusive<u64>) {
+    pub(super) fn submit_empty_blocks(&self, heights: RangeInclusive<u64>) {
         let create_block = |height| {
             let context = BlockContext {
                 height,
