@@ -258,8 +258,15 @@ fn export_leaves_out_the_disk_with_given_up_blocks() {
     }
     let copies = [current, lost].map(|node| (node, fixture.stop_and_read_files(node)));
     fixture.supervisor.start_nodes([current, lost]).unwrap();
-    fixture.submit_empty_blocks(4..=8);
-    fixture.wait_for_logged_header(superseded, 8);
+    // The header of a block reaches the disk with the next block at the latest.
+    for height in 4..=8 {
+        fixture.submit_empty_blocks(height..=height);
+        wait_until("the replica has the block", || {
+            ["committed_height", "durable_height"]
+                .iter()
+                .all(|name| fixture.read_metric(superseded, name) == Some(height))
+        });
+    }
     let mut nodes = fixture.list_nodes();
     fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
     for (node, files) in &copies {
