@@ -10,11 +10,14 @@
 
 - A voter keeps voting for up to 2 s, until it has the tokens of the holders that it knows last. They outlast a confirmed restart and [an election](n-stop-during-long-election.md).
 - A replica reports a log write that has run for a second. The leader then names holders as if it were down, the status names it, and `kiroa recover` does not count it. An idle replica writes one byte every 500 ms, so an idle disk is noticed too. That byte is outside the log, where it would displace retained blocks.
-- With one partition, a replica without a leader asks all its peers. Every admission there has a quorum of those peers, so it can always have the tokens erased.
+- With one partition, a replica without a leader asks all its peers. Every admission there has a quorum of those peers, so it can have the tokens erased. A starting replica claims them before its load, so that a peer may fail during that load.
+- A replica whose vote is only assumed takes no token.
 
-**Tests.** `stop_during_an_election_waits_for_the_holders_of_the_new_leader`, `sole_voter_waits_for_a_holder_but_no_longer_than_two_seconds`, `clean_restart_can_be_repeated_without_a_leader`, `voter_with_a_stalled_log_is_no_holder_and_a_sole_voter_must_wait_for_one`, `voter_whose_log_write_hangs_is_no_part_of_a_quorum`, `clean_restart_beside_an_idle_hung_disk_needs_no_operator` and `sole_partition_restarts_cleanly_without_a_coordinator`.
+A model-run test of the third change found both that a token made trusted old disks verified, which replaced blocks that a shard knew, and that a peer's failure during a copy stopped commits.
 
-**Cost.** The last voter of a partition takes 2 s to stop, and a node's limit is 3 s instead of 2. An idle replica syncs twice a second, and a block can wait for one such sync. Heartbeats, statuses and the disk evidence each have one more flag.
+**Tests.** `stop_during_an_election_waits_for_the_holders_of_the_new_leader`, `sole_voter_waits_for_a_holder_but_no_longer_than_two_seconds`, `clean_restart_can_be_repeated_without_a_leader`, `voter_with_a_stalled_log_is_no_holder_and_a_sole_voter_must_wait_for_one`, `voter_whose_log_write_hangs_is_no_part_of_a_quorum`, `clean_restart_beside_an_idle_hung_disk_needs_no_operator` and `sole_partition_restarts_cleanly_without_a_coordinator`; for the two later finds, `p3_trusted_disk_takes_no_token_before_its_admission` and `admitted_replica_of_a_sole_partition_votes_although_a_peer_fails_during_its_load`.
+
+**Cost.** The last voter of a partition takes 2 s to stop, and a node's limit is 3 s instead of 2. With one partition, a restarted replica must reach both peers once, so a peer that fails within about 100 ms of that start can stop commits. An idle replica syncs twice a second, and a block can wait for one such sync. Heartbeats, statuses and the disk evidence each have one more flag.
 
 ## The cases that need the operator
 

@@ -14,8 +14,8 @@ pub fn compute_next_epoch(epoch: u64, coordinator_id: u16) -> Option<u64> {
     Some(first_epoch | u64::from(coordinator_id))
 }
 
-/// An election that may have given up blocks leads an epoch this far above those of its logs, and
-/// so above every epoch of those blocks. It equals 65,536 ordinary elections.
+/// An election that may have given up blocks leads an epoch this far above those of its logs. It
+/// equals 65,536 ordinary elections.
 pub const RECOVERY_EPOCH_STEP: u64 = 1 << 32;
 
 /// Returns whether such an election lies between a log of `log_epoch` and `epoch`. Committed blocks

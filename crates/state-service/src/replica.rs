@@ -474,6 +474,7 @@ impl Replica {
     /// Advances the state, if there is one, with the replica's vote and its catch-up.
     fn advance_state(&mut self, deadlines: &mut Deadlines, outbox: &mut Outbox<Self>) -> Result {
         let Some(state) = self.slot.get_loaded_mut() else {
+            self.restart.claim_tokens(deadlines);
             return Ok(());
         };
         let (attempts, pending_bytes) =

@@ -1,6 +1,10 @@
 //! What lets a replica vote without an admission: a confirmed clean stop, or the operator's trust.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use kiroa_protocol::{Generations, RequestId, ShutdownMessage, ShutdownStep, Timestamp};
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
@@ -8,7 +12,7 @@ use kiroa_types::{NodeId, Topology};
 
 use crate::{
     deadlines::Deadlines,
-    tokens::{HeldTokens, Redemption, TokenRequest},
+    tokens::{HeldTokens, Redemption, TokenRequest, select_due_requests},
 };
 
 /// A voter that is asked to stop waits at most this long for its holders and their tokens.
@@ -77,6 +81,9 @@ pub(crate) struct Restart {
     has_reached_leader: bool,
     held: HeldTokens,
     redemption: Redemption,
+    /// The peers that confirm a token to no other incarnation, and when to ask the others again.
+    claimed_peers: BTreeSet<u16>,
+    claim_retry_at: Timestamp,
     designation: Designation,
     is_stopping: bool,
     stop: Option<PendingStop>,
@@ -114,6 +121,8 @@ impl Restart {
             has_reached_leader: false,
             held,
             redemption: Redemption::default(),
+            claimed_peers: BTreeSet::new(),
+            claim_retry_at: Timestamp::ZERO,
             designation: Designation::default(),
             is_stopping: false,
             stop: None,
@@ -255,7 +264,8 @@ impl Restart {
     /// Returns whether no old disk can vote by its tokens: the holders that the leader of `epoch`
     /// names have answered, or too few peers have not for any disk to have only their tokens.
     pub(crate) fn are_tokens_erased(&self, epoch: u64) -> bool {
-        let silent_peers = (self.peers.iter()).filter(|&&it| !self.redemption.are_erased(&[it]));
+        let silent_peers = (self.peers.iter())
+            .filter(|&&it| !self.redemption.are_erased(&[it]) && !self.claimed_peers.contains(&it));
         self.redemption.are_erased(self.get_holders(epoch))
             || silent_peers.count() < self.min_holder_count
     }
@@ -269,7 +279,7 @@ impl Restart {
     ) {
         let request = self.stop.as_mut().and_then(|stop| stop.request.as_mut());
         match (message.step, request) {
-            (ShutdownStep::Request { .. } | ShutdownStep::Erase(_), _) => {
+            (ShutdownStep::Request { .. } | ShutdownStep::Claim | ShutdownStep::Erase(_), _) => {
                 let answer = self.held.answer_peer(
                     peer,
                     message,
@@ -281,6 +291,7 @@ impl Restart {
             _ if message.incarnation != self.incarnation => {}
             (ShutdownStep::Issue(token), Some(request)) => request.record_token(peer, token),
             (ShutdownStep::Issue(_), None) => {}
+            (ShutdownStep::Claimed, _) => _ = self.claimed_peers.insert(peer),
             (
                 ShutdownStep::Erased {
                     was_held,
@@ -327,6 +338,16 @@ impl Restart {
         self.send_requests(requests);
     }
 
+    /// Claims the tokens that any peer of a sole partition may hold, while there is no state to
+    /// present them from. A peer that fails during the load or the copy then delays no vote.
+    pub(crate) fn claim_tokens(&mut self, deadlines: &mut Deadlines) {
+        let peers = (self.peers.iter())
+            .filter(|it| self.is_sole_partition && !self.claimed_peers.contains(it));
+        let requests = peers.map(|&peer| (peer, ShutdownStep::Claim)).collect();
+        let requests = select_due_requests(requests, &mut self.claim_retry_at, deadlines);
+        self.send_requests(requests);
+    }
+
     /// Begins to stop, and returns false if that has begun before.
     pub(crate) fn begin_stop(&mut self, now: Timestamp, id: RequestId) -> bool {
         if self.is_stopping || self.stop.is_some() {
@@ -363,7 +384,9 @@ impl Restart {
         let Some(mut stop) = self.stop.take() else {
             return;
         };
-        let voting_epoch = voting_epoch.filter(|_| self.peers.len() > self.min_holder_count);
+        // A token would let an assumed vote return as a verified one.
+        let voting_epoch = voting_epoch
+            .filter(|_| self.peers.len() > self.min_holder_count && !self.is_vote_assumed());
         let may_change = voting_epoch.is_some_and(|it| {
             it != self.designation.epoch || it == 0 || self.designation.is_pending
         });

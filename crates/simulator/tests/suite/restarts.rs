@@ -218,6 +218,30 @@ fn sole_partition_restarts_cleanly_without_a_coordinator() {
     assert_scenario_passes(build_restart_without_coordinator(1), &["fault.clean_stop"]);
 }
 
+/// Replica 1 is admitted while it loads its disk. Replica 2 fails before the load or the copy ends.
+#[test]
+fn admitted_replica_of_a_sole_partition_votes_although_a_peer_fails_during_its_load() {
+    for outcome in [DiskOutcome::Intact, DiskOutcome::Wiped] {
+        let (stall, crash) = (
+            FaultKind::StallJobs(Some(JobClass::Background)),
+            FaultKind::Crash(DiskOutcome::Intact),
+        );
+        let faults = vec![
+            Fault::new(
+                millis(0),
+                millis(10),
+                name_replica(0, 1),
+                FaultKind::Crash(outcome),
+            ),
+            Fault::new(millis(0), millis(1500), name_replica(0, 1), stall),
+            Fault::new(millis(1000), Fault::WHOLE_PHASE, name_replica(0, 2), crash),
+        ];
+        let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(1600), faults);
+        scenario.phases[1].required_block_count = 4;
+        assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+    }
+}
+
 /// A known issue; see README.md.
 #[test]
 #[should_panic(expected = "progress")]

@@ -380,3 +380,19 @@ fn p3_trust_lets_no_export_select_the_log_after_an_admission() {
         assert_eq!(tail.is_some(), !is_admitted);
     }
 }
+
+#[test]
+fn p3_trusted_disk_takes_no_token_before_its_admission() {
+    let mut cluster = Cluster::create_voting(3);
+    (cluster.leader.token_holders, cluster.leader.is_admitting) = (vec![0, 1], false);
+    cluster.options.is_disk_trusted = true;
+    cluster.restart_node(0);
+    cluster.run_heartbeats(500);
+    assert!(cluster.probe_status(0).is_vote_assumed);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
+    cluster.send_request(0, ReplicaRequest::Stop).unwrap();
+    cluster.options.is_disk_trusted = false;
+    cluster.restart_node(0);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+}
