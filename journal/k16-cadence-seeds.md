@@ -21,3 +21,7 @@ retry at a time.
 - **Cost.** Each return probe of a relayed link has 4 KiB, once a second for a lasting fault.
 - **Failed attempts.** Ignoring the peer's lag when a relay answers on time only halved the failures of 52000717, and was
   dropped. Returning after a late probe only if the relay takes twice as long left 52009250 at 4 of 1,200 timings, against 3.
+
+A sweep of 30,000 further seeds at `49d2103` had two failures, both of the cadence. They have no scenario, and their timings
+have changed since. In 61015906 a shard whose only relay adds 100 ms kept its work. In 61008776, with 85 nodes and over a thousand link faults,
+a block executed in 22 ms and its commit was late; the cause is not established.
