@@ -20,3 +20,12 @@
 - **Fix.** The command derives the lineage of all blocks that a file shares with the cluster, and compares that.
 - **Test.** The same one, with a file that differs only in its first block.
 - **Cost.** It reads and hashes the skipped blocks instead of seeking over them, also when it is repeated.
+
+## A fork below the overlap
+
+- **Found by** a model-run test of that change.
+- **Symptom.** A cluster that was imported at height 20 replayed a file whose blocks 11 to 19 differed, and whose block 20 was equal.
+- **Open.** The snapshot has one lineage, and deriving it from the file needs an earlier one, which the cluster lacks. A file
+  that starts at an equal block is likewise identical for both chains. Only `--trusted-lineage` decides; requiring it always
+  would end every replay without a second validator.
+- **Test.** `test_replay_refuses_a_file_that_forks_below_its_overlap`, expected to fail.

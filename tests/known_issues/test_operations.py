@@ -3,6 +3,7 @@
 import queue
 import re
 import shutil
+import subprocess
 import time
 
 import grpc
@@ -94,3 +95,13 @@ def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector)
     source.put(vector.blocks[1])
     time.sleep(1)
     assert source.qsize() == 1
+
+
+def test_replay_refuses_a_file_that_forks_below_its_overlap(create_cluster, vector, tmp_path):
+    cluster = create_cluster("--shards 1 --partitions 1")
+    cluster.start_all_nodes()
+    for block in [kiroa.Block(1, bytes(32), []), vector.blocks[1]]:
+        cluster.open_client().submit_block(block)
+    kiroa.write_block_file(tmp_path / "blocks.bin", vector.blocks[1:])
+    with pytest.raises(subprocess.CalledProcessError):
+        run_command("replay", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
