@@ -15,7 +15,10 @@
 | The silences of different partitions added up to one long one. | Each has its own timer. |
 | An idle standby looked faster than a busy leader. | One that sees repeated lag replaces no leader for slowness. |
 
-**Results.** Before the change, 5 of 6 finished runs had 1 to 5 elections, on cores that other programs shared. The first runs after it had none.
+**Results.** Before the change, 5 of 6 finished runs had 1 to 5 elections, on cores that other programs shared. After it, on two otherwise
+unused cores of a busy machine, all 16 runs finished: seven of `64:20000:100`, two more through the coordinator, and
+seven of `64:370000:6`. One had an election, and seven had retries. `benchmarks/overload.sh` gave 85% and 49% of the best
+goodput, in one run each.
 
 **Tests.** The rules have unit tests; see `docs/promises.md`. The simulator charges no time for messages: starving every
 node caused no election before the change either. The bound on path probes and the longer window of a status have no test.
@@ -26,6 +29,7 @@ the time of a response.
 **Cost.** Under sustained lag a failed leader is replaced after 8 s or more, a slow one is kept, and a failed shard
 gets its backup seconds later.
 
-**Still open.** Runs have some retries, so `test_overload_ends_without_an_election_or_a_retry` is still expected to fail. With
+**Still open.** In the one election, a calm standby saw the leader 129 ms late while it retried four large blocks, which
+looks like a slow leader. The plain gRPC caller beside three shards of K14 was not run again. Because of that election and the retries, `test_overload_ends_without_an_election_or_a_retry` is still expected to fail. With
 a small share of two cores, intermediate builds outlasted the client's timeout. K21 was on separate machines and could
 not be repeated here.
