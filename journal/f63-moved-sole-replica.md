@@ -39,4 +39,5 @@ File times were rejected as that signal, because an `rsync` over an earlier copy
 `move_count` is no signal either, because it may be part of the copy.
 
 **What remains.** A start by the operator in the middle of a copy is not detected before `inventory` has arrived. To detect it, the
-directory would have to record its log's length at every extension, with two more syncs on the commit path.
+directory would have to record its log's length at every extension, with two more syncs on the commit path. Requiring `inventory` would
+refuse the directory of every killed process. `test_moved_replica_refuses_a_partial_copy_without_its_inventory` is expected to fail.

@@ -13,7 +13,7 @@ is bound by the heights that the shards know. "Replace a host" installs the bund
 
 **What remains.** A marker cannot know that its cluster has run. Beside peers, it gives an old disk at the base height,
 which the protocol checks like any other. If a sole replica's marker is installed again and every node has restarted, nothing
-differs from the first start.
+differs from the first start. `test_reinstalled_marker_starts_no_second_history` is expected to fail.
 
 **Tests.** `moved_replica_refuses_an_unused_marker_and_each_incomplete_file`,
 `replica_that_moves_before_its_first_start_runs_after_a_confirmation`,

@@ -1,0 +1,54 @@
+"""The issues in which a sole replica starts from less than its state."""
+
+import os
+import shutil
+
+import kiroa
+import pytest
+from support import TIMEOUT_SECONDS, Cluster, Vector, run_command
+
+REPLICA = "state-0-0"
+ACKNOWLEDGED_HEIGHT = 8
+ELECTION_SECONDS = 15
+COPIED_BYTES = 8192
+
+
+@pytest.fixture
+def cluster(tmp_path, resources):
+    """A cluster at `ACKNOWLEDGED_HEIGHT`. `tmp_path / "unused"` has the replica's first files."""
+    vector = Vector("tiny")
+    flags = "--shards 1 --partitions 1 --replicas 1 --coordinators 1"
+    cluster = Cluster(tmp_path / "cluster", vector.genesis_path, flags, resources)
+    shutil.copytree(cluster.directory / "data" / REPLICA, tmp_path / "unused")
+    cluster.start_all_nodes()
+    list(cluster.open_client().submit_blocks(vector.blocks[:ACKNOWLEDGED_HEIGHT]))
+    return cluster
+
+
+def assert_restart_loses_no_block(cluster):
+    for node in cluster.nodes:
+        cluster.kill_node(node)
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    try:
+        height = cluster.open_client(ELECTION_SECONDS).wait_until_ready().committed.height
+    except kiroa.KiroaError:
+        return
+    assert height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}"
+
+
+def test_moved_replica_refuses_a_partial_copy_without_its_inventory(cluster):
+    run_command("cluster", "--dir", cluster.directory, "move", REPLICA, "--host", "127.0.0.2")
+    cluster.processes[REPLICA].wait(TIMEOUT_SECONDS)
+    directory = cluster.directory / "data" / REPLICA
+    (directory / "inventory").unlink()
+    os.truncate(min(directory.glob("log-*")), COPIED_BYTES)
+    assert_restart_loses_no_block(cluster)
+
+
+def test_reinstalled_marker_starts_no_second_history(cluster, tmp_path):
+    cluster.kill_node(REPLICA)
+    directory = cluster.directory / "data" / REPLICA
+    shutil.rmtree(directory)
+    (tmp_path / "unused").rename(directory)
+    assert_restart_loses_no_block(cluster)
