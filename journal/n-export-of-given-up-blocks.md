@@ -17,10 +17,3 @@ fails its check of the root. `--height` exports the last common block.
 **Test.** `export_leaves_out_the_disk_with_given_up_blocks`.
 
 **Cost.** None, except one request to each replica with `--height` and no coordinator.
-
-## Open: the change feed
-
-A replica that was only paused during the recovery, and resumes while no leader runs, serves its given-up blocks to the feed. It has no
-evidence against them, and the feed reads one replica without a coordinator. A subscriber that has read a later block of the
-recovered chain detects this by the lineage; a new one does not. No fix was tried: both clients would have to confirm each replica with
-a majority. `test_resumed_replica_feeds_no_given_up_block` is expected to fail.

@@ -6,10 +6,11 @@ import sqlite3
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from itertools import islice
 
 import pytest
+from given_up_blocks import FLAGS, OLD_HEIGHT, give_up_blocks, wait_for_changes
 from support import REPOSITORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until
 
 import kiroa
@@ -80,6 +81,26 @@ def test_feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal(start
             dense.assert_results([call.result()], range(1, 2))
         with pytest.raises(kiroa.ClusterTimeoutError, match="state-0-0"):
             refusal.result()
+
+
+def test_feed_passes_a_resumed_replica_with_given_up_blocks(dense, tmp_path):
+    with ExitStack() as resources:
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
+        header = give_up_blocks(cluster, dense)
+        client = cluster.open_client()
+        # Each feed starts at a random replica.
+        for _ in range(40):
+            assert next(client.stream_changes(OLD_HEIGHT + 1)).header == header
+
+
+def test_feed_reads_the_only_running_replica(start_cluster, dense):
+    cluster = start_cluster(f"--replicas 3 {FEED}")
+    client = cluster.open_client(timeout=5)
+    cluster.open_client().submit_block(dense.blocks[0])
+    wait_for_changes(client, "state-0-2", 1)
+    cluster.kill_node("state-0-0")
+    cluster.pause_node("state-0-1")
+    dense.assert_results([next(client.stream_changes(1))], range(1, 2))
 
 
 def test_feed_of_a_cluster_without_the_option_names_it(start_cluster, dense):

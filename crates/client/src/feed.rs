@@ -6,11 +6,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, future::try_join_all, stream};
+use futures::{
+    Stream, StreamExt,
+    future::try_join_all,
+    stream::{self, FuturesUnordered},
+};
 use kiroa_api::proto::{self, state_client::StateClient};
-use kiroa_protocol::api::BlockResult;
+use kiroa_protocol::{api::BlockResult, precedes_recovery};
 use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_OUTPUT_BYTES};
 use tokio::time::{Instant, sleep};
+use tonic::Code;
 
 use crate::{Client, ClientError, error::parse_response, nodes::call_node, task::run_in_task};
 
@@ -19,6 +24,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_EMPTY_POLLS: u32 = 20;
 /// The timeout of a call grows by this much with each consecutive failure.
 const CALL_TIMEOUT_STEP: Duration = Duration::from_secs(5);
+/// After a check of epochs without a majority, the next one waits this many times its duration, so
+/// that silent peers do not delay every answer.
+const CHECK_DELAY_FACTOR: u32 = 4;
 
 /// A committed block with the records that it changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,31 +50,91 @@ fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<
     Some(())
 }
 
+async fn request_changes(
+    client: &Client,
+    node: NodeId,
+    start_height: u64,
+    timeout: Duration,
+) -> Result<proto::GetChangesResponse, ClientError> {
+    let mut service =
+        StateClient::new(client.get_channel(node)?).max_decoding_message_size(MAX_OUTPUT_BYTES);
+    let call = async move {
+        let call = service.get_changes(proto::GetChangesRequest { start_height });
+        call_node(node, timeout, call).await
+    };
+    run_in_task(call).await
+}
+
 /// The blocks of one partition that have arrived and are not joined yet.
 struct PartitionFeed {
     partition: u16,
     replica: u16,
     blocks: VecDeque<proto::PartitionChanges>,
+    /// When the peers of `replica` are next asked for their epochs.
+    next_check_at: Instant,
 }
 
 impl PartitionFeed {
+    fn get_node(&self, replica: u16) -> NodeId {
+        let partition = self.partition;
+        NodeId::State { partition, replica }
+    }
+
+    /// Succeeds once no recovery separates the current replica's `log_epoch` from those of a majority,
+    /// which includes a replica of every recovery. Otherwise it fails if one separates it from a later
+    /// log, or from a majority of earlier ones, since a given-up log can have the later epoch.
+    async fn check_log_epoch(
+        &mut self,
+        client: &Client,
+        log_epoch: u64,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let (started_at, replica_count) = (Instant::now(), client.topology().replica_count);
+        if started_at < self.next_check_at {
+            return Ok(());
+        }
+        let mut calls: FuturesUnordered<_> = (0..replica_count)
+            .filter(|&replica| replica != self.replica)
+            .map(|replica| request_changes(client, self.get_node(replica), u64::MAX, timeout))
+            .collect();
+        let (mut missing_count, mut earlier_count, mut later_count) = (replica_count / 2, 0, 0);
+        while missing_count > 0
+            && let Some(result) = calls.next().await
+        {
+            match result.map(|response| response.log_epoch) {
+                Ok(epoch) if precedes_recovery(log_epoch, epoch) => later_count += 1,
+                Ok(epoch) if precedes_recovery(epoch, log_epoch) => earlier_count += 1,
+                Ok(_) => missing_count -= 1,
+                Err(_) => {}
+            }
+        }
+        if missing_count == 0 {
+            return Ok(());
+        }
+        if later_count > 0 || earlier_count > replica_count / 2 {
+            return Err(ClientError::Call {
+                node: self.get_node(self.replica),
+                code: Code::Unavailable,
+                detail: "it has missed a recovery that may have given up its blocks".into(),
+            });
+        }
+        self.next_check_at = Instant::now() + started_at.elapsed() * CHECK_DELAY_FACTOR;
+        Ok(())
+    }
+
     async fn request_blocks(
         &mut self,
         client: &Client,
         start_height: u64,
         timeout: Duration,
     ) -> Result<(), ClientError> {
-        let node = NodeId::State {
-            partition: self.partition,
-            replica: self.replica,
-        };
-        let mut service =
-            StateClient::new(client.get_channel(node)?).max_decoding_message_size(MAX_OUTPUT_BYTES);
-        let call = async move {
-            let call = service.get_changes(proto::GetChangesRequest { start_height });
-            call_node(node, timeout, call).await
-        };
-        self.blocks = run_in_task(call).await?.blocks.into();
+        let node = self.get_node(self.replica);
+        let response = request_changes(client, node, start_height, timeout).await?;
+        if !response.blocks.is_empty() {
+            self.check_log_epoch(client, response.log_epoch, timeout)
+                .await?;
+        }
+        self.blocks = response.blocks.into();
         Ok(())
     }
 
@@ -111,6 +179,7 @@ impl PartitionFeed {
             }
             if empty_count % MAX_EMPTY_POLLS == 0 {
                 self.replica = (self.replica + 1) % replica_count;
+                self.next_check_at = Instant::now();
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -191,6 +260,7 @@ impl Client {
             partition,
             replica: rand::random_range(0..self.topology().replica_count),
             blocks: VecDeque::new(),
+            next_check_at: Instant::now(),
         };
         let partitions = 0..self.topology().partitioning.partition_count();
         let feed = ChangeFeed {

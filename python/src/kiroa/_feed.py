@@ -6,10 +6,11 @@ from collections import deque
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
+from queue import SimpleQueue
 
 import grpc
 
-from kiroa._cluster import ClusterDirectory, NodeChannel
+from kiroa._cluster import ClusterDirectory, NodeChannel, Route
 from kiroa._encoding import compute_digest
 from kiroa._errors import CallError, ClusterTimeoutError, InvalidResponseError, KiroaError
 from kiroa._responses import BlockResult, Header, parse_result
@@ -21,6 +22,12 @@ _POLL_INTERVAL_SECONDS = 0.05
 _MAX_EMPTY_POLLS = 20
 # The timeout of a call grows by this much with each consecutive failure.
 _CALL_TIMEOUT_STEP_SECONDS = 5.0
+# After a check of epochs without a majority, the next one waits this many times its duration, so
+# that silent peers do not delay every answer.
+_CHECK_DELAY_FACTOR = 4
+# A recovery lies between two log epochs that differ by more than this.
+_RECOVERY_EPOCH_GAP = 2**31
+_MAX_HEIGHT = 2**64 - 1
 _KEY_BYTES = 32
 _DENIAL_CODES = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
 
@@ -33,6 +40,10 @@ class BlockChanges(BlockResult):
     """The new value of each changed key, in key order; an empty value is a deletion."""
 
 
+def _precedes_recovery(log_epoch: int, epoch: int) -> bool:
+    return log_epoch > 0 and epoch - log_epoch > _RECOVERY_EPOCH_GAP
+
+
 class _PartitionFeed:
     """Reads the blocks of one partition, in order, from any of its replicas."""
 
@@ -42,6 +53,66 @@ class _PartitionFeed:
         self._cluster, self._channels, self._timeout = cluster, channels, timeout
         self._nodes = deque(random.sample(list(channels), len(channels)))
         self._blocks: deque[proto.PartitionChanges] = deque()
+        self._next_check_at = time.monotonic()
+
+    def _has_missed_recovery(self, log_epoch: int, timeout: float) -> bool:
+        """Compares the current replica's `log_epoch` with those of its peers.
+
+        False once no recovery separates it from a majority, which includes a replica of every
+        recovery. Otherwise true if one separates it from a later log, or from a majority of
+        earlier ones, since a given-up log can have the later epoch.
+        """
+        started_at = time.monotonic()
+        if started_at < self._next_check_at:
+            return False
+        _, *peers = self._nodes
+        request = proto.GetChangesRequest(start_height=_MAX_HEIGHT)
+        finished_calls: SimpleQueue[grpc.Future[proto.GetChangesResponse]] = SimpleQueue()
+        routes: dict[object, Route] = {}
+        for peer in peers:
+            channel, route = self._channels[peer].get_channel_with_route()
+            call = StateStub(channel).GetChanges.future(request, timeout)
+            routes[call] = route
+            call.add_done_callback(finished_calls.put)
+        max_minority = len(self._nodes) // 2
+        missing_count, earlier_count, later_count = max_minority, 0, 0
+        for _ in peers:
+            finished_call = finished_calls.get()
+            self._cluster.lifetime.check_open()
+            try:
+                epoch = finished_call.result().log_epoch
+            except grpc.RpcError as error:
+                self._cluster.handle_failure(routes[finished_call], error)
+                continue
+            if _precedes_recovery(log_epoch, epoch):
+                later_count += 1
+            elif _precedes_recovery(epoch, log_epoch):
+                earlier_count += 1
+            else:
+                missing_count -= 1
+                if missing_count == 0:
+                    return False
+        if later_count > 0 or earlier_count > max_minority:
+            return True
+        now = time.monotonic()
+        self._next_check_at = now + (now - started_at) * _CHECK_DELAY_FACTOR
+        return False
+
+    def _request_blocks(self, height: int, timeout: float) -> KiroaError | None:
+        """Asks the current replica for the blocks from `height` on, and returns any failure."""
+        node = self._nodes[0]
+        channel, route = self._channels[node].get_channel_with_route()
+        request = proto.GetChangesRequest(start_height=height)
+        try:
+            response = StateStub(channel).GetChanges(request, timeout)
+        except grpc.RpcError as error:
+            self._cluster.lifetime.check_open()
+            return self._cluster.handle_failure(route, error)
+        if response.blocks and self._has_missed_recovery(response.log_epoch, timeout):
+            detail = "it has missed a recovery that may have given up its blocks"
+            return CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
+        self._blocks.extend(response.blocks)
+        return None
 
     def _select_error(
         self, refusals: dict[str, KiroaError], outage: KiroaError | None
@@ -58,23 +129,19 @@ class _PartitionFeed:
 
         Fails once every replica has refused, or each was asked and the timeout has passed.
         """
-        request = proto.GetChangesRequest(start_height=height)
         answered_at, empty_count, failure_count, outage = time.monotonic(), 0, 0, None
         refusals: dict[str, KiroaError] = {}
         self._cluster.lifetime.check_open()
         while not self._blocks:
             node = self._nodes[0]
             call_timeout = min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
-            channel, route = self._channels[node].get_channel_with_route()
-            try:
-                self._blocks.extend(StateStub(channel).GetChanges(request, call_timeout).blocks)
-                if self._blocks:
-                    break
+            cause = self._request_blocks(height, call_timeout)
+            if self._blocks:
+                break
+            if cause is None:
                 answered_at, failure_count, refusals = time.monotonic(), 0, {}
                 empty_count += 1
-            except grpc.RpcError as error:
-                self._cluster.lifetime.check_open()
-                cause = self._cluster.handle_failure(route, error)
+            else:
                 empty_count, failure_count = 0, failure_count + 1
                 if cause.is_retryable:
                     outage = cause
@@ -83,9 +150,10 @@ class _PartitionFeed:
                 is_late = time.monotonic() - answered_at >= self._timeout
                 replica_count = len(self._nodes)
                 if (is_late and failure_count >= replica_count) or len(refusals) == replica_count:
-                    raise self._select_error(refusals, outage) from None
+                    raise self._select_error(refusals, outage)
             if empty_count % _MAX_EMPTY_POLLS == 0:
                 self._nodes.rotate()
+                self._next_check_at = time.monotonic()
             time.sleep(_POLL_INTERVAL_SECONDS)
             self._cluster.lifetime.check_open()
         return self._blocks.popleft()

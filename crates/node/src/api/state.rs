@@ -48,7 +48,7 @@ fn convert_changes(
     start_height: u64,
     retained_height: u64,
     blocks: &[(BlockRecord, CommittedHeader)],
-) -> Result<proto::GetChangesResponse, ApiError> {
+) -> Result<Vec<proto::PartitionChanges>, ApiError> {
     let convert_block = |(record, committed): &(BlockRecord, CommittedHeader)| {
         let result = BlockResult {
             header: committed.header,
@@ -67,7 +67,7 @@ fn convert_changes(
         (true, false) => Err(ApiError::InvalidRequest(format!(
             "height {start_height} was logged without the option storage.is_feed_enabled"
         ))),
-        _ => Ok(proto::GetChangesResponse { blocks: converted }),
+        _ => Ok(converted),
     }
 }
 
@@ -109,6 +109,11 @@ impl State for Service<Replica> {
         });
         // A usual response is about as large as that of the largest query.
         let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;
+        // The epoch is read first, so that it is not that of a later log than the blocks.
+        let response = self.run_inspection(ReplicaRequest::GetEvidence).await?;
+        let ReplicaResponse::Evidence(evidence) = response.map_err(convert_refusal)? else {
+            return Err(report_mismatch());
+        };
         let response = self.run_admitted_query(request, MAX_QUERY_KEYS).await?;
         let ReplicaResponse::Piece(TransferPiece::Blocks {
             retained_height,
@@ -124,7 +129,10 @@ impl State for Service<Replica> {
             .sum();
         let permit = self.limits.admit_response(permit, byte_count)?;
         let changes = convert_changes(start_height, retained_height, &blocks);
-        let mut response = Response::new(changes.map_err(encode_status)?);
+        let mut response = Response::new(proto::GetChangesResponse {
+            blocks: changes.map_err(encode_status)?,
+            log_epoch: evidence.log_epoch,
+        });
         response.extensions_mut().insert(permit);
         Ok(response)
     }

@@ -1,5 +1,7 @@
 //! Replicas have old disks, and a running node knows more than they do. Every test proves P3.
 
+use futures::StreamExt;
+use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_node::STARTUP_EXIT_CODE;
 use kiroa_types::{Block, BlockContext, NodeId};
 
@@ -229,6 +231,50 @@ fn replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues() {
         }
         submit_empty_blocks(&fixture, 2, new_height..=new_height + 1);
         wait_for_known_height(&fixture, standby, new_height + 1);
+    }
+}
+
+#[test]
+fn feed_passes_a_resumed_replica_with_given_up_blocks() {
+    let layout = format!("{REPLICATED} --set storage.is_feed_enabled=true");
+    let mut fixture = Fixture::start("dense", &layout);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { fixture.open_client() });
+    let wait_for_changes = |node| {
+        wait_until("the replica serves height 4", || {
+            runtime.block_on(async {
+                let mut service = StateClient::new(client.get_channel(node).unwrap());
+                let response = service.get_changes(GetChangesRequest { start_height: 4 });
+                (response.await).is_ok_and(|it| !it.get_ref().blocks.is_empty())
+            })
+        })
+    };
+    fixture.submit_prefix(3);
+    let copies = [RESTORED, LAGGING].map(|node| (node, fixture.stop_and_read_files(node)));
+    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
+    fixture.submit_prefix(8);
+    wait_for_changes(MISSING);
+    fixture.supervisor.pause_node(MISSING).unwrap();
+    let mut nodes = fixture.list_nodes();
+    nodes.retain(|&node| node != MISSING);
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    for (node, copy) in &copies {
+        fixture.stop_and_replace_files(*node, copy);
+    }
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    fixture.submit_prefix(3);
+    submit_empty_blocks(&fixture, 2, 4..=5);
+    wait_for_changes(RESTORED);
+    wait_for_changes(LAGGING);
+    fixture.supervisor.kill_node(COORDINATORS[0]).unwrap();
+    fixture.supervisor.resume_node(MISSING).unwrap();
+    wait_for_changes(MISSING);
+    // Each feed starts at a random replica. Only the given-up block has transactions.
+    for _ in 0..40 {
+        let block = runtime.block_on(async { Box::pin(client.stream_changes(4)).next().await });
+        assert!(block.unwrap().unwrap().receipts.is_empty());
     }
 }
 
