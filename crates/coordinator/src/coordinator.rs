@@ -184,8 +184,9 @@ impl Coordinator {
         let round_sequence = self.heartbeats.find_round(status.heartbeat.sequence);
         if let Some(latency) = (self.replicas).record_answer(self.now, from, round_sequence)
             && status.voting_status != VotingStatus::Loading
+            && let NodeId::State { partition, .. } = from
         {
-            self.load.record_answer(self.now, latency);
+            self.load.record_answer(self.now, partition, latency);
         }
         let (height, sequence) = (
             self.get_committed_height(),

@@ -1,6 +1,6 @@
 //! How overloaded the coordinator and the replicas are. No peer is blamed for being as late.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{LEADER_LEASE, TimerLag, Timestamp};
 
@@ -23,8 +23,8 @@ pub(crate) fn is_overloaded(lag: Duration) -> bool {
 #[derive(Default)]
 pub(crate) struct Load {
     lag: TimerLag,
-    /// The lowest recent latency of a majority's answers, and when it was measured.
-    base_latency: Option<(Duration, Timestamp)>,
+    /// By partition, the lowest recent latency of a majority's answers, and when it was measured.
+    base_latencies: BTreeMap<u16, (Duration, Timestamp)>,
     /// The worst lateness of a timer since the last round.
     round_lag: Duration,
     /// The worst excess of an answer over the base latency since the last round.
@@ -121,12 +121,12 @@ impl Load {
         (latencies.sum::<Duration>() - slowest) / (self.round_latencies.len() as u32 - 1)
     }
 
-    /// Records the `latency` with which a majority of some partition answers heartbeats. A standby
+    /// Records the `latency` with which a majority of `partition` answers heartbeats. A standby
     /// mostly sleeps, so on an overloaded machine only this shows the load.
-    pub(crate) fn record_answer(&mut self, now: Timestamp, latency: Duration) {
-        let base = (self.base_latency).map(|(base, time)| base + (now - time) / BASE_RISE_DIVISOR);
-        let base = base.unwrap_or(latency).min(latency);
-        self.base_latency = Some((base, now));
+    pub(crate) fn record_answer(&mut self, now: Timestamp, partition: u16, latency: Duration) {
+        let entry = self.base_latencies.entry(partition).or_insert((latency, now));
+        let base = latency.min(entry.0 + (now - entry.1) / BASE_RISE_DIVISOR);
+        *entry = (base, now);
         self.round_excess = self.round_excess.max(latency - base);
         self.lag
             .record_wakeup(now, now.saturating_sub(latency - base) + MIN_LAG);
@@ -197,9 +197,21 @@ mod tests {
         let mut load = Load::default();
         let lags = [(1000, 80), (1050, 80), (1100, 288)].map(|(time, latency)| {
             let now = Duration::from_millis(time);
-            load.record_answer(now, Duration::from_millis(latency));
+            load.record_answer(now, 0, Duration::from_millis(latency));
             load.get_lag(now).as_millis()
         });
         assert_eq!(lags, [0, 0, 199]);
+    }
+
+    #[test]
+    fn constant_latency_difference_between_partitions_is_no_load() {
+        let mut load = Load::default();
+        for now in (1..200).map(|round| HEARTBEAT_INTERVAL * round) {
+            load.record_answer(now, 0, Duration::from_millis(1));
+            load.record_answer(now, 1, Duration::from_millis(320));
+            load.record_round(now, Duration::ZERO, 0);
+            assert_eq!(load.get_lag(now), Duration::ZERO);
+            assert!(load.is_quiet(now) && !load.is_host_busy(now));
+        }
     }
 }

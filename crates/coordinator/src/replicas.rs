@@ -22,7 +22,7 @@ pub(crate) struct Replica {
     /// The highest lower bound on the generation of its credentials that a status has reported.
     min_generation: u32,
     /// The time that its latest answer to a heartbeat took.
-    answer_latency: Duration,
+    answer_latency: Option<Duration>,
     /// The age of a heartbeat up to which its answer counts as recent.
     response_window: Duration,
 }
@@ -149,7 +149,7 @@ impl Replicas {
             first_sequence: 0,
             promise_sequence: 0,
             min_generation: 0,
-            answer_latency: Duration::ZERO,
+            answer_latency: None,
             response_window: RESPONSE_WINDOW,
         };
         Self {
@@ -187,7 +187,8 @@ impl Replicas {
     }
 
     /// Records that `node` answered heartbeat `sequence` at `now`. If that is its first answer to
-    /// it, returns the time that a majority of its partition took for their latest answers.
+    /// it, returns the time that a majority of its partition took for their latest answers, once
+    /// a majority has answered.
     pub(crate) fn record_answer(
         &mut self,
         now: Timestamp,
@@ -200,8 +201,10 @@ impl Replicas {
         let replica = self.find_replica(node)?;
         let is_first = replica.status.is_some() && replica.get_status_since(sequence).is_none();
         replica.answer_latency =
-            is_first.then(|| now.saturating_sub(Duration::from_nanos(sequence)))?;
-        Some(self.find_majority_latency(self.get_partition(partition), |it| it.answer_latency))
+            Some(is_first.then(|| now.saturating_sub(Duration::from_nanos(sequence)))?);
+        let get_latency = |replica: &Replica| replica.answer_latency.unwrap_or(Duration::MAX);
+        let latency = self.find_majority_latency(self.get_partition(partition), get_latency);
+        (latency < Duration::MAX).then_some(latency)
     }
 
     /// Lets a status stay recent for `margin` longer than usual.
@@ -231,7 +234,7 @@ impl Replicas {
                 .status()
                 .map_or(0, |status| status.heartbeat.sequence);
             let age = now.saturating_sub(Duration::from_nanos(sequence));
-            (replica.answer_latency).max(age.saturating_sub(HEARTBEAT_INTERVAL))
+            replica.answer_latency.unwrap_or_default().max(age.saturating_sub(HEARTBEAT_INTERVAL))
         };
         let latencies =
             (self.iter_partitions()).map(|it| self.find_majority_latency(it, get_latency));
@@ -348,6 +351,21 @@ mod tests {
             replicas.record_status(node, status, 1);
         }
         Vec::from_iter(replicas.list_undelivered_slices(Timestamp::ZERO, EPOCH, 7))
+    }
+
+    #[test]
+    fn replica_without_a_measured_latency_does_not_count_towards_the_majority_latency() {
+        let mut replicas = Replicas::new(create_topology());
+        let answers = create_topology().list_state_nodes().zip([1, 320, 330]);
+        let latencies = Vec::from_iter(answers.map(|(node, milliseconds)| {
+            let status = create_status(None);
+            let sequence = status.heartbeat.sequence + 1;
+            replicas.record_status(node, status, 1);
+            let now = Duration::from_nanos(sequence) + Duration::from_millis(milliseconds);
+            let latency = replicas.record_answer(now, node, sequence);
+            latency.map(|it| it.as_millis())
+        }));
+        assert_eq!(latencies, [None, Some(320), Some(320)]);
     }
 
     #[test]
