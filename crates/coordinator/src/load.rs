@@ -124,7 +124,10 @@ impl Load {
     /// Records the `latency` with which a majority of `partition` answers heartbeats. A standby
     /// mostly sleeps, so on an overloaded machine only this shows the load.
     pub(crate) fn record_answer(&mut self, now: Timestamp, partition: u16, latency: Duration) {
-        let entry = self.base_latencies.entry(partition).or_insert((latency, now));
+        let entry = self
+            .base_latencies
+            .entry(partition)
+            .or_insert((latency, now));
         let base = latency.min(entry.0 + (now - entry.1) / BASE_RISE_DIVISOR);
         *entry = (base, now);
         self.round_excess = self.round_excess.max(latency - base);

@@ -234,7 +234,10 @@ impl Replicas {
                 .status()
                 .map_or(0, |status| status.heartbeat.sequence);
             let age = now.saturating_sub(Duration::from_nanos(sequence));
-            replica.answer_latency.unwrap_or_default().max(age.saturating_sub(HEARTBEAT_INTERVAL))
+            replica
+                .answer_latency
+                .unwrap_or_default()
+                .max(age.saturating_sub(HEARTBEAT_INTERVAL))
         };
         let latencies =
             (self.iter_partitions()).map(|it| self.find_majority_latency(it, get_latency));

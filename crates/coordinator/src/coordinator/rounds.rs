@@ -10,7 +10,7 @@ use kiroa_types::NodeId;
 use super::Coordinator;
 use crate::{
     election::Demand,
-    health::{PROBE_INTERVAL, compute_limit},
+    health::{PROBE_INTERVAL, Selection, compute_limit},
     load::is_overloaded,
     replicas::get_watermark,
     timeouts::{HEARTBEAT_INTERVAL, MIN_LAG, RESPONSE_WINDOW},
@@ -145,27 +145,32 @@ impl Coordinator {
         let lag = self.load.get_lag(self.now);
         let tolerance = (!is_overloaded(lag) && !self.is_saturated()).then_some(MIN_LAG + lag * 2);
         let (selection, is_quiet) = (self.select_shards(), self.load.is_quiet(self.now));
-        let idle_count = self
-            .health
-            .iter_members()
-            .count()
-            .saturating_sub(selection.shards.len());
+        let peers = self.select_probe_peers(&selection);
         for shard in self
             .health
             .start_path_probes(self.now, (tolerance, is_quiet), is_poll)
         {
             // A shard without work may have lost it for a slow link to one with work.
             let needs_peers = tolerance.is_some()
-                && (idle_count == 1 || idle_count * selection.shards.len() <= MAX_PROBED_LINKS)
                 && !self.election.is_standby()
                 && !selection.shards.contains(&shard);
             let probe = PathProbe {
                 sent_at: self.now,
                 padding: vec![0; self.options.probe_bytes / 2].into(),
-                peers: Vec::from_iter(selection.shards.iter().copied().filter(|_| needs_peers)),
+                peers: Vec::from_iter(peers.iter().copied().filter(|_| needs_peers)),
                 is_reply: false,
             };
             outbox.send_message(NodeId::Shard(shard), Message::PathProbe(probe));
+        }
+    }
+
+    /// Returns the shards that the path probe of a shard outside `selection` visits.
+    fn select_probe_peers<'a>(&self, selection: &'a Selection) -> &'a [u16] {
+        let idle_count =
+            (self.health.iter_members().count()).saturating_sub(selection.shards.len());
+        match idle_count == 1 || idle_count * selection.shards.len() <= MAX_PROBED_LINKS {
+            true => &selection.shards,
+            false => &[],
         }
     }
 
@@ -210,5 +215,76 @@ impl Coordinator {
             || self.pipeline.measure_planning(self.now) > 2 * RESPONSE_WINDOW
             // Another coordinator may reach a shard whose jobs do finish.
             || (!self.health.iter_members().all(is_connected) && !is_overloaded(self.load.get_lag(self.now)) && self.find_stall().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_protocol::{Build, Timestamp};
+
+    use super::*;
+    use crate::{
+        CoordinatorOptions,
+        test_support::{create_genesis, create_replicas, create_topology},
+    };
+
+    fn create_standby() -> Coordinator {
+        let (build, options) = (Build::default(), CoordinatorOptions::default());
+        Coordinator::new(create_topology(), 1, create_genesis(), 1, build, options)
+    }
+
+    #[test]
+    fn path_probes_of_several_idle_shards_visit_at_most_128_links() {
+        let peer_counts =
+            [(66, 2), (67, 2), (64, 32), (200, 1)].map(|(shard_count, idle_count)| {
+                let mut coordinator = create_standby();
+                (coordinator.health).set_members(&Vec::from_iter(0..shard_count), false);
+                for shard in 0..idle_count {
+                    (coordinator.health).suspect_shard(Timestamp::ZERO, shard, "test");
+                }
+                coordinator
+                    .select_probe_peers(&coordinator.select_shards())
+                    .len()
+            });
+        assert_eq!(peer_counts, [64, 0, 0, 199]);
+    }
+
+    #[test]
+    fn status_stays_recent_for_5_seconds_only_under_sustained_lag() {
+        let verdicts = [0, 400].map(|lag_milliseconds| {
+            let mut coordinator = create_standby();
+            // Each status answers a heartbeat from time zero.
+            coordinator.replicas = create_replicas(Default::default());
+            for _ in 0..5 {
+                let deadline = coordinator.now + HEARTBEAT_INTERVAL;
+                coordinator.now = deadline + Duration::from_millis(lag_milliseconds);
+                coordinator.load.record_wakeup(coordinator.now, deadline);
+                coordinator.report_latency(true);
+            }
+            [1000, 1001, 5000, 5001]
+                .map(Duration::from_millis)
+                .map(|now| {
+                    (coordinator.replicas)
+                        .has_all_majorities(|it| it.get_recent_status(now).is_some())
+                })
+        });
+        assert_eq!(
+            verdicts,
+            [[true, false, false, false], [true, true, true, false]]
+        );
+    }
+
+    #[test]
+    fn round_latency_above_a_second_is_the_election_lag_of_a_standby() {
+        let lags = [1000, 3000].map(|latency_milliseconds| {
+            let mut coordinator = create_standby();
+            let latency = Duration::from_millis(latency_milliseconds);
+            for _ in 0..4 {
+                coordinator.now += HEARTBEAT_INTERVAL;
+                coordinator.load.record_round(coordinator.now, latency, 0);
+            }
+            coordinator.borrow_election().1.lag.as_millis()
+        });
+        assert_eq!(lags, [0, 3000]);
     }
 }

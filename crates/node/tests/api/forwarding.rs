@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use futures::stream;
+use futures::{StreamExt, stream};
 use kiroa_api::HTTP2_REQUEST_WINDOW_BYTES;
 use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_config::Tuning;
@@ -229,9 +229,20 @@ async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
     assert!((1..=2).contains(&block_count), "{block_count} blocks");
 }
 
-/// Each message has its own HTTP/2 frame, as with most gRPC libraries.
 #[tokio::test]
 async fn flow_control_holds_back_a_stream_of_empty_blocks() {
+    fill_windows_with_empty_blocks(1).await;
+}
+
+/// See Known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "too_many_data_frames")]
+async fn flow_control_holds_back_two_streams_of_empty_blocks_on_one_connection() {
+    fill_windows_with_empty_blocks(2).await;
+}
+
+/// Each message has its own HTTP/2 frame, as with most gRPC libraries.
+async fn fill_windows_with_empty_blocks(stream_count: usize) {
     let cluster = start_with_silent_shards().await;
     let sent_bytes = Arc::new(AtomicUsize::new(0));
     let counter = sent_bytes.clone();
@@ -251,14 +262,15 @@ async fn flow_control_holds_back_a_stream_of_empty_blocks() {
     };
     let channel = cluster.admin.get_channel(COORDINATOR).unwrap();
     let mut coordinator = CoordinatorClient::new(channel.map_request(replace_body));
-    let mut results = coordinator
-        .submit_blocks(stream::empty())
-        .await
-        .unwrap()
-        .into_inner();
+    let mut results = stream::SelectAll::new();
+    for _ in 0..stream_count {
+        let response = coordinator.submit_blocks(stream::empty()).await.unwrap();
+        results.push(response.into_inner());
+    }
     let fill_window = async {
-        let is_full =
-            async || sent_bytes.load(Ordering::Relaxed) >= HTTP2_REQUEST_WINDOW_BYTES as usize;
+        let is_full = async || {
+            sent_bytes.load(Ordering::Relaxed) >= stream_count * HTTP2_REQUEST_WINDOW_BYTES as usize
+        };
         wait_until("the window is full", is_full).await;
         // This call follows the frames on their connection.
         let request = proto::GetStatusRequest {};
@@ -269,7 +281,7 @@ async fn flow_control_holds_back_a_stream_of_empty_blocks() {
     };
     tokio::select! {
         biased;
-        result = results.message() => panic!("{result:?}"),
+        result = results.next() => panic!("{result:?}"),
         () = fill_window => {}
     }
 }
