@@ -21,13 +21,14 @@ seven of `64:370000:6`. One had an election, and seven had retries. `benchmarks/
 goodput, in one run each.
 
 **Tests.** The rules have unit tests; see `docs/promises.md`. The simulator charges no time for messages: starving every
-node caused no election before the change either. The bound on path probes and the longer window of a status have no test.
+node caused no election before the change either.
 
 **Rejected.** Extending the timeout of a block while lower ones commit saved the resubmissions, but broke the bound on
 the time of a response.
 
 **Cost.** Under sustained lag a failed leader is replaced after 8 s or more, a slow one is kept, and a failed shard
-gets its backup seconds later.
+gets its backup seconds later. The bound on path probes applies without overload too, so a shard with a slow link to another
+can return while several have no work. Unreachable shards do not count (`unreachable_shards_do_not_count_towards_the_probed_links`).
 
 **Still open.** In the one election, a calm standby saw the leader 129 ms late while it retried four large blocks, which
 looks like a slow leader. The plain gRPC caller beside three shards of K14 was not run again. Because of that election and the retries, `test_overload_ends_without_an_election_or_a_retry` is still expected to fail. With

@@ -167,7 +167,7 @@ impl Coordinator {
     /// Returns the shards that the path probe of a shard outside `selection` visits.
     fn select_probe_peers<'a>(&self, selection: &'a Selection) -> &'a [u16] {
         let idle_count =
-            (self.health.iter_members().count()).saturating_sub(selection.shards.len());
+            (self.health.iter_reachable_members().count()).saturating_sub(selection.shards.len());
         match idle_count == 1 || idle_count * selection.shards.len() <= MAX_PROBED_LINKS {
             true => &selection.shards,
             false => &[],
@@ -247,6 +247,18 @@ mod tests {
                     .len()
             });
         assert_eq!(peer_counts, [64, 0, 0, 199]);
+    }
+
+    #[test]
+    fn unreachable_shards_do_not_count_towards_the_probed_links() {
+        let mut coordinator = create_standby();
+        (coordinator.health).set_members(&Vec::from_iter(0..64), false);
+        (coordinator.health).suspect_shard(Timestamp::ZERO, 0, "test");
+        for shard in 1..4 {
+            (coordinator.health).record_reachability(Timestamp::ZERO, shard, false);
+        }
+        let selection = coordinator.select_shards();
+        assert_eq!(coordinator.select_probe_peers(&selection).len(), 60);
     }
 
     #[test]

@@ -169,6 +169,10 @@ impl Health {
         members.map(|(&id, _)| id)
     }
 
+    pub(crate) fn iter_reachable_members(&self) -> impl Iterator<Item = u16> {
+        (self.iter_members()).filter(|id| !self.shards[id].is_unreachable)
+    }
+
     /// Returns whether shard `id` is or was a member.
     pub(crate) fn is_known(&self, id: u16) -> bool {
         self.shards.contains_key(&id)
@@ -465,9 +469,9 @@ impl Health {
                 self.survey.request_probe(id);
             }
         }
-        let reachable = (self.iter_members()).filter(|id| !self.shards[id].is_unreachable);
+        let reachable = Vec::from_iter(self.iter_reachable_members());
         self.survey
-            .start_round(now, &Vec::from_iter(reachable), (tolerance, is_quiet))
+            .start_round(now, &reachable, (tolerance, is_quiet))
     }
 
     pub(crate) fn record_path_probe_reply(&mut self, now: Timestamp, id: u16, sent_at: Timestamp) {
