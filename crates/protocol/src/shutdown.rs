@@ -22,10 +22,6 @@ pub enum ShutdownStep {
     },
     /// The peer holds this token, and will never issue it again.
     Issue(u128),
-    /// From a replica that has started and has no state yet. No other incarnation may redeem a token.
-    Claim,
-    /// Answers [`Self::Claim`].
-    Claimed,
     /// From a replica that has started, with the token on its disk.
     Erase(Option<u128>),
     /// The peer holds no token of an earlier incarnation.

@@ -432,8 +432,7 @@ impl Replica {
     fn advance(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) -> Result {
         let deadlines = &mut Deadlines::new(now);
         let storage = self.slot.get_loaded().map(LoadedState::storage);
-        let vote = (self.get_voting_epoch(), self.lease.is_expired());
-        (self.restart).advance_stop(deadlines, vote, storage);
+        (self.restart).advance_stop(deadlines, self.get_voting_epoch(), storage);
         if self.restart.is_stopping() {
             self.next_pass_at = deadlines.get_earliest();
             return Ok(());
@@ -474,7 +473,6 @@ impl Replica {
     /// Advances the state, if there is one, with the replica's vote and its catch-up.
     fn advance_state(&mut self, deadlines: &mut Deadlines, outbox: &mut Outbox<Self>) -> Result {
         let Some(state) = self.slot.get_loaded_mut() else {
-            self.restart.claim_tokens(deadlines);
             return Ok(());
         };
         let (attempts, pending_bytes) =

@@ -1,10 +1,6 @@
 //! What lets a replica vote without an admission: a confirmed clean stop, or the operator's trust.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kiroa_protocol::{Generations, RequestId, ShutdownMessage, ShutdownStep, Timestamp};
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
@@ -12,7 +8,7 @@ use kiroa_types::{NodeId, Topology};
 
 use crate::{
     deadlines::Deadlines,
-    tokens::{HeldTokens, Redemption, TokenRequest, select_due_requests},
+    tokens::{HeldTokens, Redemption, TokenRequest},
 };
 
 /// A voter that is asked to stop waits at most this long for its holders and their tokens.
@@ -65,9 +61,6 @@ pub(crate) struct Restart {
     incarnation: u64,
     /// With this many holders, every quorum without this replica includes one.
     min_holder_count: usize,
-    /// Only its own peers then confirm an admission. So every admission can ask enough of them to
-    /// erase any tokens, and a stop needs no designated holders.
-    is_sole_partition: bool,
     origin: Origin,
     /// See [`crate::DiskEvidence::is_incomplete_copy`].
     is_incomplete_copy: bool,
@@ -81,9 +74,6 @@ pub(crate) struct Restart {
     has_reached_leader: bool,
     held: HeldTokens,
     redemption: Redemption,
-    /// The peers that confirm a token to no other incarnation, and when to ask the others again.
-    claimed_peers: BTreeSet<u16>,
-    claim_retry_at: Timestamp,
     designation: Designation,
     is_stopping: bool,
     stop: Option<PendingStop>,
@@ -97,32 +87,22 @@ impl Restart {
         incarnation: u64,
         is_trust_requested: bool,
     ) -> Self {
-        let peers =
-            Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica));
-        let (mut held, is_sole_partition) =
-            (HeldTokens::new(incarnation), identity.partition_count == 1);
-        if is_sole_partition {
-            held.set_eligible_peers(&peers, false);
-        }
         Self {
             node: identity.get_node(),
             generations: Generations::default(),
             reported_generations: BTreeMap::new(),
             partition: identity.partition,
-            peers,
+            peers: Vec::from_iter((0..topology.replica_count).filter(|&it| it != identity.replica)),
             incarnation,
             min_holder_count: topology.majority() - 1,
-            is_sole_partition,
             origin: Origin::NotLoaded,
             is_incomplete_copy: false,
             is_trust_requested,
             is_trusted: false,
             had_trust: false,
             has_reached_leader: false,
-            held,
+            held: HeldTokens::new(incarnation),
             redemption: Redemption::default(),
-            claimed_peers: BTreeSet::new(),
-            claim_retry_at: Timestamp::ZERO,
             designation: Designation::default(),
             is_stopping: false,
             stop: None,
@@ -234,9 +214,7 @@ impl Restart {
         if self.has_reached_leader {
             (self.is_trusted, self.is_trust_requested) = (false, false);
         }
-        if !self.is_sole_partition {
-            self.held.set_eligible_peers(&holders, is_pending);
-        }
+        self.held.set_eligible_peers(&holders, is_pending);
         self.designation = Designation {
             epoch,
             holders,
@@ -246,9 +224,7 @@ impl Restart {
 
     /// Returns the peers that may hold a token of an earlier incarnation, for an admission in `epoch`.
     fn get_holders(&self, epoch: u64) -> &[u16] {
-        if self.is_sole_partition && self.peers.len() > self.min_holder_count {
-            &self.peers
-        } else if self.designation.epoch == epoch {
+        if self.designation.epoch == epoch {
             &self.designation.holders
         } else {
             &[]
@@ -264,8 +240,7 @@ impl Restart {
     /// Returns whether no old disk can vote by its tokens: the holders that the leader of `epoch`
     /// names have answered, or too few peers have not for any disk to have only their tokens.
     pub(crate) fn are_tokens_erased(&self, epoch: u64) -> bool {
-        let silent_peers = (self.peers.iter())
-            .filter(|&&it| !self.redemption.are_erased(&[it]) && !self.claimed_peers.contains(&it));
+        let silent_peers = (self.peers.iter()).filter(|&&it| !self.redemption.are_erased(&[it]));
         self.redemption.are_erased(self.get_holders(epoch))
             || silent_peers.count() < self.min_holder_count
     }
@@ -279,7 +254,7 @@ impl Restart {
     ) {
         let request = self.stop.as_mut().and_then(|stop| stop.request.as_mut());
         match (message.step, request) {
-            (ShutdownStep::Request { .. } | ShutdownStep::Claim | ShutdownStep::Erase(_), _) => {
+            (ShutdownStep::Request { .. } | ShutdownStep::Erase(_), _) => {
                 let answer = self.held.answer_peer(
                     peer,
                     message,
@@ -291,7 +266,6 @@ impl Restart {
             _ if message.incarnation != self.incarnation => {}
             (ShutdownStep::Issue(token), Some(request)) => request.record_token(peer, token),
             (ShutdownStep::Issue(_), None) => {}
-            (ShutdownStep::Claimed, _) => _ = self.claimed_peers.insert(peer),
             (
                 ShutdownStep::Erased {
                     was_held,
@@ -338,16 +312,6 @@ impl Restart {
         self.send_requests(requests);
     }
 
-    /// Claims the tokens that any peer of a sole partition may hold, while there is no state to
-    /// present them from. A peer that fails during the load or the copy then delays no vote.
-    pub(crate) fn claim_tokens(&mut self, deadlines: &mut Deadlines) {
-        let peers = (self.peers.iter())
-            .filter(|it| self.is_sole_partition && !self.claimed_peers.contains(it));
-        let requests = peers.map(|&peer| (peer, ShutdownStep::Claim)).collect();
-        let requests = select_due_requests(requests, &mut self.claim_retry_at, deadlines);
-        self.send_requests(requests);
-    }
-
     /// Begins to stop, and returns false if that has begun before.
     pub(crate) fn begin_stop(&mut self, now: Timestamp, id: RequestId) -> bool {
         if self.is_stopping || self.stop.is_some() {
@@ -378,7 +342,7 @@ impl Restart {
     pub(crate) fn advance_stop(
         &mut self,
         deadlines: &mut Deadlines,
-        (voting_epoch, is_leader_silent): (Option<u64>, bool),
+        voting_epoch: Option<u64>,
         storage: Option<&Arc<Storage>>,
     ) {
         let Some(mut stop) = self.stop.take() else {
@@ -390,14 +354,8 @@ impl Restart {
         let may_change = voting_epoch.is_some_and(|it| {
             it != self.designation.epoch || it == 0 || self.designation.is_pending
         });
-        let holders = match voting_epoch {
-            None => Vec::new(),
-            Some(_) if self.is_sole_partition && (may_change || is_leader_silent) => {
-                self.peers.clone()
-            }
-            Some(_) => self.list_token_holders(),
-        };
-        let holders = Some(holders).filter(|it| it.len() >= self.min_holder_count);
+        let holders = (voting_epoch.map(|_| self.list_token_holders()))
+            .filter(|it| it.len() >= self.min_holder_count);
         let (epoch, holders) = (self.designation.epoch, holders.unwrap_or_default());
         let request = (stop.request.take())
             .filter(|request| request.is_addressed_to(epoch, &holders))

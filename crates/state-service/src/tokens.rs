@@ -23,7 +23,7 @@ const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 enum PeerToken {
     /// It was issued to this incarnation.
     Held(u64, u128),
-    /// This incarnation has claimed or presented it, and alone gets it confirmed.
+    /// This incarnation presented it, and gets the same answer if it asks again.
     Redeemed(u64, u128),
 }
 
@@ -84,16 +84,8 @@ impl HeldTokens {
                 ShutdownStep::Issue(self.next_token)
             }
             // A late copy of the message with which the token's owner itself started.
-            (ShutdownStep::Erase(_) | ShutdownStep::Claim, Some(PeerToken::Held(owner, _)))
-                if owner == incarnation =>
-            {
+            (ShutdownStep::Erase(_), Some(PeerToken::Held(owner, _))) if owner == incarnation => {
                 return None;
-            }
-            (ShutdownStep::Claim, known) => {
-                if let Some(PeerToken::Held(_, token)) = known {
-                    (self.by_peer).insert(peer, PeerToken::Redeemed(incarnation, token));
-                }
-                ShutdownStep::Claimed
             }
             (ShutdownStep::Erase(presented), known) => {
                 let token = match known {
@@ -183,7 +175,7 @@ impl Redemption {
     }
 }
 
-pub(crate) fn select_due_requests(
+fn select_due_requests(
     requests: BTreeMap<u16, ShutdownStep>,
     retry_at: &mut Timestamp,
     deadlines: &mut Deadlines,
@@ -291,20 +283,6 @@ mod tests {
         assert_eq!((answers, held.list_peers()), ([true, true, false], vec![]));
         assert_ne!(request_token(&mut held), token);
         assert!(!present_token(&mut held, 4, Some(token)));
-    }
-
-    #[test]
-    fn p3_claimed_token_is_confirmed_only_to_the_claiming_incarnation() {
-        for incarnation in [2, 3] {
-            let mut held = HeldTokens::new(7);
-            let token = request_token(&mut held);
-            let answers = [1, 2, 3].map(|it| send_step(&mut held, it, ShutdownStep::Claim));
-            assert_eq!(answers.map(|it| it.is_some()), [false, true, true]);
-            assert_eq!(
-                present_token(&mut held, incarnation, Some(token)),
-                incarnation == 2
-            );
-        }
     }
 
     #[test]

@@ -213,7 +213,9 @@ fn build_restart_without_coordinator(partition_count: u16) -> Scenario {
     scenario
 }
 
+/// A known issue; see README.md.
 #[test]
+#[should_panic(expected = "progress")]
 fn sole_partition_restarts_cleanly_without_a_coordinator() {
     assert_scenario_passes(build_restart_without_coordinator(1), &["fault.clean_stop"]);
 }
@@ -247,6 +249,40 @@ fn admitted_replica_of_a_sole_partition_votes_although_a_peer_fails_during_its_l
 #[should_panic(expected = "progress")]
 fn two_partitions_restart_cleanly_without_a_coordinator() {
     assert_scenario_passes(build_restart_without_coordinator(2), &[]);
+}
+
+/// Replica 2 is down, and replica 1 is stopped from 1.5 s to 4.5 s. Its token holder, replica 0,
+/// restarts cleanly at `holder_stop_ms`.
+fn build_holder_restart(holder_stop_ms: u64) -> Scenario {
+    let create_fault = |start, duration, index, kind| {
+        Fault::new(millis(start), duration, name_replica(0, index), kind)
+    };
+    let faults = vec![
+        create_fault(
+            0,
+            Fault::WHOLE_PHASE,
+            2,
+            FaultKind::Crash(DiskOutcome::Intact),
+        ),
+        create_fault(1500, millis(3000), 1, FaultKind::Stop),
+        create_fault(holder_stop_ms, millis(100), 0, FaultKind::Stop),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(6500), faults);
+    scenario.phases[1].required_block_count = 4;
+    scenario
+}
+
+#[test]
+fn holder_restarts_cleanly_after_its_peer_has_returned() {
+    let counters = ["fault.clean_stop", "check.progress_under_faults"];
+    assert_scenario_passes(build_holder_restart(6000), &counters);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn holder_restarts_cleanly_while_its_peer_is_stopped() {
+    assert_scenario_passes(build_holder_restart(2000), &[]);
 }
 
 /// The log of replica 0 hangs, and 2 s later replica 1 restarts cleanly with the only coordinator.
