@@ -225,10 +225,6 @@ fn replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues() {
                 .read_log(MISSING)
                 .contains("belongs to another history")
         );
-        if is_cluster_restarted {
-            // A restarted partition needs every replica until the others vote.
-            fixture.restart_with_files(MISSING, &Files::new());
-        }
         submit_empty_blocks(&fixture, 2, new_height..=new_height + 1);
         wait_for_known_height(&fixture, standby, new_height + 1);
     }
