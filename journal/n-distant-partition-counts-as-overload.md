@@ -15,3 +15,6 @@ partition with three replicas was too low.
 `replica_without_a_measured_latency_does_not_count_towards_the_majority_latency`.
 
 **Cost.** None. A lasting rise of a partition's latency still counts as lag until the base has followed it, by 10 ms a second.
+
+**Unexplained.** In one of 37 runs after the fix, on a machine that was busy compiling, a block waited for the whole pause of a shard, 10 s. Its logs
+were not kept. Real sustained lag may be the cause: after eight pauses of the coordinators of 0.4 s, the same fault cost 6.9 s.
