@@ -22,7 +22,7 @@ use tokio::{runtime::Runtime, time::timeout};
 
 use super::heights::{HeightRange, ReplicaHeights};
 use crate::commands::recover::witnesses::{
-    Witness, collect_witnesses, describe_silence, list_superseded_replicas,
+    Witness, collect_witnesses, describe_silence, find_rival_replica, list_superseded_replicas,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -142,7 +142,7 @@ impl Replicas {
     }
 
     /// Returns the evidence of the replicas that answer, except the superseded ones, which it records.
-    fn inspect_disks(&self) -> Vec<(NodeId, DiskEvidence)> {
+    fn inspect_disks(&self) -> Result<Vec<(NodeId, DiskEvidence)>, SnapshotError> {
         let topology = self.client.topology();
         let calls = topology.list_state_nodes().map(async |node| {
             (
@@ -155,6 +155,12 @@ impl Replicas {
         });
         let mut disks = self.runtime.block_on(join_all(calls));
         let partitions = disks.chunks(topology.replica_count.into());
+        if let Some(node) = partitions.clone().find_map(find_rival_replica) {
+            let loss = format!(
+                "{node} and a peer follow different recoveries, and the export omits the blocks of {node}"
+            );
+            self.check_loss(&loss, "stop the replicas that the last recovery left out")?;
+        }
         let list_superseded = || partitions.flat_map(list_superseded_replicas).collect();
         for node in self.superseded_replicas.get_or_init(list_superseded) {
             eprintln!("{node} has a log from before a recovery, so its blocks do not count");
@@ -162,7 +168,7 @@ impl Replicas {
         disks.retain(|(node, it)| {
             it.standing() != Standing::Unreachable && !self.is_superseded(*node)
         });
-        disks
+        Ok(disks)
     }
 
     /// Fails with `loss` and `remedy`, or only warns if the operator accepts the loss.
@@ -386,7 +392,7 @@ impl PieceSource for Replicas {
         let (mut highest_disk, mut witnesses, mut silent_nodes) = (None, Vec::new(), Vec::new());
         if !is_active && exact_height.is_none() {
             let log_tails = self.collect_log_tails()?;
-            let disks = self.inspect_disks();
+            let disks = self.inspect_disks()?;
             selection = self.select_header(log_tails)?;
             // `survey_replicas` omits the replicas that do not vote, because they serve no export yet.
             let unverified = disks
@@ -407,7 +413,7 @@ impl PieceSource for Replicas {
             let (is_active_now, height) = self.query_coordinators();
             (is_active, coordinator_height) = (is_active_now, coordinator_height.max(height));
         } else if !is_active {
-            self.inspect_disks();
+            self.inspect_disks()?;
         }
         let heights = self.survey_replicas(match is_active {
             true => SURVEY_TIMEOUT,

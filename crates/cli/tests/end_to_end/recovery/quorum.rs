@@ -293,6 +293,47 @@ fn export_leaves_out_the_disk_with_given_up_blocks() {
 }
 
 #[test]
+fn export_refuses_to_select_between_the_histories_of_different_recoveries() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
+    let [current, lost, rival] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let recover_without = |fixture: &mut Fixture, missing_node| {
+        let mut nodes = fixture.list_nodes();
+        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        nodes.retain(|&node| node != missing_node);
+        fixture.supervisor.start_nodes(nodes.clone()).unwrap();
+        for node in nodes.iter().filter(|it| matches!(it, NodeId::State { .. })) {
+            fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
+        }
+        let mut recover = fixture.create_command("recover --yes --accept-data-loss");
+        crate::fixture::run_successfully(&mut recover);
+    };
+    fixture.submit_prefix(3);
+    for node in [current, lost, rival] {
+        fixture.wait_for_logged_header(node, 3);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let files = fixture.stop_and_read_files(current);
+    for height in 4..=5 {
+        recover_without(&mut fixture, lost);
+        fixture.submit_empty_blocks(height..=height);
+    }
+    fixture.stop_and_replace_files(current, &files);
+    recover_without(&mut fixture, rival);
+    fixture.submit_prefix(6);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for (node, height) in [(current, 6), (rival, 5)] {
+        restart_trusted(&mut fixture, node);
+        wait_until("the replica has loaded", || {
+            fixture.read_metric(node, "durable_height") >= Some(height)
+        });
+    }
+    let mut export = crate::snapshot::create_export_command(&fixture);
+    crate::fixture::assert_refused(&mut export, "follow different recoveries");
+    fixture.supervisor.kill_node(rival).unwrap();
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 6);
+}
+
+#[test]
 fn stale_survivor_is_exported_beside_newer_checkpoints() {
     let layout = "--shards 1 --partitions 2 --replicas 3 --set storage.min_checkpoint_log_bytes=1 \
         --set storage.checkpoint_log_percent=0";
