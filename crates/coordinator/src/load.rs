@@ -179,6 +179,17 @@ mod tests {
         assert_eq!([3, 4, 60, 204].map(|it| margins[it]), [0, 1000, 1000, 0]);
     }
 
+    /// A known issue; see README.md. Each wait for a takeover includes the margin.
+    #[test]
+    #[should_panic(expected = "the margin alone")]
+    fn margin_after_sustained_lag_permits_a_takeover_within_600_ms() {
+        let margin = list_margins([500; 5].into_iter().chain([0; 40]))[44];
+        assert!(
+            margin < 600,
+            "the margin alone is {margin} ms after 2 s without lag"
+        );
+    }
+
     #[test]
     fn host_is_busy_from_repeated_lags_until_a_quiet_time() {
         let mut load = Load::default();

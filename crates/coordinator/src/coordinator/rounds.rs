@@ -249,6 +249,20 @@ mod tests {
         assert_eq!(peer_counts, [64, 0, 0, 199]);
     }
 
+    /// A known issue; see README.md.
+    #[test]
+    #[should_panic(expected = "skip the links")]
+    fn path_probes_of_several_idle_shards_test_the_links_to_the_working_ones() {
+        let mut coordinator = create_standby();
+        (coordinator.health).set_members(&Vec::from_iter(0..32), false);
+        for shard in 0..8 {
+            (coordinator.health).suspect_shard(Timestamp::ZERO, shard, "test");
+        }
+        let selection = coordinator.select_shards();
+        let peers = coordinator.select_probe_peers(&selection);
+        assert!(!peers.is_empty(), "the probes skip the links to 24 shards");
+    }
+
     #[test]
     fn unreachable_shards_do_not_count_towards_the_probed_links() {
         let mut coordinator = create_standby();
