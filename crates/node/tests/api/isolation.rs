@@ -1,14 +1,23 @@
 //! Load from query clients, and from clients without credentials.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
+use kiroa_api::{
+    decode_status,
+    proto::{self, coordinator_client::CoordinatorClient},
+};
 use kiroa_config::{ClientRole, HTTP2_ALPN, Identity, Tuning, get_server_name};
 use kiroa_node::NodeOptions;
+use kiroa_protocol::api::ApiError;
 use kiroa_types::limits::MAX_QUERY_KEYS;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 use tokio_rustls::TlsConnector;
-use tonic::{Code, transport::Channel};
+use tonic::{Code, Status, transport::Channel};
 
 use crate::{
     cluster::{COORDINATOR, STATE, TestCluster, encode_block, get_diagnostics, submit_blocks},
@@ -47,6 +56,14 @@ impl TestCluster {
             .await
             .sum_values("pending_requests")
     }
+}
+
+async fn send_largest_query(coordinator: &CoordinatorClient<Channel>) -> Result<(), Status> {
+    let request = proto::GetRecordsRequest {
+        keys: vec![vec![0; 32].into(); MAX_QUERY_KEYS],
+        height: Some(0),
+    };
+    coordinator.clone().get_records(request).await.map(drop)
 }
 
 #[tokio::test]
@@ -105,13 +122,7 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
         .unwrap();
     let cluster = TestCluster::start_with(options, 1, tuning).await;
     let coordinator = cluster.open_connection(ClientRole::Query).await;
-    let send_query = async || {
-        let request = proto::GetRecordsRequest {
-            keys: vec![vec![0; 32].into(); MAX_QUERY_KEYS],
-            height: Some(0),
-        };
-        coordinator.clone().get_records(request).await
-    };
+    let send_query = || send_largest_query(&coordinator);
     let nodes: Vec<_> = cluster.cluster.config.nodes.keys().copied().collect();
     let block_peers = async |peers| cluster.block_peers(STATE, &[], peers).await.unwrap();
     // Returns the 64 admitted ones of `query_count` queries. No query finishes while a partition's
@@ -141,4 +152,35 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
     }
     let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(1, &[])]).await;
     assert_eq!(heights, [1], "{error:?}");
+}
+
+/// The commit comes in the second half of the timeout. The query that follows it then waits for its
+/// turn behind others, each of which takes a round trip.
+#[tokio::test]
+async fn wait_for_a_commit_counts_against_the_timeout_of_its_result() {
+    let mut options = NodeOptions::default();
+    options.faults.latency = Duration::from_millis(100);
+    let mut tuning = Tuning::default();
+    (tuning.apply_assignment("coordinator.request_timeout=8s")).unwrap();
+    let cluster = TestCluster::start_with(options, 1, tuning).await;
+    let coordinator = cluster.open_connection(ClientRole::Query).await;
+    let get_result = async {
+        let request = proto::GetResultRequest {
+            height: 1,
+            is_waiting: true,
+            ..Default::default()
+        };
+        coordinator.clone().get_result(request).await
+    };
+    let commit_behind_queries = async {
+        sleep(Duration::from_secs(4)).await;
+        let mut queries =
+            FuturesUnordered::from_iter((0..64).map(|_| send_largest_query(&coordinator)));
+        queries.next().await;
+        let (heights, error) = submit_blocks(&cluster.admin, vec![encode_block(1, &[])]).await;
+        assert_eq!(heights, [1], "{error:?}");
+        queries
+    };
+    let (result, _queries) = tokio::join!(get_result, commit_behind_queries);
+    assert_eq!(decode_status(&result.unwrap_err()), Some(ApiError::Timeout));
 }
