@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 
 import grpc
 import pytest
@@ -19,7 +20,14 @@ from grpc_health.v1.health_pb2_grpc import HealthStub
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
-from support import REPOSITORY, TIMEOUT_SECONDS, derive_synthetic_key, run_command, wait_until
+from support import (
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    Cluster,
+    derive_synthetic_key,
+    run_command,
+    wait_until,
+)
 
 import kiroa
 from kiroa._cluster import _CHANNEL_OPTIONS
@@ -131,6 +139,25 @@ def test_refused_blocks_raise_typed_errors_and_change_nothing(start_cluster, den
         next(results)
     client.acknowledge_height(9)
     assert_refused("behind_client", client.submit_block, dense.blocks[2])
+
+
+def test_next_block_does_not_follow_a_rival_of_the_clients_last_commit(tmp_path, dense):
+    with ExitStack() as resources:
+        flags = "--shards 1 --partitions 1"
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
+        unused_copy = shutil.copytree(cluster.directory, tmp_path / "copy")
+        cluster.start_all_nodes()
+        submitter, finalizer = cluster.open_client(), cluster.open_client()
+        finalizer.finalize_proposal(submitter.submit_block(dense.blocks[0]).header)
+        for node in cluster.nodes:
+            cluster.kill_node(node)
+        cluster.directory = unused_copy
+        cluster.start_all_nodes()
+        rival = kiroa.Block(1, FEE_RECIPIENT, [])
+        cluster.open_client().submit_block(rival)
+        for client in (submitter, finalizer):
+            assert_refused("unknown_version", client.submit_block, dense.blocks[1])
+        assert len(list(submitter.submit_blocks([rival, dense.blocks[1]]))) == 2
 
 
 def test_block_at_the_size_limit_commits(start_cluster):

@@ -98,7 +98,8 @@ def test_invalid_block_file_is_refused(dense, tmp_path):
 @pytest.mark.parametrize("length", [44, 125, 126, 127, 128, 16_383, 16_384, 3_500_000])
 def test_submit_request_decodes_as_the_generated_message(length):
     block = kiroa_pb2.Block(encoded=b"\7" * length)
-    request = kiroa_pb2.SubmitRequest.FromString(_encode_request(block.encoded, 300))
+    other_fields = kiroa_pb2.SubmitRequest(acknowledged_height=300).SerializeToString()
+    request = kiroa_pb2.SubmitRequest.FromString(_encode_request(block.encoded, other_fields))
     assert request == kiroa_pb2.SubmitRequest(block=block, acknowledged_height=300)
 
 

@@ -13,7 +13,7 @@ use std::{
 use hyper_util::rt::TokioIo;
 use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
-use kiroa_types::{NodeId, Topology};
+use kiroa_types::{Hash, NodeId, StateVersion, Topology};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::transport::{Channel, Endpoint};
@@ -106,6 +106,8 @@ pub(crate) struct Shared {
     directory: Arc<Directory>,
     channels: Mutex<BTreeMap<(NodeId, Connection), CachedChannel>>,
     acknowledged_height: AtomicU64,
+    /// The committed version that this client's block at the next height must follow.
+    expected_parent: Mutex<Option<StateVersion>>,
 }
 
 impl Client {
@@ -132,6 +134,7 @@ impl Client {
             directory: directory.into(),
             channels: Mutex::default(),
             acknowledged_height: AtomicU64::new(0),
+            expected_parent: Mutex::default(),
         };
         Ok(Self {
             shared: Arc::new(shared),
@@ -175,6 +178,17 @@ impl Client {
         if let Some(handle) = self.sender.get() {
             handle.sender().release_blocks(height);
         }
+    }
+
+    /// Records `version`, which must be committed, as the parent of this client's next block.
+    pub(crate) fn set_expected_parent(&self, version: StateVersion) {
+        *self.shared.expected_parent.lock() = Some(version);
+    }
+
+    /// Returns the lineage that this client's block at `height` must follow, if it is known.
+    pub(crate) fn find_parent_lineage(&self, height: u64) -> Option<Hash> {
+        let parent = (*self.shared.expected_parent.lock())?;
+        (height.checked_sub(1) == Some(parent.height)).then_some(parent.lineage)
     }
 
     /// Marks this client as one that submits blocks, and returns its sender unless direct uploads

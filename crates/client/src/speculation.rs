@@ -92,11 +92,12 @@ impl Client {
         });
         let result = parse_result(call.await?, version.height)?;
         self.acknowledge_height(version.height);
+        self.set_expected_parent(version);
         Ok(result)
     }
 
-    /// Fails unless `block`, if submitted now, can commit only as `version`. A submission does not
-    /// name its parent, so the parent must be committed. With `is_parent_due`, it waits for that commit.
+    /// Fails unless `block`, if submitted now, can commit only as `version`. That does not reveal
+    /// its parent's lineage, so the parent must be committed. With `is_parent_due`, it waits for that.
     async fn check_parent(
         &self,
         version: StateVersion,
@@ -128,15 +129,17 @@ impl Client {
             }
             committed = parent?.header.version;
         }
-        if height == committed.height + 1
-            && committed.derive_child(&block.compute_hash()) != version
-        {
+        if height <= committed.height {
+            return Ok(());
+        }
+        if committed.derive_child(&block.compute_hash()) != version {
             return Err(ApiError::UnknownVersion {
                 version,
                 has_final_rival: true,
             }
             .into());
         }
+        self.set_expected_parent(committed);
         Ok(())
     }
 

@@ -50,7 +50,8 @@ pub struct ChainSubmission {
     /// The block.
     pub submission: Submission,
     /// The lineage of the previous height. On another chain, the block gets
-    /// `ApiError::UnknownVersion`. `None` follows whichever block is final.
+    /// `ApiError::UnknownVersion`. `None` follows the last block that this client committed if that
+    /// has the previous height, and otherwise whichever block is final.
     pub parent_lineage: Option<Hash>,
 }
 
@@ -236,10 +237,12 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
     async fn add_block(&mut self, input: T) -> Result<(), ApiError> {
         let ChainSubmission {
             submission,
-            parent_lineage,
+            mut parent_lineage,
         } = input.into();
         submission.check_references()?;
         if self.pending.is_empty() {
+            let height = submission.get_height();
+            parent_lineage = parent_lineage.or(self.client.find_parent_lineage(height));
             self.restart_timeout();
         }
         let (accepted_at, block) = (Instant::now(), &submission.block);
@@ -356,7 +359,15 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             is_preloaded: block.is_preloaded,
             coordinator: leader.index,
         };
+        let version = commit.result.header.version;
         self.client.acknowledge_height(height);
+        self.client.set_expected_parent(version);
+        // After a failure the child is the first block of a stream, so no other ties it to `version`.
+        if let Some(child) = self.pending.front_mut()
+            && child.submission.get_height().checked_sub(1) == Some(height)
+        {
+            child.parent_lineage.get_or_insert(version.lineage);
+        }
         // The task ends by itself once the receiver is dropped.
         self.output.send(Ok(commit)).await.ok();
         self.restart_timeout();

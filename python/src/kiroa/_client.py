@@ -195,6 +195,7 @@ class Client:
             if error.kind == "unknown_version" and self._has_lost_parent(header):
                 error.fields["has_final_rival"] = True
             raise
+        self._tracker.expected_parent = header
         return self._acknowledge_result(response, header.height)
 
     def _has_lost_parent(self, header: Header) -> bool:

@@ -21,6 +21,7 @@ from kiroa._errors import (
     ConfigurationError,
     KiroaError,
 )
+from kiroa._responses import Header
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
@@ -93,6 +94,8 @@ class LeaderTracker:
         self._silent_since: dict[str, float] = {}
         self.is_submitting = False
         """Only a client that submits blocks reports a lost leader to the standbys."""
+        self.expected_parent: Header | None = None
+        """The last block that this client committed. Its block at the next height follows it."""
         # The condition protects the fields below it.
         self._condition = threading.Condition()
         # For each coordinator, the channel for requests and that for status polls.

@@ -12,7 +12,7 @@ from kiroa._encoding import encode_field_prefix
 from kiroa._errors import ApiError, InvalidResponseError, KiroaError
 from kiroa._leader import LeaderTracker, RetryableError, is_run_unavailable
 from kiroa._lifetime import Lifetime
-from kiroa._responses import BlockResult, parse_block_result
+from kiroa._responses import BlockResult, Header, parse_block_result
 from kiroa._source import BlockSource
 from kiroa._uploader import Uploader
 from kiroa.v1 import kiroa_pb2 as proto
@@ -21,9 +21,8 @@ from kiroa.v1 import kiroa_pb2 as proto
 _MAX_PENDING_BYTES = 384 << 20
 
 
-def _encode_request(block: bytes, acknowledged_height: int) -> bytes:
+def _encode_request(block: bytes, other_fields: bytes) -> bytes:
     """Serializes a `SubmitRequest` with one copy of `block` (journal/python-client.md)."""
-    other_fields = proto.SubmitRequest(acknowledged_height=acknowledged_height).SerializeToString()
     inner_prefix = encode_field_prefix(1, len(block))
     outer_prefix = encode_field_prefix(1, len(inner_prefix) + len(block))
     return b"".join((other_fields, outer_prefix, inner_prefix, block))
@@ -33,12 +32,20 @@ def _encode_request(block: bytes, acknowledged_height: int) -> bytes:
 class _PendingBlock:
     block: Block
     manifest: proto.Block | None
+    parent_lineage: bytes | None = None
+
+    def attach_parent(self, header: Header | None) -> None:
+        """Names `header` as the parent if it has the previous height."""
+        if header and header.height + 1 == self.block.height:
+            self.parent_lineage = header.lineage
 
     def encode_request(self, acknowledged_height: int) -> bytes:
-        if self.manifest is None:
-            return _encode_request(self.block.encode(), acknowledged_height)
-        request = proto.SubmitRequest(block=self.manifest, acknowledged_height=acknowledged_height)
-        return request.SerializeToString()
+        request = proto.SubmitRequest(
+            block=self.manifest,
+            acknowledged_height=acknowledged_height,
+            parent_lineage=self.parent_lineage,
+        ).SerializeToString()
+        return _encode_request(self.block.encode(), request) if self.manifest is None else request
 
 
 class Submitter:
@@ -103,6 +110,8 @@ class Submitter:
             for block in self._iter_consecutive_blocks(source):
                 entry = _PendingBlock(block, self._uploader.upload_block(block))
                 with self._condition:
+                    if not self._pending:
+                        entry.attach_parent(self._tracker.expected_parent)
                     self._pending.append(entry)
                     self._pending_bytes += sum(map(len, block.batches))
                     self._unsent.append(entry)
@@ -155,6 +164,9 @@ class Submitter:
                 self._uploader.release_runs()
                 with self._condition:
                     self._pending_bytes -= sum(map(len, self._pending.popleft().block.batches))
+                    self._tracker.expected_parent = result.header
+                    if self._pending:
+                        self._pending[0].attach_parent(result.header)
                     self._condition.notify_all()
                 yield result
                 if not self._wait_for_block():

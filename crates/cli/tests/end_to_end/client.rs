@@ -315,6 +315,39 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
     assert_standby_is_polled(&client, &standby, 3).await;
 }
 
+/// A copy of the unused cluster commits a rival of height 1, so `acknowledged_height` passes.
+#[tokio::test]
+async fn next_block_does_not_follow_a_rival_of_the_clients_last_commit() {
+    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1");
+    let directory = fixture.cluster.directory.clone();
+    let copy = fixture.directory.path().join("copy");
+    run_successfully(Command::new("cp").arg("-a").args([&directory, &copy]));
+    fixture.start_all_nodes();
+    let [first, second] = [0, 1].map(|index| fixture.vector.blocks[index].clone());
+    let [submitter, finalizer, other] = [(); 3].map(|()| fixture.open_client());
+    let header = submitter.commit_block(first.clone()).await.unwrap().header;
+    finalizer.finalize_version(header.version).await.unwrap();
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(&copy, &directory).unwrap();
+    fixture.start_all_nodes();
+    let rival = Block::from_batches(*first.context(), &[encode_batch(&[[1]])]).unwrap();
+    other.commit_block(rival.clone()).await.unwrap();
+    for client in [&submitter, &finalizer] {
+        let error = client.commit_block(second.clone()).await.unwrap_err();
+        let expected = ApiError::UnknownVersion {
+            version: header.version,
+            has_final_rival: true,
+        };
+        assert!(
+            matches!(&error, ClientError::Api(it) if *it == expected),
+            "{error}"
+        );
+    }
+    submitter.commit_block(rival).await.unwrap();
+    submitter.commit_block(second).await.unwrap();
+}
+
 #[tokio::test]
 async fn client_polls_a_standby_that_was_added_after_its_start() {
     let mut fixture = Fixture::create("tiny", NO_REQUEST_TIMEOUT);
