@@ -37,18 +37,21 @@ pub(crate) fn generate_blocks(
     Ok(())
 }
 
-/// Returns the blocks of `config` up to `last_height` whose height `is_selected`, and signs no other.
-pub(crate) fn generate_selected_blocks(
+/// Returns `convert_block` of each block of `config` at the ascending `heights`, and signs no other.
+pub(crate) fn generate_selected_blocks<T>(
     config: WorkloadConfig,
-    last_height: u64,
-    is_selected: impl Fn(u64) -> bool,
-) -> Result<Vec<Block>> {
+    heights: &[u64],
+    convert_block: impl Fn(Block) -> T,
+) -> Result<Vec<T>> {
+    let Some(&last_height) = heights.last() else {
+        return Ok(Vec::new());
+    };
     let progress = create_progress_bar("generating blocks", last_height);
     let (mut workload, mut blocks) = (Workload::new(config)?, Vec::new());
     for height in (1..=last_height).progress_with(progress) {
-        match is_selected(height) {
-            true => blocks.push(workload.generate_block()?),
-            false => workload.skip_block(),
+        match heights.binary_search(&height) {
+            Ok(_) => blocks.push(convert_block(workload.generate_block()?)),
+            Err(_) => workload.skip_block(),
         }
     }
     Ok(blocks)

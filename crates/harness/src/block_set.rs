@@ -2,8 +2,10 @@
 
 use std::{
     collections::BTreeMap,
+    convert::identity,
     fs,
     io::{BufWriter, Write},
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -21,7 +23,7 @@ use serde_json::json;
 use crate::{
     BlockLine, OutputFile,
     block_file::{generate_blocks, generate_selected_blocks, map_blocks, write_blocks},
-    create_progress_bar, read_json_lines,
+    create_progress_bar, read_json_lines, read_text,
 };
 
 /// The flags that determine the generated blocks.
@@ -151,10 +153,7 @@ pub fn prepare_selected_blocks(
     heights: &[u64],
     cache: Option<&Path>,
 ) -> Result<Vec<Block>> {
-    let generate = |heights: &[u64]| {
-        let last_height = heights.last().copied().unwrap_or(0);
-        generate_selected_blocks(config, last_height, |it| heights.binary_search(&it).is_ok())
-    };
+    let generate = |heights: &[u64]| generate_selected_blocks(config, heights, identity);
     let Some(cache) = cache else {
         return generate(heights);
     };
@@ -173,6 +172,36 @@ pub fn prepare_selected_blocks(
         (map_blocks(&path, 1)?.pop()).with_context(|| format!("{} is empty", path.display()))
     };
     heights.par_iter().map(map_block).collect()
+}
+
+/// Returns the hash of each block of `config` at `heights`. It signs only the blocks that are
+/// neither in `known_blocks` nor in the file of hashes that it keeps in the directory `cache`.
+pub fn prepare_block_hashes(
+    config: WorkloadConfig,
+    heights: Range<u64>,
+    known_blocks: &[Block],
+    cache: Option<&Path>,
+) -> Result<Vec<Hash>> {
+    let path = cache.map(|cache| cache.join(format_cache_name(config, "hashes.json")));
+    let mut hashes = BTreeMap::<u64, Hash>::new();
+    if let Some(path) = path.as_ref().filter(|path| path.exists()) {
+        hashes = serde_json::from_str(&read_text(path)?)
+            .with_context(|| format!("cannot parse {}", path.display()))?;
+    }
+    let cached_count = hashes.len();
+    let hash_block = |block: &Block| (block.context().height, block.compute_hash());
+    let known_hashes: Vec<_> = (known_blocks.par_iter())
+        .filter(|block| !hashes.contains_key(&block.context().height))
+        .map(hash_block)
+        .collect();
+    hashes.extend(known_hashes);
+    let missing_heights = Vec::from_iter(heights.clone().filter(|it| !hashes.contains_key(it)));
+    let new_hashes = generate_selected_blocks(config, &missing_heights, |it| hash_block(&it))?;
+    hashes.extend(new_hashes);
+    if let Some(path) = path.filter(|_| hashes.len() > cached_count) {
+        write_cache_file(&path, |file| Ok(serde_json::to_writer(file, &hashes)?))?;
+    }
+    Ok(heights.map(|height| hashes[&height]).collect())
 }
 
 impl BlockSet {
@@ -205,7 +234,7 @@ impl BlockSet {
 
     /// Generates only the block at `height`.
     pub(crate) fn generate_block(&self, height: u64) -> Result<Vec<Block>> {
-        generate_selected_blocks(self.config, height, |it| it == height)
+        generate_selected_blocks(self.config, &[height], identity)
     }
 
     /// Generates `block_count` blocks of `config`, or reads them from the cache.

@@ -26,7 +26,7 @@ pub use block_file::{read_ahead, write_blocks};
 pub use block_line::BlockLine;
 pub(crate) use block_line::read_json_lines;
 pub(crate) use block_set::BlockSetArguments;
-pub use block_set::{BlockSet, WorkloadArguments, prepare_selected_blocks};
+pub use block_set::{BlockSet, WorkloadArguments, prepare_block_hashes, prepare_selected_blocks};
 pub use faults::FaultArguments;
 pub use interrupt::{run_blocking, run_interruptible};
 pub use load::{BlockRecord, LoadArguments, drive_load};

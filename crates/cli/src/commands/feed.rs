@@ -4,17 +4,19 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::stream;
-use kiroa_client::Client;
+use kiroa_client::{ChainSubmission, Client};
 use kiroa_harness::{
-    LoadArguments, ShareArguments, WorkloadArguments, drive_load, prepare_selected_blocks,
-    run_blocking, run_interruptible,
+    LoadArguments, ShareArguments, WorkloadArguments, drive_load, prepare_block_hashes,
+    prepare_selected_blocks, run_blocking, run_interruptible,
 };
+use kiroa_types::{Block, Hash, StateVersion};
 
 /// Submit a share of the generated blocks, for `bench --dir --external-feeders`.
 ///
-/// Several feeders on separate machines exceed the bandwidth of one client. Each signs only its own
-/// blocks and holds them in memory. Give all of them the workload flags and the --interval of
-/// `bench`, and start them first: they begin when `bench` has committed its first block.
+/// Several feeders on separate machines exceed the bandwidth of one client. Each signs all blocks,
+/// to name the parents of its own, and holds only its own in memory. Give all of them the workload
+/// flags and the --interval of `bench`, and start them first: they begin when `bench` has committed
+/// its first block.
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("timeout", |argument| argument.default_value("10m")))]
 #[command(mut_arg("max_pending", |argument| argument.alias("lookahead")))]
@@ -37,6 +39,25 @@ pub(crate) struct Arguments {
     workload: WorkloadArguments,
 }
 
+/// Gives each of `blocks` its parent's lineage. `hashes` are those of the heights above `committed`.
+fn attach_parents(
+    blocks: Vec<Block>,
+    committed: StateVersion,
+    hashes: &[Hash],
+) -> Vec<ChainSubmission> {
+    let mut parent = committed;
+    let attach_parent = |block: Block| {
+        while parent.height + 1 < block.context().height {
+            parent = parent.derive_child(&hashes[(parent.height - committed.height) as usize]);
+        }
+        ChainSubmission {
+            submission: block.into(),
+            parent_lineage: Some(parent.lineage),
+        }
+    };
+    blocks.into_iter().map(attach_parent).collect()
+}
+
 async fn feed_blocks(arguments: Arguments) -> Result<()> {
     let Arguments {
         cache,
@@ -49,18 +70,24 @@ async fn feed_blocks(arguments: Arguments) -> Result<()> {
     share.check_index()?;
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let config = workload.build_cluster_config(client.cluster(), 1)?;
-    let first_height = match prepare_from {
-        Some(height) => height.into(),
-        None => client.wait_until_ready().await?.committed.version.height + 1,
+    let prepare_blocks = async |first_height: u64| {
+        let last_height = first_height - 1 + u64::from(workload.blocks);
+        let heights =
+            Vec::from_iter((first_height + 1..=last_height).filter(|&it| share.has_height(it)));
+        let prepare = move || {
+            let cache = cache.as_deref();
+            let blocks = prepare_selected_blocks(config, &heights, cache)?;
+            let hashes = prepare_block_hashes(config, first_height..last_height, &blocks, cache)?;
+            Ok((blocks, hashes))
+        };
+        (run_blocking(prepare).await).context("cannot generate the blocks")
     };
-    let last_height = first_height - 1 + u64::from(workload.blocks);
-    let heights =
-        Vec::from_iter((first_height + 1..=last_height).filter(|&it| share.has_height(it)));
-    let blocks = run_blocking(move || prepare_selected_blocks(config, &heights, cache.as_deref()));
-    let blocks = blocks.await.context("cannot generate the blocks")?;
-    if prepare_from.is_some() {
-        return Ok(());
+    if let Some(height) = prepare_from {
+        return prepare_blocks(height.into()).await.map(drop);
     }
+    let committed = client.wait_until_ready().await?.committed.version;
+    let first_height = committed.height + 1;
+    let (blocks, hashes) = prepare_blocks(first_height).await?;
     client.prepare_uploads().await?;
     tracing::info!(block_count = blocks.len(), "feeding");
     (client.wait_for_result(first_height).await)
@@ -76,6 +103,7 @@ async fn feed_blocks(arguments: Arguments) -> Result<()> {
         feeder_count: share.feeder_count,
         ..load
     };
+    let blocks = attach_parents(blocks, committed, &hashes);
     drive_load(
         &client,
         stream::iter(blocks.into_iter().map(Ok)),

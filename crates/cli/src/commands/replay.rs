@@ -26,7 +26,7 @@ use self::files::{
 
 /// Bring a cluster up to date from block files, as fast as it commits.
 ///
-/// Blocks that the cluster already has are skipped without being read, so the files may start below
+/// Blocks that the cluster already has are compared and skipped, so the files may start below
 /// its snapshot, and an interrupted replay continues where it stopped. If one machine's link is the
 /// limit, run the command on several, with --feeder-index and --feeder-count.
 #[derive(Debug, clap::Args)]
@@ -34,8 +34,8 @@ pub(crate) struct Arguments {
     /// The cluster directory or a client bundle.
     #[arg(long)]
     dir: PathBuf,
-    /// The block files, in any order. Without --trusted-lineage, each must start at height 1, or overlap
-    /// the committed blocks or an earlier file.
+    /// The block files, in any order. Without --trusted-lineage, each must share every block from
+    /// height 1, or one with transactions, with the cluster or an earlier file.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
     blocks: Vec<PathBuf>,
     /// Replay up to the block with this lineage, which `kiroa status` prints for a cluster that you
@@ -93,10 +93,11 @@ async fn check_chain(
     for source in &sources {
         check_skipped_blocks(client, source, committed.height).await?;
     }
+    let base_height = client.cluster().config.base.version.height;
     run_blocking(move || {
-        check_new_blocks(&sources, committed.height)?;
+        check_new_blocks(&sources, base_height, committed.height)?;
         let Some(trusted) = trusted_lineage else {
-            check_overlaps(&sources, committed)?;
+            check_overlaps(&sources, base_height, committed)?;
             return Ok((sources, committed.height + 1..=u64::MAX));
         };
         let StateVersion { height, lineage } = derive_version(&sources, committed, Some(trusted))?;

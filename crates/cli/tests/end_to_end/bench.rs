@@ -87,7 +87,8 @@ fn bench_fails_when_a_root_differs_from_the_expected_file() {
 }
 
 fn list_cached_heights(cache: &Path) -> Vec<std::ffi::OsString> {
-    let workload_directory = fs::read_dir(cache).unwrap().next().unwrap().unwrap().path();
+    let mut paths = fs::read_dir(cache).unwrap().map(|it| it.unwrap().path());
+    let workload_directory = paths.find(|path| path.is_dir()).unwrap();
     let entries = fs::read_dir(workload_directory).unwrap();
     let mut heights = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
     heights.sort();

@@ -61,7 +61,7 @@ impl ExportedFile {
         self.summary["height"].as_u64().unwrap() as usize
     }
 
-    fn create_command(&self, subcommand: &str) -> Command {
+    pub(crate) fn create_command(&self, subcommand: &str) -> Command {
         let Self { path, summary } = self;
         let mut command = create_command(&format!("snapshot {subcommand}"));
         for field in [

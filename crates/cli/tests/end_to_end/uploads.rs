@@ -16,9 +16,12 @@ use kiroa_types::{Block, BlockContext, BlockReader, NodeId, RunCutter};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::fixture::{
-    Fixture, POLL_INTERVAL, Process, TIMEOUT, Vector, assert_refused, create_command,
-    encode_block_file, parse_lines, run_successfully, wait_until,
+use crate::{
+    fixture::{
+        Fixture, POLL_INTERVAL, Process, TIMEOUT, Vector, assert_refused, create_command,
+        encode_block_file, parse_lines, run_successfully, wait_until,
+    },
+    snapshot::ExportedFile,
 };
 
 /// Blocks of 70 KB, which is above the size that goes through the coordinator.
@@ -192,6 +195,24 @@ fn bench_verifies_the_blocks_of_external_feeders_with_and_without_a_schedule() {
     }
 }
 
+/// Feeder 0 has height 3, and another client commits a rival at height 1 or 2.
+#[test]
+fn feeder_does_not_follow_a_rival_of_an_earlier_block() {
+    let cache = TempDir::new().unwrap();
+    let cached = format!("--cache {}", cache.path().display());
+    for (rival_index, flags) in [(1, ""), (0, &cached), (1, &cached)] {
+        let fixture = start_cluster(3, "--shards 1 --partitions 1");
+        let mut feeder = start_feeder(&fixture, 0, &format!("--blocks 3 {BLOCK_FLAGS} {flags}"));
+        let mut blocks = fixture.vector.blocks[..2].to_vec();
+        blocks[rival_index] = derive_other_chain(&blocks).remove(rival_index);
+        run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks)));
+        let log = std::io::read_to_string(feeder.0.stderr.take().unwrap()).unwrap();
+        assert_eq!(fixture.get_status()["committed_height"], 2);
+        assert!(log.contains("a rival is final at its height"), "{log}");
+        assert!(!feeder.0.wait().unwrap().success());
+    }
+}
+
 fn create_replay(fixture: &Fixture, arguments: &str, files: &[&[u8]]) -> Command {
     let mut command = fixture.create_command(&format!("replay --json {arguments} --blocks"));
     let directory = TempDir::new_in(&fixture.directory).unwrap().keep();
@@ -319,8 +340,58 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
         assert_refused(&mut create_replay(&fixture, "", &files), cause);
         fixture.assert_height(3);
     }
-    let files = [&blocks[..2], &blocks[2..]].map(encode_block_file);
+    let files = [&blocks[..2], &blocks[1..]].map(encode_block_file);
     run_successfully(&mut create_replay(&fixture, "", &[&files[0], &files[1]]));
+    fixture.assert_height(blocks.len());
+}
+
+#[test]
+fn replay_takes_no_overlap_of_only_empty_blocks_as_evidence() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let mut blocks = fixture.vector.blocks[..5].to_vec();
+    let mut other_blocks = derive_other_chain(&blocks);
+    for index in [1, 3] {
+        blocks[index] = Block::from_batches(*blocks[index].context(), &[] as &[&[u8]]).unwrap();
+        other_blocks[index] = blocks[index].clone();
+    }
+    run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks[..2])));
+    for files in [
+        [&other_blocks[1..], &[]],
+        [&blocks[..4], &other_blocks[3..]],
+    ] {
+        let [first, second] = files.map(encode_block_file);
+        let mut replay = create_replay(&fixture, "", &[&first, &second]);
+        assert_refused(&mut replay, "may belong to another chain");
+        assert_eq!(fixture.get_status()["committed_height"], 2);
+    }
+    run_successfully(&mut create_replay(
+        &fixture,
+        "",
+        &[&encode_block_file(&blocks)],
+    ));
+    assert_eq!(fixture.get_status()["committed_height"], 5);
+}
+
+#[test]
+fn replay_compares_the_files_with_each_other_below_the_snapshot() {
+    let original = Fixture::start("dense", "--shards 1 --partitions 1");
+    original.submit_prefix(4);
+    let snapshot = ExportedFile::export_from(&original);
+    let (vector, import) = (Vector::load("dense"), snapshot.create_command("import"));
+    let mut fixture = Fixture::create_with_command(vector, import, "--shards 1 --partitions 1");
+    drop(original);
+    fixture.start_all_nodes();
+    let blocks = &fixture.vector.blocks;
+    let mut other_blocks = derive_other_chain(blocks);
+    other_blocks[3] = blocks[3].clone();
+    let [early, late, foreign] =
+        [&blocks[..2], &blocks[1..], &other_blocks[1..]].map(encode_block_file);
+    assert_refused(
+        &mut create_replay(&fixture, "", &[&early, &foreign]),
+        "different chains",
+    );
+    fixture.assert_height(4);
+    run_successfully(&mut create_replay(&fixture, "", &[&early, &late]));
     fixture.assert_height(blocks.len());
 }
 

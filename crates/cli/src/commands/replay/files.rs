@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     fs::File,
     io::BufReader,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -82,10 +83,15 @@ pub(super) fn inspect_files(paths: &[PathBuf]) -> Result<Vec<Source>> {
 }
 
 /// Fails unless `sources` have exactly one block for each height from `committed_height + 1` to
-/// their last.
-pub(super) fn check_new_blocks(sources: &[Source], committed_height: u64) -> Result<()> {
-    let (mut last_height, mut repeated_heights) = (committed_height, BTreeMap::new());
+/// their last, and at most one for each below `base_height`, where the cluster has no header.
+pub(super) fn check_new_blocks(
+    sources: &[Source],
+    base_height: u64,
+    committed_height: u64,
+) -> Result<()> {
+    let (mut last_file_height, mut repeated_heights) = (0, BTreeMap::new());
     for source in sources {
+        let last_height = committed_height.max(last_file_height);
         ensure!(
             source.first_height.saturating_sub(1) <= last_height,
             "height gap: {} starts at height {}, but no file has height {}",
@@ -93,10 +99,10 @@ pub(super) fn check_new_blocks(sources: &[Source], committed_height: u64) -> Res
             source.first_height,
             last_height + 1
         );
-        let overlap =
-            source.first_height.max(committed_height + 1)..=source.last_height.min(last_height);
+        let overlap = (source.first_height..=source.last_height.min(last_file_height))
+            .filter(|height| !(base_height..=committed_height).contains(height));
         repeated_heights.extend(overlap.map(|height| (height, OnceCell::new())));
-        last_height = last_height.max(source.last_height);
+        last_file_height = last_file_height.max(source.last_height);
     }
     for source in sources {
         let compare_block = |block: Block, _| {
@@ -116,15 +122,35 @@ pub(super) fn check_new_blocks(sources: &[Source], committed_height: u64) -> Res
     Ok(())
 }
 
-/// Fails if a file adds blocks to a chain with which it has no height in common. A block does not
-/// name its parent, so such a file fits every chain.
-pub(super) fn check_overlaps(sources: &[Source], committed: StateVersion) -> Result<()> {
+/// Returns whether a block of `source` at one of `heights` has a transaction.
+fn has_transaction(source: &Source, heights: RangeInclusive<u64>) -> Result<bool> {
+    let is_found = Cell::new(false);
+    let inspect_block = |block: Block, _| {
+        is_found.set(block.transaction_count() > 0);
+        Ok(())
+    };
+    source.visit_blocks(|it| !is_found.get() && heights.contains(&it), inspect_block)?;
+    Ok(is_found.get())
+}
+
+/// Fails if a file adds blocks to a chain with which it shares neither every block nor one with a
+/// transaction at or above `base_height`. A block does not name its parent, and the same empty block
+/// occurs in unrelated chains.
+pub(super) fn check_overlaps(
+    sources: &[Source],
+    base_height: u64,
+    committed: StateVersion,
+) -> Result<()> {
     let mut last_height = committed.height;
     for source in sources {
-        if last_height > 0 && source.first_height > last_height {
+        let is_fully_compared = base_height == 0 && source.first_height <= 1;
+        if source.last_height > last_height
+            && !is_fully_compared
+            && !has_transaction(source, base_height..=last_height)?
+        {
             let StateVersion { height, lineage } = derive_version(sources, committed, None)?;
             bail!(
-                "{} may belong to another chain: it starts at height {}, and overlaps neither the committed blocks nor an earlier file. Add a file with heights {last_height} and {1}, or pass --trusted-lineage with the lineage that `kiroa status` prints for a cluster that you trust. These files give the lineage {lineage} at height {height}",
+                "{} may belong to another chain: it starts at height {}, and shares no block with transactions with the cluster or an earlier file, which end at height {last_height}. Use a file that does, or pass --trusted-lineage with the lineage that `kiroa status` prints for a cluster that you trust. These files give the lineage {lineage} at height {height}",
                 source.path.display(),
                 source.first_height,
             );
