@@ -28,7 +28,7 @@ for the directory to be quiet was rejected, because a copy can pause for any tim
 **Tests.** `up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy`,
 `moved_replica_refuses_an_unused_marker_and_each_incomplete_file`.
 
-**Cost.** The stop hashes up to one log segment. After a killed old process, `up` needs a rename or a restart.
+**Cost.** The stop hashes up to one log segment.
 
 A model-run test of this fix found that a file of another owner failed the stop, because the inventory opened every file for writing. It
 now only reads, and omits unreadable files that are not the state's: `inventory_tolerates_foreign_files_and_ends_at_the_next_start`.
@@ -38,6 +38,31 @@ now watches `data` with inotify, and takes a rename as the end of the copy: `up_
 File times were rejected as that signal, because an `rsync` over an earlier copy gives the same ones while it runs. A confirmed
 `move_count` is no signal either, because it may be part of the copy.
 
-**What remains.** A start by the operator in the middle of a copy is not detected before `inventory` has arrived. To detect it, the
-directory would have to record its log's length at every extension, with two more syncs on the commit path. Requiring `inventory` would
-refuse the directory of every killed process. `test_moved_replica_refuses_a_partial_copy_without_its_inventory` is expected to fail.
+## A start before the inventory had arrived
+
+**Symptom.** An operator started the node in the middle of the copy. Without `inventory` it opened, and dropped acknowledged
+blocks. So did an earlier copy with its own inventory, once `released-N` had arrived in it.
+
+**Cause.** The inventory was optional, because a killed process leaves none, and nothing tied it to the move.
+
+**Fix.** The first start after a move requires an inventory that lists `released-N`, so the order of the copy does not matter. Whatever
+releases a stopped replica's directory also writes that inventory: `kiroa cluster move`, `kiroa up`, or `kiroa cluster release`, which
+replaces the creation of `released-N` by hand. Recovery removes the inventory before a node behind NAT records its move, so the file
+`verified` lets that copy, and no copy of it, open after a crash in between. Every recovery, also without a move, compares the last
+log segment with an existing inventory.
+
+**Tests.** `moved_replica_refuses_a_partial_copy_without_its_inventory`,
+`moved_replica_refuses_an_earlier_copy_that_has_received_only_the_release_marker`,
+`up_writes_the_inventory_of_a_departing_replica_that_is_not_running`,
+`verified_copy_opens_after_a_crash_before_the_move_is_recorded`, `log_that_is_shorter_than_in_the_inventory_is_damage`.
+
+**Cost.** If the old disk is full or read-only, the operator must confirm the copy.
+
+**What remains.** A directory that is copied without a move to another host name, as to a new disk, or whose copy the operator
+confirms, is not checked until an inventory arrives, and a killed process leaves none. No format closes this for every copy. Let A be
+the directory after a crash at height 3, and B the same directory at height 8, with the same manifest. A copy of B that has written
+the log up to height 3, into a preallocated file or over an earlier copy, has the bytes of A, and A must open. A counter in another
+file has an earlier value in the earlier copy too. Only the special case of a file that is too short could be detected, by recording
+the log's length at each extension, with two more syncs on the commit path; that was not tried. The result is an old disk, which
+running nodes and a client's acknowledged height detect. `test_partial_copy_of_a_killed_replica_is_refused_without_a_move` is
+expected to fail.

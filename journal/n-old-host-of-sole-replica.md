@@ -12,6 +12,6 @@
 
 **Tests.** `old_host_without_the_move_does_not_start_the_replica_that_it_released`, `moved_replica_refuses_a_copy_that_its_old_host_has_not_released`.
 
-**Cost.** If the old process is stopped before it gets the change, the operator writes one file on the old host; the error names it. The loss remains possible if the operator writes that file only into the copy, and the original starts again.
+**Cost.** If the old process is stopped before it gets the change, the operator runs `kiroa cluster release` on the old host. The loss remains possible if the operator confirms the copy instead, and the original starts again.
 
 That file was first `move_count`. A model-run review found that it also turned off the comparison with the [inventory](f63-moved-sole-replica.md), so it is now `released-N`.

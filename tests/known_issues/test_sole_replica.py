@@ -5,7 +5,7 @@ import shutil
 
 import kiroa
 import pytest
-from support import TIMEOUT_SECONDS, Cluster, Vector, run_command
+from support import Cluster, Vector
 
 REPLICA = "state-0-0"
 ACKNOWLEDGED_HEIGHT = 8
@@ -37,11 +37,9 @@ def assert_restart_loses_no_block(cluster):
     assert height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}"
 
 
-def test_moved_replica_refuses_a_partial_copy_without_its_inventory(cluster):
-    run_command("cluster", "--dir", cluster.directory, "move", REPLICA, "--host", "127.0.0.2")
-    cluster.processes[REPLICA].wait(TIMEOUT_SECONDS)
+def test_partial_copy_of_a_killed_replica_is_refused_without_a_move(cluster):
+    cluster.kill_node(REPLICA)
     directory = cluster.directory / "data" / REPLICA
-    (directory / "inventory").unlink()
     os.truncate(min(directory.glob("log-*")), COPIED_BYTES)
     assert_restart_loses_no_block(cluster)
 

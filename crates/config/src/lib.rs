@@ -30,6 +30,7 @@ pub use editor::{AUTHORITY_NAME, ClusterEditor, StatelessRole};
 pub use error::{CertificateError, ConfigError};
 pub use holder::{CredentialRecord, Holder};
 pub use identity::{ClientRole, Identity, SHARED_SERVER_NAME};
+pub use moves::format_release_name;
 pub use placement::{DEFAULT_BASE_PORT, Hosts, is_local_host};
 pub use ports::PortReservation;
 pub use revocations::RevocationsIntegrity;

@@ -10,15 +10,21 @@
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::PathBuf,
 };
 
-use kiroa_types::NodeId;
+use kiroa_types::{Hash, NodeId};
 
 use crate::{
     Cluster, ClusterConfig, ConfigError,
     files::{PUBLIC_MODE, sync_parent, update_file},
 };
+
+/// Returns the name of the file that marks a data directory as released for move `move_count`.
+pub fn format_release_name(move_count: u32) -> String {
+    format!("released-{move_count}")
+}
 
 impl ClusterConfig {
     /// Returns [`crate::CredentialRecord::move_count`] of `node`.
@@ -58,7 +64,7 @@ impl Cluster {
     }
 
     fn get_release_path(&self, node: NodeId, move_count: u32) -> PathBuf {
-        (self.get_data_directory(node)).join(format!("released-{move_count}"))
+        (self.get_data_directory(node)).join(format_release_name(move_count))
     }
 
     fn is_released(&self, node: NodeId, move_count: u32) -> Result<bool, ConfigError> {
@@ -68,20 +74,42 @@ impl Cluster {
 
     /// Durably releases the data directory of `node`, if `successor` moves that sole replica and
     /// the directory is current. This must be the host that the replica leaves, and its process must
-    /// have ended or be ending.
+    /// have ended or be ending. Returns the number of the move if the directory is released.
     pub fn release_data_directory(
         &self,
         node: NodeId,
         successor: &ClusterConfig,
-    ) -> Result<(), ConfigError> {
+    ) -> Result<Option<u32>, ConfigError> {
         let move_count = self.config.get_move_count(node);
         if successor.get_move_count(node) <= move_count
             || !self.get_data_directory(node).exists()
             || self.read_move_count(node)? != move_count
         {
-            return Ok(());
+            return Ok(None);
         }
-        let path = self.get_release_path(node, move_count + 1);
+        self.write_release_marker(node, move_count + 1)?;
+        Ok(Some(move_count + 1))
+    }
+
+    /// As [`Self::release_data_directory`], on an old host whose `cluster.toml` already has the move.
+    /// Fails unless the directory was last used directly before that move.
+    pub fn release_for_latest_move(&self, node: NodeId) -> Result<u32, ConfigError> {
+        let move_count = self.config.get_move_count(node);
+        let stored_count = self.read_move_count(node)?;
+        if move_count.checked_sub(1) != Some(stored_count) {
+            return Err(ConfigError::InvalidParameter(format!(
+                "cluster.toml has no move of {node} from {}: its move_count is {move_count}, and that \
+                 of the directory is {stored_count}; use the current bundle on the host where {node} \
+                 ran last",
+                self.get_data_directory(node).display()
+            )));
+        }
+        self.write_release_marker(node, move_count)?;
+        Ok(move_count)
+    }
+
+    fn write_release_marker(&self, node: NodeId, move_count: u32) -> Result<(), ConfigError> {
+        let path = self.get_release_path(node, move_count);
         (File::create(&path).and_then(|file| file.sync_all()))
             .map_err(ConfigError::wrap_io("write", &path))?;
         sync_parent(&path)
@@ -91,6 +119,34 @@ impl Cluster {
     pub fn has_unrecorded_move(&self, node: NodeId) -> Result<bool, ConfigError> {
         let move_count = self.config.get_move_count(node);
         Ok(move_count > 0 && self.read_move_count(node)? < move_count)
+    }
+
+    /// Returns the path and the content of the record that this copy of the data directory of `node`
+    /// is complete. Another copy has another content, because its release marker is a new file.
+    fn create_verification_record(&self, node: NodeId) -> Result<(PathBuf, String), ConfigError> {
+        let path = self.get_release_path(node, self.config.get_move_count(node));
+        let marker = fs::metadata(&path).map_err(ConfigError::wrap_io("read", &path))?;
+        let file_id = format!(
+            "{} {} {}",
+            marker.ino(),
+            marker.ctime(),
+            marker.ctime_nsec()
+        );
+        // The length is constant, because an inventory may list the record.
+        let content = format!("{}\n", Hash::digest(file_id.as_bytes()));
+        Ok((path.with_file_name("verified"), content))
+    }
+
+    /// Durably records that this copy of the released data directory of `node` is complete.
+    pub fn record_verified_copy(&self, node: NodeId) -> Result<(), ConfigError> {
+        let (path, content) = self.create_verification_record(node)?;
+        update_file(&path, content, PUBLIC_MODE)
+    }
+
+    /// Returns whether [`Self::record_verified_copy`] was called for this copy.
+    pub fn is_copy_verified(&self, node: NodeId) -> Result<bool, ConfigError> {
+        let (path, expected) = self.create_verification_record(node)?;
+        Ok(fs::read_to_string(path).is_ok_and(|content| content == expected))
     }
 
     /// Says how the operator confirms that the data directory of `node` is current.
@@ -125,9 +181,11 @@ impl Cluster {
         if stored_count < move_count && !self.is_released(node, move_count)? {
             return Err(ConfigError::InvalidParameter(format!(
                 "the old process of {node} did not load move {move_count} before {} was copied, so it \
-                 could still commit blocks; stop it, and create the empty file released-{move_count} in \
-                 its directory and in this copy, or only in this copy if it can never start again",
+                 could still commit blocks; stop it, run `kiroa cluster --dir DIRECTORY release {node}` \
+                 on the old host and copy the directory again, or, if that process can never start \
+                 again and this copy is complete, {}",
                 self.get_data_directory(node).display(),
+                self.describe_move_confirmation(node)
             )));
         }
         Ok(())

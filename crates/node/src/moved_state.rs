@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use kiroa_config::Cluster;
+use kiroa_config::{Cluster, format_release_name};
 use kiroa_storage::{FileDisk, check_inventory, has_manifest, has_state_source};
 use kiroa_types::NodeId;
 
@@ -35,14 +35,28 @@ pub(crate) fn check_moved_state(cluster: &Cluster, node: NodeId) -> Result<(), N
     Ok(())
 }
 
-/// Fails if `node` has not run since a move, and `disk` has an inventory from which it differs.
+/// Fails if `node` has not run since a move, and `disk` lacks the inventory of its release or
+/// differs from it.
 pub(crate) fn compare_inventory(
     cluster: &Cluster,
     node: NodeId,
     disk: Arc<FileDisk>,
 ) -> Result<(), NodeError> {
-    if cluster.has_unrecorded_move(node)? {
-        check_inventory(disk).map_err(|error| report_incomplete_copy(cluster, node, error))?;
+    if !cluster.has_unrecorded_move(node)? {
+        return Ok(());
+    }
+    let release_name = format_release_name(cluster.config.get_move_count(node));
+    let has_inventory = check_inventory(disk, Some(&release_name))
+        .map_err(|error| report_incomplete_copy(cluster, node, error))?;
+    // Recovery removes the inventory, and a node behind NAT records its move only later.
+    if has_inventory {
+        cluster.record_verified_copy(node)?;
+    } else if !cluster.is_copy_verified(node)? {
+        let cause = format!(
+            "it has no file `inventory` (if the original has none, run `kiroa cluster --dir \
+             DIRECTORY release {node}` on the old host)"
+        );
+        return Err(report_incomplete_copy(cluster, node, cause));
     }
     Ok(())
 }

@@ -1,7 +1,8 @@
 //! The list of files by which a copy of a sole replica's directory is known to be complete.
 //!
 //! Recovery takes a log that ends early for a torn tail, and no peer can contradict it. So the
-//! replica lists its files when it stops, and its next recovery removes the list.
+//! replica lists its files when it stops, and its next recovery removes the list. After a crash, the
+//! release for a move writes the list.
 
 use std::sync::Arc;
 
@@ -11,10 +12,10 @@ use crate::{
     Disk,
     directory::Directory,
     error::Result,
-    log::format_segment_name,
+    log::{format_segment_name, parse_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
-    startup::{QUARANTINE_PREFIX, is_state_file},
+    startup::{QUARANTINE_PREFIX, is_state_file, sync_stored_files},
 };
 
 #[derive(Serialize, Deserialize)]
@@ -45,9 +46,34 @@ impl FileEntry {
             digest: content.map(|content| kiroa_types::Hash::digest(&content)),
         })
     }
+
+    /// Reports damage unless `directory` has this file.
+    fn check_file(&self, directory: &Directory) -> Result<()> {
+        if Self::inspect_file(directory, &self.name, self.digest.is_some())? == *self {
+            return Ok(());
+        }
+        let length = self.length;
+        let reason = format!("it is not the file of {length} bytes that the node left");
+        Err(directory.open_read_only(&self.name)?.report_damage(reason))
+    }
 }
 
 impl Inventory {
+    /// Reports damage if `directory` has a readable inventory, and another last log segment.
+    pub(crate) fn check_last_segment(directory: &Directory) -> Result<()> {
+        let inventory = match Self::read_from(directory) {
+            Err(error) if error.is_unreadable() => None,
+            result => result?,
+        };
+        (inventory.iter().flat_map(|inventory| &inventory.files))
+            .filter(|entry| entry.digest.is_some() && parse_segment_name(&entry.name).is_some())
+            .try_for_each(|entry| entry.check_file(directory))
+    }
+
+    fn contains_file(&self, name: &str) -> bool {
+        self.files.iter().any(|entry| entry.name == name)
+    }
+
     /// Lists the files of `directory`, whose log ends in the segment at `last_segment`.
     pub(crate) fn list_files(directory: &Directory, last_segment: u64) -> Result<Self> {
         let hashed_names = [Manifest::NAME.to_owned(), format_segment_name(last_segment)];
@@ -63,23 +89,39 @@ impl Inventory {
     }
 }
 
-/// Compares the files of `disk` with their list from [`Storage::write_inventory`](crate::Storage::write_inventory).
-/// Returns false if there is no list, and reports a difference as damage. It writes nothing.
-pub fn check_inventory(disk: Arc<dyn Disk>) -> Result<bool> {
+/// Durably gives the stopped replica on `disk` an inventory that includes the file `release_name`.
+/// The entries of a clean stop are kept. `disk` must be the original directory, not a copy.
+pub fn complete_inventory(disk: Arc<dyn Disk>, release_name: &str) -> Result<()> {
+    let directory = Directory::new(disk);
+    let inventory = match Inventory::read_from(&directory)? {
+        Some(inventory) if inventory.contains_file(release_name) => return Ok(()),
+        Some(mut inventory) => {
+            let entry = FileEntry::inspect_file(&directory, release_name, false)?;
+            inventory.files.push(entry);
+            inventory
+        }
+        None => {
+            sync_stored_files(&directory)?;
+            let names = directory.list_files()?;
+            let segments = names.iter().filter_map(|name| parse_segment_name(name));
+            Inventory::list_files(&directory, segments.max().unwrap_or(0))?
+        }
+    };
+    inventory.write_to(&directory)
+}
+
+/// Compares the files of `disk` with their inventory, and returns false if there is none. It reports
+/// as damage a difference, and an inventory that omits the file `release_name`, because that one
+/// may be part of an earlier copy. It writes nothing.
+pub fn check_inventory(disk: Arc<dyn Disk>, release_name: Option<&str>) -> Result<bool> {
     let directory = Directory::new(disk);
     let Some(inventory) = Inventory::read_from(&directory)? else {
         return Ok(false);
     };
-    for expected in inventory.files {
-        let FileEntry {
-            name,
-            length,
-            digest,
-        } = &expected;
-        if FileEntry::inspect_file(&directory, name, digest.is_some())? != expected {
-            let reason = format!("it is not the file of {length} bytes that the node left");
-            return Err(directory.open_read_only(name)?.report_damage(reason));
-        }
+    (inventory.files.iter()).try_for_each(|entry| entry.check_file(&directory))?;
+    if let Some(name) = release_name.filter(|name| !inventory.contains_file(name)) {
+        let file = directory.open_read_only(Inventory::NAME)?;
+        return Err(file.report_damage(format!("it predates {name}")));
     }
     Ok(true)
 }

@@ -97,7 +97,7 @@ fn claim_directory(directory: &Directory, identity: &Identity) -> Result<()> {
 
 /// Makes durable what a start may rely on. A copy of the directory leaves every file unsynced, and
 /// a killed process its renames.
-fn sync_stored_files(directory: &Directory) -> Result<()> {
+pub(crate) fn sync_stored_files(directory: &Directory) -> Result<()> {
     for name in directory.list_files()? {
         let own_name = name.strip_prefix(REPLACEMENT_PREFIX).unwrap_or(&name);
         if own_name == Identity::NAME || is_state_file(own_name) {

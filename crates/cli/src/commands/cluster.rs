@@ -3,15 +3,17 @@
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kiroa_client::ClientOptions;
 use kiroa_config::{
-    Cluster, ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole, is_local_host,
+    Cluster, ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole, format_release_name,
+    is_local_host,
 };
-use kiroa_storage::{FileDisk, has_manifest};
+use kiroa_storage::{FileDisk, complete_inventory, has_manifest};
 use kiroa_types::NodeId;
 
 use crate::node_report::{
@@ -71,6 +73,12 @@ enum Action {
         /// directories must move too. Acknowledged blocks can be lost if both old processes run again
         #[arg(long = "old-processes-stopped")]
         are_old_processes_stopped: bool,
+    },
+    /// On the old host of a moved sole replica that was stopped or killed, prepare its data
+    /// directory for the copy
+    Release {
+        /// state-P-0
+        name: NodeId,
     },
     /// Write a new revision to the bundles, after an edit of the tuning in cluster.toml
     Update,
@@ -206,11 +214,36 @@ fn release_stopped_replica(previous: &Cluster, node: NodeId, config: &ClusterCon
     if config.get_move_count(node) > previous.config.get_move_count(node)
         && has_manifest(&directory)
         && is_local_host(&previous.get_address(node)?.host).unwrap_or(false)
-        && let Ok(_lock) = FileDisk::open(directory)
+        && let Ok(disk) = FileDisk::open(directory)
+        && let Some(move_count) = previous.release_data_directory(node, config)?
     {
-        previous.release_data_directory(node, config)?;
+        write_release_inventory(disk, move_count)?;
     }
     Ok(())
+}
+
+/// Lists the files of `disk`, which this host has released for move `move_count`.
+pub(super) fn write_release_inventory(disk: FileDisk, move_count: u32) -> Result<()> {
+    complete_inventory(Arc::new(disk), &format_release_name(move_count))
+        .context("the node is moved and its directory is released, but `inventory` was not written")
+}
+
+/// Releases the data directory of the stopped sole replica `node`, whose move `cluster` already has.
+fn release_moved_replica(cluster: &Cluster, node: NodeId) -> Result<()> {
+    let (directory, address) = (cluster.get_data_directory(node), cluster.get_address(node)?);
+    // The inventory of a partial copy would pass that copy. Loopback hosts share one machine.
+    ensure!(
+        address.get_loopback_ip().is_some() || !is_local_host(&address.host).unwrap_or(false),
+        "this machine is {}, the current host of {node}; run this command on its old host",
+        address.host
+    );
+    ensure!(
+        has_manifest(&directory),
+        "{} has no state; run this command on the old host of {node}",
+        directory.display()
+    );
+    let disk = FileDisk::open(directory)?;
+    write_release_inventory(disk, cluster.release_for_latest_move(node)?)
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
@@ -253,6 +286,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
                 )?;
             }
             Ok(())
+        }
+        Action::Release { name } => {
+            release_moved_replica(&Cluster::open(&arguments.directory)?, name)
         }
         Action::Update => commit_changes(open_editor()?),
         Action::Wait { timeout } => wait_for_revision(&arguments.directory, timeout),

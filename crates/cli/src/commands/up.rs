@@ -170,6 +170,7 @@ async fn supervise_nodes(
                 arrivals.iter_mut().for_each(|it| it.record_departure(node));
             }
         }
+        local_nodes.complete_releases();
         for node in nodes {
             (restarts.entry(node)).or_insert_with(|| Restart::new(Some(RELOAD_INTERVAL)));
         }

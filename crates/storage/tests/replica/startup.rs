@@ -140,9 +140,24 @@ fn inventory_tolerates_foreign_files_and_ends_at_the_next_start() {
     write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
     for _ in 0..2 {
         let replica = Replica::open_with(disk.clone(), &Options::for_tests()).unwrap();
-        assert!(!check_inventory(disk.clone()).unwrap());
+        assert!(!check_inventory(disk.clone(), None).unwrap());
         replica.0.storage.write_inventory().unwrap();
-        assert!(check_inventory(disk.clone()).unwrap());
+        assert!(check_inventory(disk.clone(), None).unwrap());
         assert!(replica.commit_through(1).is_err());
     }
+}
+
+#[test]
+fn log_that_is_shorter_than_in_the_inventory_is_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
+    let options = Options::default();
+    let replica = Replica::open_with(disk.clone(), &options).unwrap();
+    replica.commit_through(3).unwrap();
+    replica.0.storage.write_inventory().unwrap();
+    let segment = disk.open_file("log-0000000000000000", false).unwrap();
+    segment.set_length(4096).unwrap();
+    let error = open(disk, &CHAIN.identity, &options, None).unwrap_err();
+    assert!(error.to_string().contains("that the node left"), "{error}");
 }

@@ -83,9 +83,10 @@ impl Arrivals {
         if has_moved && !self.renamed_nodes.contains(&node) {
             let directory = cluster.get_data_directory(node);
             ensure!(
-                has_manifest(&directory) && check_inventory(Arc::new(FileDisk::open(&directory)?))?,
-                "{} has no state or no file `inventory`; copy the old directory under another name \
-                 and rename it, or restart `kiroa up` after the copy",
+                has_manifest(&directory)
+                    && check_inventory(Arc::new(FileDisk::open(&directory)?), None)?,
+                "{} has no state or no file `inventory`; run `kiroa cluster --dir DIRECTORY release \
+                 {node}` on the old host if the original has none, and copy that directory",
                 directory.display()
             );
         }

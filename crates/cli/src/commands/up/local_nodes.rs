@@ -8,7 +8,10 @@ use std::{
 };
 
 use kiroa_config::{Cluster, NodeAddress, is_local_host};
+use kiroa_storage::{FileDisk, has_manifest};
 use kiroa_types::NodeId;
+
+use crate::commands::cluster::write_release_inventory;
 
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -26,6 +29,8 @@ pub(super) struct LocalNodes {
     check_host: HostCheck,
     /// The threads that repeat `check_host` until a lookup succeeds.
     lookups: BTreeMap<String, JoinHandle<bool>>,
+    /// The released replicas that may lack an inventory, each with the number of its move.
+    releases: Vec<(NodeId, u32)>,
 }
 
 impl LocalNodes {
@@ -41,6 +46,7 @@ impl LocalNodes {
             local_hosts: host.into_iter().collect(),
             check_host,
             lookups: BTreeMap::new(),
+            releases: Vec::new(),
         };
         for host in nodes.select_sole_host() {
             match check_host(&host) {
@@ -98,8 +104,11 @@ impl LocalNodes {
         };
         // A moved replica may be stopped before it loads the change itself.
         for node in self.list_nodes() {
-            if let Err(error) = self.cluster.release_data_directory(node, &cluster.config) {
-                tracing::error!(%node, %error, "cannot release the data directory for the move");
+            match self.cluster.release_data_directory(node, &cluster.config) {
+                Ok(move_count) => self.releases.extend(move_count.map(|count| (node, count))),
+                Err(error) => {
+                    tracing::error!(%node, %error, "cannot release the data directory for the move")
+                }
             }
         }
         let keyed_hosts = cluster.list_keyed_hosts();
@@ -109,6 +118,21 @@ impl LocalNodes {
         if is_changed {
             for host in self.select_sole_host() {
                 self.start_lookup(host);
+            }
+        }
+    }
+
+    /// Writes the inventories of the directories that [`Self::reload_directory`] has released. Their
+    /// processes must have ended.
+    pub(super) fn complete_releases(&mut self) {
+        for (node, move_count) in self.releases.drain(..) {
+            let directory = self.cluster.get_data_directory(node);
+            let write_inventory =
+                || write_release_inventory(FileDisk::open(&directory)?, move_count);
+            if has_manifest(&directory)
+                && let Err(error) = write_inventory()
+            {
+                tracing::error!(%node, "cannot list the files for the move: {error:#}");
             }
         }
     }

@@ -1,8 +1,9 @@
 //! The directory of a sole replica follows it to another host. Every test proves P3.
 
-use std::process::Stdio;
+use std::{process::Stdio, sync::Arc};
 
-use kiroa_config::Cluster;
+use kiroa_config::{Cluster, ClusterEditor};
+use kiroa_storage::{FileDisk, complete_inventory};
 
 use super::*;
 use crate::fixture::{Process, assert_refused, create_command, run_successfully};
@@ -16,6 +17,13 @@ impl Fixture {
         let arguments = format!("cluster move {node} --host {NEW_HOST}");
         run_successfully(&mut self.create_command(&arguments));
         self.cluster = Cluster::open(&self.cluster.directory).unwrap();
+    }
+
+    /// Moves the replica as `kiroa cluster move` does on a machine that is not its old host.
+    fn move_without_release(&mut self, host: &str, port: Option<u16>) {
+        let mut editor = ClusterEditor::open(&self.cluster.directory).unwrap();
+        editor.move_node(NODE, Some(host), port).unwrap();
+        self.cluster = editor.commit_changes().unwrap();
     }
 
     /// Moves the running replica, and returns the files that its process leaves.
@@ -84,13 +92,72 @@ fn old_host_without_the_move_does_not_start_the_replica_that_it_released() {
 #[test]
 fn moved_replica_refuses_a_copy_that_its_old_host_has_not_released() {
     let (mut fixture, _) = start_cluster();
-    let mut files = fixture.stop_and_read_files(NODE);
+    let files = fixture.stop_and_read_files(NODE);
+    let mut release = fixture.create_command("cluster release state-0-0");
+    assert_refused(&mut release, "has no move of state-0-0");
     fixture.move_to_new_host(NODE);
     fixture.stop_and_replace_files(NODE, &files);
-    fixture.assert_start_refused(NODE, "create the empty file released-1");
-    files.insert("released-1".into(), Vec::new());
+    fixture.assert_start_refused(NODE, "release state-0-0");
+    run_successfully(&mut release);
+    fixture.supervisor.start_node(NODE).unwrap();
+    fixture.submit_prefix(4);
+    fixture.supervisor.kill_node(NODE).unwrap();
+    assert_refused(&mut release, "has no move of state-0-0");
+}
+
+#[test]
+fn moved_replica_refuses_a_partial_copy_without_its_inventory() {
+    for is_killed in [false, true] {
+        let (mut fixture, _) = start_cluster();
+        if is_killed {
+            fixture.supervisor.kill_node(NODE).unwrap();
+        }
+        let files = fixture.move_running_replica();
+        let mut partial_files = files.clone();
+        partial_files.remove("inventory");
+        partial_files.get_mut(FIRST_SEGMENT).unwrap().truncate(8192);
+        fixture.stop_and_replace_files(NODE, &partial_files);
+        fixture.assert_start_refused(NODE, "no file `inventory`");
+        fixture.restart_with_files(NODE, &files);
+        fixture.submit_prefix(4);
+    }
+}
+
+#[test]
+fn moved_replica_refuses_an_earlier_copy_that_has_received_only_the_release_marker() {
+    let (mut fixture, _) = start_cluster();
+    fixture.supervisor.stop_nodes([NODE]).unwrap();
+    let mut earlier_files = fixture.stop_and_read_files(NODE);
+    fixture.supervisor.start_node(NODE).unwrap();
+    fixture.submit_prefix(4);
+    fixture.supervisor.stop_nodes([NODE]).unwrap();
+    let files = fixture.move_running_replica();
+    earlier_files.insert("released-1".into(), files["released-1"].clone());
+    fixture.stop_and_replace_files(NODE, &earlier_files);
+    fixture.assert_start_refused(NODE, "it predates released-1");
+    fixture.restart_with_files(NODE, &files);
+    fixture.submit_prefix(5);
+}
+
+/// Behind NAT, recovery removes the inventory before a peer lets the node record its `move_count`.
+#[test]
+fn verified_copy_opens_after_a_crash_before_the_move_is_recorded() {
+    let (mut fixture, _) = start_cluster();
+    let files = fixture.move_running_replica();
     fixture.restart_with_files(NODE, &files);
     fixture.submit_prefix(4);
+    let remove_move_count = |fixture: &mut Fixture| {
+        fixture.supervisor.kill_node(NODE).unwrap();
+        fs::remove_file(fixture.get_data_path(NODE, "move_count")).unwrap();
+    };
+    remove_move_count(&mut fixture);
+    fixture.supervisor.start_node(NODE).unwrap();
+    fixture.submit_prefix(5);
+    // The verification does not apply to a copy of the verified directory.
+    remove_move_count(&mut fixture);
+    let files = fixture.stop_and_read_files(NODE);
+    fixture.stop_and_replace_files(NODE, &files);
+    fixture.assert_start_refused(NODE, "no file `inventory`");
 }
 
 #[test]
@@ -140,12 +207,16 @@ fn up_starts_a_killed_replica_only_after_the_rename_of_its_copy() {
 fn up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy() {
     let (mut fixture, _up, log_path) = start_cluster_with_up();
     fixture.supervisor.stop_nodes([NODE]).unwrap();
+    // Both hosts share the directory, so the old host's release precedes the partial copy.
+    fs::write(fixture.get_data_path(NODE, "released-1"), "").unwrap();
+    let disk = FileDisk::open(fixture.cluster.get_data_directory(NODE)).unwrap();
+    complete_inventory(Arc::new(disk), "released-1").unwrap();
     let files = fixture.stop_and_read_files(NODE);
     let mut partial_files = files.clone();
     partial_files.remove("inventory").unwrap();
     partial_files.get_mut(FIRST_SEGMENT).unwrap().truncate(8192);
     fixture.stop_and_replace_files(NODE, &partial_files);
-    fixture.move_to_new_host(NODE);
+    fixture.move_without_release(NEW_HOST, None);
     for (cause, next_name) in [
         ("no file `inventory`", "inventory"),
         (FIRST_SEGMENT, FIRST_SEGMENT),
@@ -155,6 +226,24 @@ fn up_starts_a_moved_replica_only_after_the_end_of_a_direct_copy() {
         });
         fs::write(fixture.get_data_path(NODE, next_name), &files[next_name]).unwrap();
     }
+    fixture.submit_prefix(5);
+}
+
+#[test]
+fn up_writes_the_inventory_of_a_departing_replica_that_is_not_running() {
+    let (mut fixture, _up, log_path) = start_cluster_with_up();
+    fixture.supervisor.kill_node(NODE).unwrap();
+    let address = fixture.cluster.config.nodes[&NODE].clone();
+    fs::write(fixture.get_data_path(NODE, "move_count"), "1\n").unwrap();
+    fixture.move_to_new_host(NODE);
+    wait_until("the start is postponed", || {
+        (fs::read_to_string(&log_path).unwrap()).contains("no file `inventory`")
+    });
+    fixture.move_without_release(&address.host, Some(address.port));
+    wait_until("the inventory exists", || {
+        fixture.get_data_path(NODE, "inventory").exists()
+    });
+    fixture.supervisor.start_node(NODE).unwrap();
     fixture.submit_prefix(5);
 }
 
