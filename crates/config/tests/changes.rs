@@ -522,3 +522,24 @@ fn older_copy_with_a_current_configuration_creates_no_second_authority() {
     let credentials = cluster.load_credentials(shard).unwrap();
     cluster.check_credentials_current(&credentials).unwrap();
 }
+
+#[test]
+fn revocation_of_previous_keys_fails_if_the_directory_lacks_the_latest_certificate() {
+    let (directory, cluster) = create_cluster();
+    let paths = ["admin.crt", "admin.key"].map(|it| cluster.get_credentials_directory().join(it));
+    let old_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    let old_certificate = read_certificate(&cluster, "admin");
+    let rotate_key: Change = |it| it.rotate_credentials("admin");
+    let revoke_keys: Change = |it| it.revoke_previous_credentials("admin");
+    apply_change(directory.path(), rotate_key).unwrap();
+    for (content, path) in old_files {
+        fs::write(path, content).unwrap();
+    }
+    let error = apply_change(directory.path(), revoke_keys).unwrap_err();
+    let expected = "has generation 0, but cluster.toml has 1";
+    assert!(error.to_string().contains(expected), "{error}");
+    let [_, cluster] =
+        [rotate_key, revoke_keys].map(|it| apply_change(directory.path(), it).unwrap());
+    let verifier = cluster.load_credentials(ADMIN).unwrap();
+    verifier.verify_certificate(&old_certificate).unwrap_err();
+}

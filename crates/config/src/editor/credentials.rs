@@ -218,7 +218,7 @@ impl ClusterEditor {
         Ok(())
     }
 
-    /// Revokes every certificate of `name` but the one in the cluster directory.
+    /// Revokes every certificate of `name` but the latest. Fails if the cluster directory lacks that one.
     pub fn revoke_previous_credentials(&mut self, name: &str) -> Result<(), ConfigError> {
         let mut record = self.get_record(name);
         let generation = match name {
@@ -231,6 +231,15 @@ impl ClusterEditor {
             }
         };
         record.min_generation = record.min_generation.max(generation);
+        // The holder may lack the latest key too, so revoking the earlier ones could lock it out.
+        if record.min_generation < record.generation {
+            return reject(format!(
+                "nothing was revoked: this directory's certificate of {name} has generation \
+                 {generation}, but cluster.toml has {}; run `kiroa credentials rotate {name}`, \
+                 publish that change, and repeat this command",
+                record.generation
+            ));
+        }
         self.set_record(name, record);
         Ok(())
     }
