@@ -18,6 +18,6 @@ An election still takes the watermark of each partition's best log. The first ve
 
 **Tests.** `replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues`, `coordinator_that_knows_given_up_blocks_follows_the_recovered_cluster`, `election_after_an_interrupted_recovery_takes_the_watermark_of_each_best_log`.
 
-**Open.** Two recoveries from logs of the same age lead about the same epoch, so the step does not order them. A model-run test of this fix found that, and `test_replica_with_given_up_blocks_of_an_earlier_recovery_stops_no_block` shows it. No node of the second recovery knows of the first, so only a wall clock could order them; that was not tried. A replica that has run since before a recovery can also make a later one refuse, by the version that it heard of, until it restarts. That refusal is kept, because the same report from a lagging replica is real evidence.
+**Open.** The step does not order [two recoveries from logs of the same age](n-recoveries-share-an-epoch.md); the clock does. A replica that has run since before a recovery can make a later one refuse, by the version that it heard of, until it restarts. That refusal is kept, because the same report from a lagging replica is real evidence.
 
 **Cost.** One more round of promises in such an election. A replica that is ahead on the same blocks exits too, although it sometimes restored them before; it rejoins once the cluster has reached its height. A restore of all replicas from old copies, and a recovery by an earlier build, leave no such step in the epochs.

@@ -76,39 +76,3 @@ def test_old_disk_replaces_no_block_after_every_node_restarts(cluster, vector, t
         shutil.rmtree(get_data_directory(cluster, MISSING))
         cluster.start_node(MISSING)
     assert_no_rival_commits(cluster)
-
-
-def recover_on(cluster, replicas):
-    """Restarts the cluster with only `replicas`, and trusts their disks."""
-    for node in cluster.nodes:
-        cluster.kill_node(node)
-    for node in [*STATELESS_NODES, *replicas]:
-        cluster.start_node(node)
-    command = [PROGRAM, "recover", "--yes", "--accept-data-loss", "--dir", cluster.directory]
-    wait_until(
-        "the disks are trusted", lambda: subprocess.run(command, check=False).returncode == 0
-    )
-
-
-def test_replica_with_given_up_blocks_of_an_earlier_recovery_stops_no_block(
-    cluster, vector, tmp_path
-):
-    list(cluster.open_client().submit_blocks(vector.blocks[:OLD_HEIGHT]))
-    for node in cluster.nodes:
-        cluster.kill_node(node)
-    copy = shutil.copytree(get_data_directory(cluster, RESTORED), tmp_path / "copy")
-    recover_on(cluster, [RESTORED, MISSING])
-    # Each restart gives these blocks a later epoch.
-    for height in range(OLD_HEIGHT, ACKNOWLEDGED_HEIGHT):
-        cluster.kill_node("coordinator-0")
-        cluster.start_node("coordinator-0")
-        list(cluster.open_client().submit_blocks(vector.blocks[: height + 1]))
-    cluster.kill_node(RESTORED)
-    restore_copy(cluster, copy)
-    recover_on(cluster, [RESTORED, LAGGING])
-    client = cluster.open_client(ELECTION_SECONDS)
-    list(client.submit_blocks(vector.blocks[:OLD_HEIGHT]))
-    client.submit_block(kiroa.Block(OLD_HEIGHT + 1, bytes(32), []))
-    cluster.start_node(MISSING)
-    time.sleep(3)
-    client.submit_block(kiroa.Block(OLD_HEIGHT + 2, bytes(32), []))

@@ -3,6 +3,8 @@
 mod description;
 mod rounds;
 
+use std::time::Duration;
+
 use kiroa_protocol::{
     Build, Input, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId, Stage, Timestamp,
     VotingStatus,
@@ -56,6 +58,8 @@ pub struct Coordinator {
     options: CoordinatorOptions,
     /// Time of the input that is being handled.
     now: Timestamp,
+    /// Returns the Unix time of the input that is being handled.
+    wall_clock: fn(Timestamp) -> Duration,
     /// When the earliest timer was due after the last input.
     deadline: Option<Timestamp>,
     load: Load,
@@ -93,6 +97,7 @@ impl Coordinator {
         Self {
             options,
             now: Timestamp::ZERO,
+            wall_clock: |_| Duration::ZERO,
             deadline: None,
             load: Load::default(),
             election,
@@ -110,6 +115,12 @@ impl Coordinator {
         }
     }
 
+    /// Sets the function that returns the Unix time of the current input from its timestamp. Only
+    /// the epoch of a recovery depends on it; see [`kiroa_protocol::compute_clock_epoch`].
+    pub fn with_wall_clock(self, wall_clock: fn(Timestamp) -> Duration) -> Self {
+        Self { wall_clock, ..self }
+    }
+
     fn get_committed_height(&self) -> u64 {
         self.commits.history().committed_height()
     }
@@ -125,6 +136,7 @@ impl Coordinator {
             .filter(|&latency| latency > RESPONSE_WINDOW && self.election.is_standby());
         let context = ElectionContext {
             now: self.now,
+            unix_time: (self.wall_clock)(self.now),
             lag: (self.load.get_lag(self.now)).max(round_latency.unwrap_or_default()),
             // On a busy host, a standby is faster than the leader only because it has no work.
             latency: (self.measure_latency())

@@ -7,7 +7,7 @@ use std::{
     path::Path,
     sync::{Arc, mpsc},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use kiroa_config::{Cluster, Identity, RevocationsIntegrity};
@@ -309,7 +309,8 @@ impl Node {
                         incarnation,
                         kiroa_protocol::Build::new(build, &*runtime),
                         settings.coordinator,
-                    ),
+                    )
+                    .with_wall_clock(|_| UNIX_EPOCH.elapsed().unwrap_or_default()),
                 )
                 .map(|driver| {
                     drop(

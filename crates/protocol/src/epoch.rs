@@ -1,5 +1,7 @@
 //! An epoch is `counter << 16 | coordinator id`, so its owner does not depend on the membership.
 
+use std::time::Duration;
+
 use kiroa_types::NodeId;
 
 /// Returns the only coordinator that may lead `epoch`.
@@ -14,8 +16,8 @@ pub fn compute_next_epoch(epoch: u64, coordinator_id: u16) -> Option<u64> {
     Some(first_epoch | u64::from(coordinator_id))
 }
 
-/// An election that may have given up blocks leads an epoch this far above those of its logs. It
-/// equals 65,536 ordinary elections.
+/// An election that may have given up blocks leads an epoch at least this far above those of its
+/// logs. It equals 65,536 ordinary elections.
 pub const RECOVERY_EPOCH_STEP: u64 = 1 << 32;
 
 /// Returns whether such an election lies between a log of `log_epoch` and `epoch`. Committed blocks
@@ -24,9 +26,34 @@ pub fn precedes_recovery(log_epoch: u64, epoch: u64) -> bool {
     log_epoch > 0 && epoch.saturating_sub(log_epoch) > RECOVERY_EPOCH_STEP / 2
 }
 
+/// The Unix time at which [`compute_clock_epoch`] is 0: 2025-01-01T00:00:00Z.
+pub const CLOCK_EPOCH_ORIGIN: Duration = Duration::from_secs(1_735_689_600);
+
+/// The value of [`compute_clock_epoch`] in 2088. It leaves 2^28 recoveries before an overflow.
+const MAX_CLOCK_EPOCH: u64 = 15 << 60;
+
+/// Returns the lower bound on the epoch of a recovery at `unix_time`, which orders recoveries that
+/// know nothing of each other. It advances by [`RECOVERY_EPOCH_STEP`] in 500 ms. Returns `None` for
+/// a `unix_time` before 2025 or after 2088.
+pub fn compute_clock_epoch(unix_time: Duration) -> Option<u64> {
+    let milliseconds = unix_time.checked_sub(CLOCK_EPOCH_ORIGIN)?.as_millis();
+    let epoch = u64::try_from(milliseconds * u128::from(RECOVERY_EPOCH_STEP) / 500).ok()?;
+    (epoch <= MAX_CLOCK_EPOCH).then_some(epoch)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn clock_epoch_advances_by_two_steps_a_second_and_ignores_an_implausible_time() {
+        let (second, century) = (Duration::from_secs(1), Duration::from_secs(36_500 * 86_400));
+        let epoch = compute_clock_epoch(CLOCK_EPOCH_ORIGIN + second);
+        assert_eq!(epoch, Some(2 * RECOVERY_EPOCH_STEP));
+        for unix_time in [Duration::ZERO, CLOCK_EPOCH_ORIGIN + century, Duration::MAX] {
+            assert_eq!(compute_clock_epoch(unix_time), None);
+        }
+    }
 
     #[test]
     fn next_epoch_is_higher_and_belongs_to_its_coordinator() {

@@ -32,7 +32,10 @@ pub use control::{
     VotingStatus,
 };
 pub use endpoint::{Effect, Endpoint};
-pub use epoch::{RECOVERY_EPOCH_STEP, compute_next_epoch, get_epoch_owner, precedes_recovery};
+pub use epoch::{
+    CLOCK_EPOCH_ORIGIN, RECOVERY_EPOCH_STEP, compute_clock_epoch, compute_next_epoch,
+    get_epoch_owner, precedes_recovery,
+};
 pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
 pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES, PROTOCOL_VERSION};
 pub use generations::{Generations, ReplicaGenerations};

@@ -64,7 +64,7 @@ fn has_quorum(partition: &[Replica], majority: usize) -> bool {
 fn write_evidence(output: &mut impl Write, replicas: &[Replica]) -> io::Result<()> {
     writeln!(
         output,
-        "{:14}{:13}{:>11}{:>11}{:>16}{:>12}",
+        "{:14}{:13}{:>11}{:>11}{:>21}{:>21}",
         "replica", "standing", "committed", "durable", "promised epoch", "log epoch"
     )?;
     for (node, evidence) in replicas {
@@ -87,7 +87,7 @@ fn write_evidence(output: &mut impl Write, replicas: &[Replica]) -> io::Result<(
                 };
                 writeln!(
                     output,
-                    "{node:14}{standing:13}{committed_height:11}{durable_height:11}{promised_epoch:16}{log_epoch:12}{origin}"
+                    "{node:14}{standing:13}{committed_height:11}{durable_height:11}{promised_epoch:21}{log_epoch:21}{origin}"
                 )?;
             }
             _ => writeln!(output, "{node:14}{standing}")?,

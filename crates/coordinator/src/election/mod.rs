@@ -14,7 +14,8 @@ use std::{
 
 use kiroa_protocol::{
     AdoptedBuild, Backoff, LEADER_LEASE, RECOVERY_EPOCH_STEP, ReplicaStatus, Timestamp,
-    VotingStatus, api::ApiError, compute_next_epoch, get_epoch_owner, precedes_recovery,
+    VotingStatus, api::ApiError, compute_clock_epoch, compute_next_epoch, get_epoch_owner,
+    precedes_recovery,
 };
 use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
 
@@ -67,6 +68,8 @@ pub(crate) enum Demand {
 /// The other components, as an election step needs them.
 pub(crate) struct ElectionContext<'a> {
     pub(crate) now: Timestamp,
+    /// The wall-clock time at `now`.
+    pub(crate) unix_time: Duration,
     /// The recent lateness of this node's timers or of the replicas' answers.
     pub(crate) lag: Duration,
     /// The time that this node's exchanges with the shards and replicas take.
@@ -87,6 +90,8 @@ pub(crate) struct Election {
     /// The first heartbeat sequence issued after a status showed `epoch`. Answers to earlier ones
     /// may describe the previous leader.
     epoch_sequence: u64,
+    /// The wall-clock time at which this coordinator started its last election.
+    start_unix_time: Duration,
     /// Whether another process of this coordinator may be leading `epoch`, as after a move.
     has_rival_process: bool,
     lease: Lease,
@@ -119,6 +124,7 @@ impl Election {
             role: Role::Standby,
             epoch: 0,
             epoch_sequence: 0,
+            start_unix_time: Duration::ZERO,
             has_rival_process: false,
             lease: Lease::new(incarnation),
             admitted: BTreeMap::new(),
@@ -470,6 +476,7 @@ impl Election {
         {
             tracing::info!(epoch, is_silent, is_replacement_due, ?latencies, lag = ?context.lag, "starting an election");
             (self.epoch, self.has_rival_process) = (epoch, false);
+            self.start_unix_time = context.unix_time;
             self.lease.acquire(position.1);
             self.wait_for_promises(None, None);
             self.election_count += 1;
@@ -539,8 +546,8 @@ impl Election {
         let log_epochs = (replicas.iter().filter(|it| is_confirmed(it)))
             .filter_map(|replica| Some(replica.status()?.log_epoch));
         if kind == QuorumKind::Assumed
-            && epoch.saturating_sub(log_epochs.max().unwrap_or(0)) < RECOVERY_EPOCH_STEP
-            && let Some(raised) = epoch.checked_add(RECOVERY_EPOCH_STEP)
+            && let Some(raised) =
+                self.select_recovery_epoch(log_epochs.max().unwrap_or(0), context.unix_time)
         {
             // A missing disk may return with blocks that this quorum lacks. It must not outrank it.
             (self.epoch, self.role) = (raised, Role::Standby);
@@ -583,7 +590,9 @@ impl Election {
                     }
                     return self.wait_for_promises(Some(quorum_since), refusal);
                 }
-                if !self.poll_answers(now, (kind, partition), sequence) {
+                if !self.poll_answers(now, (kind, partition), sequence)
+                    || (kind == QuorumKind::Assumed && is_clock_awaited(epoch, context.unix_time))
+                {
                     return self.wait_for_promises(Some(quorum_since), None);
                 }
                 if let Some(roots) = roots {
@@ -594,6 +603,20 @@ impl Election {
             }
             Err(refusal) => self.wait_for_promises(Some(quorum_since), Some(refusal)),
         }
+    }
+
+    /// Returns the epoch above which a recovery must elect again at `unix_time`. Returns `None` if
+    /// `self.epoch` is a step above `log_epoch` and has reached the clock epoch of its start.
+    ///
+    /// The step outranks the history that the quorum's logs continue. The clock outranks earlier
+    /// recoveries, of which no node of the quorum may know.
+    fn select_recovery_epoch(&self, log_epoch: u64, unix_time: Duration) -> Option<u64> {
+        let above_logs = (self.epoch.checked_add(RECOVERY_EPOCH_STEP))
+            .filter(|_| self.epoch.saturating_sub(log_epoch) < RECOVERY_EPOCH_STEP);
+        let above_clock = compute_clock_epoch(unix_time)
+            .filter(|_| Some(self.epoch) < compute_clock_epoch(self.start_unix_time))
+            .and_then(|epoch| compute_next_epoch(epoch, self.id));
+        (above_logs.max(above_clock)).filter(|&epoch| epoch > self.epoch)
     }
 
     /// Only the incarnations whose logs were considered may adopt `start`. Any other could hold a
@@ -728,6 +751,15 @@ impl Election {
             }
         }
     }
+}
+
+/// Returns whether a recovery in `epoch` must wait, so that every recovery after `unix_time`
+/// supersedes it. It does not wait for a clock that is over a second behind `epoch`.
+fn is_clock_awaited(epoch: u64, unix_time: Duration) -> bool {
+    compute_clock_epoch(unix_time).is_some_and(|clock_epoch| {
+        !precedes_recovery(epoch, clock_epoch)
+            && epoch.saturating_sub(clock_epoch) <= 2 * RECOVERY_EPOCH_STEP
+    })
 }
 
 /// Returns the replicas that `is_selected` accepts, in each partition whose other `is_present`

@@ -1,6 +1,6 @@
 //! Elections and admissions on disks that may be old. Every test proves P3.
 
-use kiroa_protocol::HeartbeatId;
+use kiroa_protocol::{CLOCK_EPOCH_ORIGIN, HeartbeatId};
 use kiroa_types::Hash;
 
 use super::*;
@@ -24,6 +24,8 @@ const ONE_EMPTY: [VotingStatus; 3] = [
 /// Coordinator 0, with replicas at the genesis that follow its demands.
 struct Fixture {
     now: Timestamp,
+    /// The Unix time at which `now` is zero.
+    clock_offset: Duration,
     election: Election,
     replicas: Replicas,
     heartbeats: Heartbeats,
@@ -37,6 +39,7 @@ impl Fixture {
     fn new(standings: [VotingStatus; 3]) -> Self {
         let mut fixture = Self {
             now: Timestamp::ZERO,
+            clock_offset: CLOCK_EPOCH_ORIGIN + Duration::from_secs(86_400),
             election: Election::new(0, 0),
             replicas: Replicas::new(create_topology()),
             heartbeats: Heartbeats::new(0),
@@ -87,7 +90,22 @@ impl Fixture {
     }
 
     fn run_seconds(&mut self, second_count: u64) {
-        let end = self.now + Duration::from_secs(second_count);
+        self.run_rounds(Duration::from_secs(second_count));
+    }
+
+    /// Runs until the election is won, for at most a second, and returns its epoch.
+    #[track_caller]
+    fn complete_election(&mut self) -> u64 {
+        let deadline = self.now + Duration::from_secs(1);
+        while !self.election.is_leading() {
+            assert!(self.now < deadline, "the election did not end in 1 s");
+            self.run_rounds(HEARTBEAT_INTERVAL);
+        }
+        self.election.epoch
+    }
+
+    fn run_rounds(&mut self, duration: Duration) {
+        let end = self.now + duration;
         while self.now < end {
             self.now += HEARTBEAT_INTERVAL;
             let id = self.heartbeats.issue_id(self.now);
@@ -95,6 +113,7 @@ impl Fixture {
             self.answer_heartbeat(id);
             let context = &mut ElectionContext {
                 now: self.now,
+                unix_time: self.clock_offset + self.now,
                 lag: Duration::ZERO,
                 latency: Duration::ZERO,
                 is_quiet: true,
@@ -301,4 +320,67 @@ fn election_after_an_interrupted_recovery_takes_the_watermark_of_each_best_log()
     fixture.run_seconds(1);
     assert_eq!(fixture.election.get_refusal(), None);
     assert_eq!(fixture.commits.history().committed(), &header);
+}
+
+/// Returns the epoch of `recovery_count` consecutive recoveries, and a cluster with the disks from
+/// before them, whose clock starts when the last one is won.
+fn restore_disks_after_recoveries(recovery_count: usize) -> (u64, Fixture) {
+    let (mut epoch, mut clock_offset) = (EPOCH, Fixture::new(ONE_EMPTY).clock_offset);
+    for _ in 0..recovery_count {
+        let mut fixture = Fixture {
+            clock_offset,
+            ..Fixture::new(ONE_EMPTY)
+        };
+        for status in fixture.statuses.values_mut() {
+            (status.promised_epoch, status.log_epoch) = (epoch, epoch);
+        }
+        epoch = fixture.complete_election();
+        clock_offset += fixture.now;
+    }
+    (
+        epoch,
+        Fixture {
+            clock_offset,
+            ..Fixture::new(ONE_EMPTY)
+        },
+    )
+}
+
+#[test]
+fn recovery_supersedes_earlier_recoveries_that_none_of_its_logs_has_recorded() {
+    for (recovery_count, is_promised) in [(1, false), (1, true), (10, false)] {
+        let (earlier_epoch, mut fixture) = restore_disks_after_recoveries(recovery_count);
+        if is_promised {
+            (fixture.statuses.values_mut()).for_each(|it| it.promised_epoch = earlier_epoch);
+        }
+        assert!(precedes_recovery(
+            earlier_epoch,
+            fixture.complete_election()
+        ));
+    }
+}
+
+#[test]
+fn recovery_with_a_wrong_clock_completes_and_supersedes_its_own_logs() {
+    let (log_epoch, _) = restore_disks_after_recoveries(1);
+    for clock_offset in [Duration::ZERO, CLOCK_EPOCH_ORIGIN, CLOCK_EPOCH_ORIGIN * 9] {
+        let mut fixture = Fixture {
+            clock_offset,
+            ..Fixture::new(ONE_EMPTY)
+        };
+        for status in fixture.statuses.values_mut() {
+            (status.promised_epoch, status.log_epoch) = (log_epoch, log_epoch);
+        }
+        assert!(precedes_recovery(log_epoch, fixture.complete_election()));
+    }
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "is not superseded")]
+fn recovery_supersedes_an_earlier_one_although_its_clock_is_behind() {
+    let (earlier_epoch, mut fixture) = restore_disks_after_recoveries(1);
+    fixture.clock_offset -= Duration::from_secs(60);
+    let is_superseded = precedes_recovery(earlier_epoch, fixture.complete_election());
+    assert!(is_superseded, "epoch {earlier_epoch} is not superseded");
 }

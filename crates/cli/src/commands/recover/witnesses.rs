@@ -61,8 +61,8 @@ pub(crate) fn list_superseded_replicas(partition: &[(NodeId, DiskEvidence)]) -> 
 }
 
 /// Returns a superseded replica of `partition` that may have the recovered history instead of its
-/// peers: its log follows a recovery too, and ends in a block that they do not show. Epochs count
-/// recoveries, and do not order those of two histories.
+/// peers: its log follows a recovery too, and ends in a block that they do not show. Epochs order
+/// the recoveries of two histories only if the coordinators' clocks were correct.
 pub(crate) fn find_rival_replica(partition: &[(NodeId, DiskEvidence)]) -> Option<NodeId> {
     let superseded = list_superseded_replicas(partition);
     let (earlier, later): (Vec<_>, Vec<_>) =

@@ -190,6 +190,20 @@ fn give_up_blocks(last_height: u64) -> (Fixture, NodeId) {
     (fixture, standby)
 }
 
+/// Waits until `MISSING`, and no other node, exits because of its history.
+fn wait_for_foreign_history_exit(fixture: &mut Fixture) {
+    wait_until("the replica refuses its directory", || {
+        let exits = fixture.supervisor.collect_exits().unwrap();
+        let codes = Vec::from_iter(exits.iter().map(|(node, it)| (*node, it.code())));
+        codes == [(MISSING, Some(STARTUP_EXIT_CODE.into()))]
+    });
+    assert!(
+        fixture
+            .read_log(MISSING)
+            .contains("belongs to another history")
+    );
+}
+
 #[test]
 fn replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues() {
     // Height 300 is further away than the headers that a node keeps in memory.
@@ -215,18 +229,39 @@ fn replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues() {
             });
         }
         fixture.supervisor.start_nodes(nodes).unwrap();
-        wait_until("the replica refuses its directory", || {
-            let exits = fixture.supervisor.collect_exits().unwrap();
-            let codes = Vec::from_iter(exits.iter().map(|(node, it)| (*node, it.code())));
-            codes == [(MISSING, Some(STARTUP_EXIT_CODE.into()))]
-        });
-        assert!(
-            fixture
-                .read_log(MISSING)
-                .contains("belongs to another history")
-        );
+        wait_for_foreign_history_exit(&mut fixture);
         submit_empty_blocks(&fixture, 2, new_height..=new_height + 1);
         wait_for_known_height(&fixture, standby, new_height + 1);
+    }
+}
+
+#[test]
+fn replica_with_given_up_blocks_of_earlier_recoveries_exits_and_the_cluster_continues() {
+    for (recovery_count, is_cluster_restarted) in [(1, false), (1, true), (3, false)] {
+        let mut fixture = Fixture::start("dense", LAYOUT);
+        fixture.submit_prefix(3);
+        for node in [RESTORED, LAGGING, MISSING] {
+            fixture.wait_for_logged_header(node, 3);
+        }
+        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+        let copy = fixture.stop_and_read_files(RESTORED);
+        for _ in 0..recovery_count {
+            fixture.recover_without_replica(LAGGING);
+        }
+        fixture.submit_prefix(8);
+        fixture.wait_for_logged_header(MISSING, 8);
+        fixture.stop_and_replace_files(RESTORED, &copy);
+        fixture.recover_without_replica(MISSING);
+        submit_empty_blocks(&fixture, 2, 4..=4);
+        let mut nodes = vec![MISSING];
+        if is_cluster_restarted {
+            nodes = fixture.list_nodes();
+            fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        }
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        wait_for_foreign_history_exit(&mut fixture);
+        submit_empty_blocks(&fixture, 2, 4..=5);
+        assert_eq!(fixture.get_status()["committed_height"], 5);
     }
 }
 

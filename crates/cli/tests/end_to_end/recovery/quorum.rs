@@ -292,21 +292,25 @@ fn export_leaves_out_the_disk_with_given_up_blocks() {
     assert_eq!(exported.get_height(), 6);
 }
 
+impl Fixture {
+    /// Restarts every node but `missing_node`, and trusts the disks even if that gives up blocks.
+    pub(super) fn recover_without_replica(&mut self, missing_node: NodeId) {
+        let mut nodes = self.list_nodes();
+        self.supervisor.kill_nodes(nodes.clone()).unwrap();
+        nodes.retain(|&node| node != missing_node);
+        self.supervisor.start_nodes(nodes.clone()).unwrap();
+        for node in nodes.iter().filter(|it| matches!(it, NodeId::State { .. })) {
+            self.wait_for_refusal(&format!("{node} has restarted and is not verified"));
+        }
+        let mut recover = self.create_command("recover --yes --accept-data-loss");
+        crate::fixture::run_successfully(&mut recover);
+    }
+}
+
 #[test]
 fn export_refuses_to_select_between_the_histories_of_different_recoveries() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
     let [current, lost, rival] = [0, 1, 2].map(|replica| name_replica(0, replica));
-    let recover_without = |fixture: &mut Fixture, missing_node| {
-        let mut nodes = fixture.list_nodes();
-        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
-        nodes.retain(|&node| node != missing_node);
-        fixture.supervisor.start_nodes(nodes.clone()).unwrap();
-        for node in nodes.iter().filter(|it| matches!(it, NodeId::State { .. })) {
-            fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
-        }
-        let mut recover = fixture.create_command("recover --yes --accept-data-loss");
-        crate::fixture::run_successfully(&mut recover);
-    };
     fixture.submit_prefix(3);
     for node in [current, lost, rival] {
         fixture.wait_for_logged_header(node, 3);
@@ -314,11 +318,11 @@ fn export_refuses_to_select_between_the_histories_of_different_recoveries() {
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     let files = fixture.stop_and_read_files(current);
     for height in 4..=5 {
-        recover_without(&mut fixture, lost);
+        fixture.recover_without_replica(lost);
         fixture.submit_empty_blocks(height..=height);
     }
     fixture.stop_and_replace_files(current, &files);
-    recover_without(&mut fixture, rival);
+    fixture.recover_without_replica(rival);
     fixture.submit_prefix(6);
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     for (node, height) in [(current, 6), (rival, 5)] {
