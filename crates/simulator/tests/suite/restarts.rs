@@ -251,6 +251,40 @@ fn two_partitions_restart_cleanly_without_a_coordinator() {
     assert_scenario_passes(build_restart_without_coordinator(2), &[]);
 }
 
+/// Replica 2 hangs at 0.5 s under a running leader, and replica 1 restarts cleanly `delay_ms` later.
+fn build_restart_after_peer_failure(delay_ms: u64) -> Scenario {
+    let faults = vec![
+        Fault::new(
+            millis(500),
+            Fault::WHOLE_PHASE,
+            name_replica(0, 2),
+            FaultKind::Pause,
+        ),
+        Fault::new(
+            millis(500 + delay_ms),
+            millis(200),
+            name_replica(0, 1),
+            FaultKind::Stop,
+        ),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(3000), faults);
+    scenario.phases[1].required_block_count = 4;
+    scenario
+}
+
+#[test]
+fn replica_restarts_cleanly_after_the_leader_has_noticed_a_failed_peer() {
+    let counters = ["fault.clean_stop", "check.progress_under_faults"];
+    assert_scenario_passes(build_restart_after_peer_failure(1500), &counters);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn replica_restarts_cleanly_before_the_leader_notices_a_failed_peer() {
+    assert_scenario_passes(build_restart_after_peer_failure(10), &["fault.clean_stop"]);
+}
+
 /// Replica 2 is down, and replica 1 is stopped from 1.5 s to 4.5 s. Its token holder, replica 0,
 /// restarts cleanly at `holder_stop_ms`.
 fn build_holder_restart(holder_stop_ms: u64) -> Scenario {
