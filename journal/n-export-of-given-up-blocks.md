@@ -18,10 +18,4 @@ fails its check of the root. `--height` exports the last common block.
 
 **Cost.** None, except one request to each replica with `--height` and no coordinator.
 
-## A given-up history with more recoveries
-
-A model-run review found that epochs count recoveries and do not order them. If the given-up history had two after the restored copies
-were taken, the export left out the current disk and wrote the given-up chain, which a test then showed on processes. It now needs
-`--accept-data-loss` if the omitted log follows a recovery too and its last block is not among its peers' recent ones:
-`export_refuses_to_select_between_the_histories_of_different_recoveries`. A disk that only lags far behind, from between two
-recoveries, causes that refusal too. The report of `recover` still takes the later epoch for the current one.
+For a given-up history that had a recovery of its own, see [two recovered histories](n-export-of-two-recovered-histories.md).

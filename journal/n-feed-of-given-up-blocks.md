@@ -9,19 +9,18 @@ subscribers got its given-up blocks.
 
 **Fix.** `GetChanges` returns the replica's log epoch. After each answer with blocks, both clients ask the peers for theirs, and
 continue once no recovery separates it from a majority. Without such a majority, they pass over the replica if a peer's log follows
-a later recovery, or if a majority has earlier logs. Epochs count recoveries and do not order them in time, so the first version,
-which believed any later log, could have preferred the given-up one.
+another recovery, or if a majority has other logs; see [two recovered histories](n-feed-of-two-recovered-histories.md).
 
 **Rejected.** Requiring a majority or a leader, in the clients or in the replica: the feed is promised without a coordinator, and
 from any one replica. Remembering the highest epoch of a stream: a cluster that is restored from a snapshot has lower ones.
 
 **What remains.** A subscriber that reaches no voting replica of the recovered cluster cannot tell this one from the last survivor
 of an intact partition. `test_resumed_replica_feeds_no_given_up_block_while_its_peers_are_down` is expected to fail. A caller of
-`GetChanges` in another language must compare the epochs itself. No test covers the rule for a majority of earlier logs.
+`GetChanges` in another language must compare the epochs itself.
 
 **Tests.** `feed_passes_a_resumed_replica_with_given_up_blocks`, `test_feed_passes_a_resumed_replica_with_given_up_blocks`,
 `test_feed_reads_the_only_running_replica`.
 
 **Cost.** One empty request to each peer and one more round trip for each answer with blocks; the sizes and latencies in the manual
-were measured without them. If a majority is silent, an answer waits for the call's timeout, usually 5 s, and the checks then pause for four
+were measured without them. If a majority is silent, an answer waits for at most 5 s, and the checks then pause for four
 times as long, during which that replica is not checked.

@@ -98,8 +98,9 @@ class Cluster:
         run_command("init", "--genesis", genesis, *arguments, *flags.split())
         self.nodes = sorted(path.stem for path in directory.glob("credentials/*-*.crt"))
 
-    def start_node(self, node: str) -> None:
+    def start_node(self, node: str, *flags: str) -> None:
         command = [PROGRAM, "node", "--log-json", "--dir", self.directory, "--name", node]
+        command += flags
         environment = os.environ | {"KIROA_LOG": "info,kiroa_node::telemetry=debug"}
         log_path = self.directory / f"{node}.log"
         self.processes[node] = start_process(command, log_path, self.resources, env=environment)

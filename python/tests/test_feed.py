@@ -9,11 +9,19 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from itertools import islice
 
+import grpc
 import pytest
-from given_up_blocks import FLAGS, OLD_HEIGHT, give_up_blocks, wait_for_changes
+from given_up_blocks import (
+    FLAGS,
+    OLD_HEIGHT,
+    give_up_blocks,
+    start_with_two_histories,
+    wait_for_changes,
+)
 from support import REPOSITORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until
 
 import kiroa
+from kiroa.v1.kiroa_pb2_grpc import StateStub
 
 FEED = "--set storage.is_feed_enabled=true"
 # The log is truncated after every few blocks.
@@ -91,6 +99,57 @@ def test_feed_passes_a_resumed_replica_with_given_up_blocks(dense, tmp_path):
         # Each feed starts at a random replica.
         for _ in range(40):
             assert next(client.stream_changes(OLD_HEIGHT + 1)).header == header
+
+
+@pytest.mark.parametrize("is_rival_later", [True, False])
+def test_feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one(
+    dense, tmp_path, is_rival_later
+):
+    with ExitStack() as resources:
+        executor = resources.enter_context(ThreadPoolExecutor(20))
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
+        start_with_two_histories(cluster, dense, is_rival_later)
+        client, height = cluster.open_client(), OLD_HEIGHT + 1
+        # Each feed starts at a random replica.
+        for _ in range(30):
+            dense.assert_results([next(client.stream_changes(height))], range(height, height + 1))
+        cluster.kill_node("state-0-1")
+        client = cluster.open_client(timeout=5)
+        # The rival answers without blocks at `height + 1`.
+        calls = [
+            executor.submit(next, client.stream_changes(it)) for it in [height, height + 1] * 5
+        ]
+        for call in calls:
+            with pytest.raises(kiroa.ClusterTimeoutError):
+                call.result(TIMEOUT_SECONDS)
+
+
+def test_earlier_failures_do_not_extend_the_timeout_of_the_epoch_check(
+    start_cluster, dense, monkeypatch
+):
+    check_timeouts = set()
+
+    class TimeoutRecorder(grpc.UnaryUnaryClientInterceptor):
+        def intercept_unary_unary(self, continuation, details, request):
+            if request.start_height > 1:
+                check_timeouts.add(details.timeout)
+            return continuation(details, request)
+
+    cluster = start_cluster(f"--replicas 3 {FEED}")
+    client = cluster.open_client()
+    client.submit_block(dense.blocks[0])
+    for node in "state-0-2", "state-1-0":
+        wait_for_changes(client, node, 1)
+    # The feed asks these two replicas first.
+    cluster.kill_node("state-0-0")
+    cluster.kill_node("state-0-1")
+    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    monkeypatch.setattr(
+        "kiroa._feed.StateStub",
+        lambda channel: StateStub(grpc.intercept_channel(channel, TimeoutRecorder())),
+    )
+    dense.assert_results([next(client.stream_changes(1))], range(1, 2))
+    assert check_timeouts == {5}
 
 
 def test_feed_reads_the_only_running_replica(start_cluster, dense):

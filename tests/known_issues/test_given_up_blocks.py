@@ -1,8 +1,10 @@
 """The issue of a replica that was only paused while a recovery gave up its blocks."""
 
+import subprocess
+
 import kiroa
 from given_up_blocks import FLAGS, OLD_HEIGHT, RECOVERED_REPLICAS, give_up_blocks
-from support import Cluster, Vector
+from support import PROGRAM, Cluster, Vector
 
 
 def test_resumed_replica_feeds_no_given_up_block_while_its_peers_are_down(tmp_path, resources):
@@ -16,3 +18,14 @@ def test_resumed_replica_feeds_no_given_up_block_while_its_peers_are_down(tmp_pa
     except kiroa.KiroaError:
         return
     assert block.header == header, "the feed has a given-up block"
+
+
+def test_resumed_replica_exports_no_given_up_block_while_its_peers_are_down(tmp_path, resources):
+    vector = Vector("tiny")
+    cluster = Cluster(tmp_path / "cluster", vector.genesis_path, FLAGS, resources)
+    give_up_blocks(cluster, vector)
+    for node in [*RECOVERED_REPLICAS, "shard-0"]:
+        cluster.kill_node(node)
+    command = [PROGRAM, "snapshot", "export", "--dir", cluster.directory]
+    result = subprocess.run([*command, "--file", tmp_path / "state.snapshot"], check=False)
+    assert result.returncode != 0, "the export has given-up blocks"

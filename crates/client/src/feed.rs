@@ -12,7 +12,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use kiroa_api::proto::{self, state_client::StateClient};
-use kiroa_protocol::{api::BlockResult, precedes_recovery};
+use kiroa_protocol::{RECOVERY_EPOCH_STEP, api::BlockResult, precedes_recovery};
 use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_OUTPUT_BYTES};
 use tokio::time::{Instant, sleep};
 use tonic::Code;
@@ -24,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_EMPTY_POLLS: u32 = 20;
 /// The timeout of a call grows by this much with each consecutive failure.
 const CALL_TIMEOUT_STEP: Duration = Duration::from_secs(5);
+/// Limit on the wait for a peer's epoch.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a check of epochs without a majority, the next one waits this many times its duration, so
 /// that silent peers do not delay every answer.
 const CHECK_DELAY_FACTOR: u32 = 4;
@@ -81,29 +83,31 @@ impl PartitionFeed {
     }
 
     /// Succeeds once no recovery separates the current replica's `log_epoch` from those of a majority,
-    /// which includes a replica of every recovery. Otherwise it fails if one separates it from a later
-    /// log, or from a majority of earlier ones, since a given-up log can have the later epoch.
+    /// which includes a replica of every recovery. Otherwise it fails if a majority has other logs,
+    /// or if any peer's log follows another recovery: after a wrong clock, the given-up log can have
+    /// the later epoch.
     async fn check_log_epoch(
         &mut self,
         client: &Client,
         log_epoch: u64,
-        timeout: Duration,
     ) -> Result<(), ClientError> {
         let (started_at, replica_count) = (Instant::now(), client.topology().replica_count);
         if started_at < self.next_check_at {
             return Ok(());
         }
+        let timeout = CHECK_TIMEOUT.min(client.shared.options.timeout);
         let mut calls: FuturesUnordered<_> = (0..replica_count)
             .filter(|&replica| replica != self.replica)
             .map(|replica| request_changes(client, self.get_node(replica), u64::MAX, timeout))
             .collect();
-        let (mut missing_count, mut earlier_count, mut later_count) = (replica_count / 2, 0, 0);
+        let (mut missing_count, mut other_epochs) = (replica_count / 2, Vec::new());
+        let is_separated =
+            |epoch: u64| precedes_recovery(epoch.min(log_epoch), epoch.max(log_epoch));
         while missing_count > 0
             && let Some(result) = calls.next().await
         {
             match result.map(|response| response.log_epoch) {
-                Ok(epoch) if precedes_recovery(log_epoch, epoch) => later_count += 1,
-                Ok(epoch) if precedes_recovery(epoch, log_epoch) => earlier_count += 1,
+                Ok(epoch) if is_separated(epoch) => other_epochs.push(epoch),
                 Ok(_) => missing_count -= 1,
                 Err(_) => {}
             }
@@ -111,28 +115,35 @@ impl PartitionFeed {
         if missing_count == 0 {
             return Ok(());
         }
-        if later_count > 0 || earlier_count > replica_count / 2 {
+        if other_epochs.len() > usize::from(replica_count / 2)
+            || other_epochs
+                .iter()
+                .any(|&epoch| epoch >= RECOVERY_EPOCH_STEP)
+        {
             return Err(ClientError::Call {
                 node: self.get_node(self.replica),
                 code: Code::Unavailable,
-                detail: "it has missed a recovery that may have given up its blocks".into(),
+                detail:
+                    "a recovery separates its log from a peer's, and may have given up its blocks"
+                        .into(),
             });
         }
         self.next_check_at = Instant::now() + started_at.elapsed() * CHECK_DELAY_FACTOR;
         Ok(())
     }
 
+    /// During an outage, an empty answer is checked too, because it would restart the timeout.
     async fn request_blocks(
         &mut self,
         client: &Client,
         start_height: u64,
         timeout: Duration,
+        is_outage: bool,
     ) -> Result<(), ClientError> {
         let node = self.get_node(self.replica);
         let response = request_changes(client, node, start_height, timeout).await?;
-        if !response.blocks.is_empty() {
-            self.check_log_epoch(client, response.log_epoch, timeout)
-                .await?;
+        if is_outage || !response.blocks.is_empty() {
+            self.check_log_epoch(client, response.log_epoch).await?;
         }
         self.blocks = response.blocks.into();
         Ok(())
@@ -149,7 +160,10 @@ impl PartitionFeed {
         let (mut empty_count, mut failure_count, mut outage) = (0, 0, None);
         while self.blocks.is_empty() {
             let call_timeout = timeout.min(CALL_TIMEOUT_STEP * (failure_count + 1));
-            match self.request_blocks(client, height, call_timeout).await {
+            match self
+                .request_blocks(client, height, call_timeout, failure_count > 0)
+                .await
+            {
                 Ok(()) if !self.blocks.is_empty() => break,
                 Ok(()) => {
                     (answered_at, failure_count, outage) = (Instant::now(), 0, None);

@@ -22,11 +22,13 @@ _POLL_INTERVAL_SECONDS = 0.05
 _MAX_EMPTY_POLLS = 20
 # The timeout of a call grows by this much with each consecutive failure.
 _CALL_TIMEOUT_STEP_SECONDS = 5.0
+# Limit on the wait for a peer's epoch.
+_CHECK_TIMEOUT_SECONDS = 5.0
 # After a check of epochs without a majority, the next one waits this many times its duration, so
 # that silent peers do not delay every answer.
 _CHECK_DELAY_FACTOR = 4
-# A recovery lies between two log epochs that differ by more than this.
-_RECOVERY_EPOCH_GAP = 2**31
+# A recovery raises the log epoch by at least this much.
+_RECOVERY_EPOCH_STEP = 2**32
 _MAX_HEIGHT = 2**64 - 1
 _KEY_BYTES = 32
 _DENIAL_CODES = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
@@ -41,7 +43,7 @@ class BlockChanges(BlockResult):
 
 
 def _precedes_recovery(log_epoch: int, epoch: int) -> bool:
-    return log_epoch > 0 and epoch - log_epoch > _RECOVERY_EPOCH_GAP
+    return log_epoch > 0 and epoch - log_epoch > _RECOVERY_EPOCH_STEP // 2
 
 
 class _PartitionFeed:
@@ -55,17 +57,18 @@ class _PartitionFeed:
         self._blocks: deque[proto.PartitionChanges] = deque()
         self._next_check_at = time.monotonic()
 
-    def _has_missed_recovery(self, log_epoch: int, timeout: float) -> bool:
+    def _has_missed_recovery(self, log_epoch: int) -> bool:
         """Compares the current replica's `log_epoch` with those of its peers.
 
         False once no recovery separates it from a majority, which includes a replica of every
-        recovery. Otherwise true if one separates it from a later log, or from a majority of
-        earlier ones, since a given-up log can have the later epoch.
+        recovery. Otherwise true if a majority has other logs, or if any peer's log follows
+        another recovery: after a wrong clock, the given-up log can have the later epoch.
         """
         started_at = time.monotonic()
         if started_at < self._next_check_at:
             return False
         _, *peers = self._nodes
+        timeout = min(self._timeout, _CHECK_TIMEOUT_SECONDS)
         request = proto.GetChangesRequest(start_height=_MAX_HEIGHT)
         finished_calls: SimpleQueue[grpc.Future[proto.GetChangesResponse]] = SimpleQueue()
         routes: dict[object, Route] = {}
@@ -75,7 +78,7 @@ class _PartitionFeed:
             routes[call] = route
             call.add_done_callback(finished_calls.put)
         max_minority = len(self._nodes) // 2
-        missing_count, earlier_count, later_count = max_minority, 0, 0
+        missing_count, other_epochs = max_minority, []
         for _ in peers:
             finished_call = finished_calls.get()
             self._cluster.lifetime.check_open()
@@ -84,22 +87,23 @@ class _PartitionFeed:
             except grpc.RpcError as error:
                 self._cluster.handle_failure(routes[finished_call], error)
                 continue
-            if _precedes_recovery(log_epoch, epoch):
-                later_count += 1
-            elif _precedes_recovery(epoch, log_epoch):
-                earlier_count += 1
+            if _precedes_recovery(min(epoch, log_epoch), max(epoch, log_epoch)):
+                other_epochs.append(epoch)
             else:
                 missing_count -= 1
                 if missing_count == 0:
                     return False
-        if later_count > 0 or earlier_count > max_minority:
+        if len(other_epochs) > max_minority or max(other_epochs, default=0) >= _RECOVERY_EPOCH_STEP:
             return True
         now = time.monotonic()
         self._next_check_at = now + (now - started_at) * _CHECK_DELAY_FACTOR
         return False
 
-    def _request_blocks(self, height: int, timeout: float) -> KiroaError | None:
-        """Asks the current replica for the blocks from `height` on, and returns any failure."""
+    def _request_blocks(self, height: int, timeout: float, is_outage: bool) -> KiroaError | None:
+        """Asks the current replica for the blocks from `height` on, and returns any failure.
+
+        During an outage, an empty answer is checked too, because it would restart the timeout.
+        """
         node = self._nodes[0]
         channel, route = self._channels[node].get_channel_with_route()
         request = proto.GetChangesRequest(start_height=height)
@@ -108,8 +112,8 @@ class _PartitionFeed:
         except grpc.RpcError as error:
             self._cluster.lifetime.check_open()
             return self._cluster.handle_failure(route, error)
-        if response.blocks and self._has_missed_recovery(response.log_epoch, timeout):
-            detail = "it has missed a recovery that may have given up its blocks"
+        if (is_outage or response.blocks) and self._has_missed_recovery(response.log_epoch):
+            detail = "a recovery separates its log from a peer's, and may have given up its blocks"
             return CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
         self._blocks.extend(response.blocks)
         return None
@@ -135,7 +139,7 @@ class _PartitionFeed:
         while not self._blocks:
             node = self._nodes[0]
             call_timeout = min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
-            cause = self._request_blocks(height, call_timeout)
+            cause = self._request_blocks(height, call_timeout, failure_count > 0)
             if self._blocks:
                 break
             if cause is None:

@@ -2,6 +2,7 @@
 
 mod export;
 mod heights;
+mod histories;
 mod import;
 mod replicas;
 mod summary;

@@ -6,6 +6,7 @@ mod old_disks;
 mod quorum;
 mod releases;
 mod replicated;
+mod rival_histories;
 mod scrubbing;
 mod single_replica;
 mod witnesses;

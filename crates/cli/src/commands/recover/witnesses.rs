@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use kiroa_api::proto::DiskEvidence;
 use kiroa_client::{ApiError, Client};
-use kiroa_protocol::{RECOVERY_EPOCH_STEP, precedes_recovery};
+use kiroa_protocol::precedes_recovery;
 use kiroa_types::{NodeId, StateVersion};
 
 use super::silent_peers::is_stopped;
@@ -58,21 +58,6 @@ pub(crate) fn list_superseded_replicas(partition: &[(NodeId, DiskEvidence)]) -> 
     let superseded =
         (partition.iter()).filter(|(_, it)| precedes_recovery(it.log_epoch, latest_epoch));
     superseded.map(|(node, _)| *node).collect()
-}
-
-/// Returns a superseded replica of `partition` that may have the recovered history instead of its
-/// peers: its log follows a recovery too, and ends in a block that they do not show. Epochs order
-/// the recoveries of two histories only if the coordinators' clocks were correct.
-pub(crate) fn find_rival_replica(partition: &[(NodeId, DiskEvidence)]) -> Option<NodeId> {
-    let superseded = list_superseded_replicas(partition);
-    let (earlier, later): (Vec<_>, Vec<_>) =
-        (partition.iter()).partition(|(node, _)| superseded.contains(node));
-    let is_rival = |disk: &DiskEvidence| {
-        let is_shared = |version| later.iter().any(|(_, it)| it.versions.contains(version));
-        disk.log_epoch >= RECOVERY_EPOCH_STEP && !disk.versions.last().is_some_and(is_shared)
-    };
-    let (node, _) = earlier.iter().find(|(_, disk)| is_rival(disk))?;
-    Some(*node)
 }
 
 pub(crate) fn describe_silence(node: &NodeId) -> String {

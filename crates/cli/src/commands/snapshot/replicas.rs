@@ -20,19 +20,23 @@ use kiroa_storage::{
 use kiroa_types::NodeId;
 use tokio::{runtime::Runtime, time::timeout};
 
-use super::heights::{HeightRange, ReplicaHeights};
+use super::{
+    heights::{HeightRange, ReplicaHeights},
+    histories::{find_rival_replica, is_separated_from_leader},
+};
 use crate::commands::recover::witnesses::{
-    Witness, collect_witnesses, describe_silence, find_rival_replica, list_superseded_replicas,
+    Witness, collect_witnesses, describe_silence, list_superseded_replicas,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time for which an export without a coordinator waits for replicas that do not listen yet.
 const STARTUP_GRACE: Duration = Duration::from_secs(2);
 
-/// Limit on the wait for a replica's heights while an active coordinator supplies the target.
+/// Limit on the wait for a replica's epoch or heights while an active coordinator supplies the target.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const TRUST_REMEDY: &str = "start and trust every replica that has its disk";
+const STOP_REMEDY: &str = "stop the nodes that the last recovery left out";
 
 /// What the operator asked for.
 pub(super) struct ReplicaOptions {
@@ -141,30 +145,55 @@ impl Replicas {
         ReplicaHeights(answers.into_iter().flatten().collect())
     }
 
-    /// Returns the evidence of the replicas that answer, except the superseded ones, which it records.
-    fn inspect_disks(&self) -> Result<Vec<(NodeId, DiskEvidence)>, SnapshotError> {
+    /// Returns the evidence of every replica, which is the default without an answer in `max_wait`.
+    fn collect_evidence(&self, max_wait: Duration) -> Vec<(NodeId, DiskEvidence)> {
         let topology = self.client.topology();
         let calls = topology.list_state_nodes().map(async |node| {
-            (
-                node,
-                self.client
-                    .get_disk_evidence(node)
-                    .await
-                    .unwrap_or_default(),
-            )
+            let answer = timeout(max_wait, self.client.get_disk_evidence(node)).await;
+            (node, answer.ok().and_then(Result::ok).unwrap_or_default())
         });
-        let mut disks = self.runtime.block_on(join_all(calls));
-        let partitions = disks.chunks(topology.replica_count.into());
-        if let Some(node) = partitions.clone().find_map(find_rival_replica) {
+        self.runtime.block_on(join_all(calls))
+    }
+
+    /// Adds the version at `height` to `evidence`, if it is not listed and `node` serves it.
+    async fn add_earlier_version(&self, node: NodeId, evidence: &mut DiskEvidence, height: u64) {
+        let request = TransferRequest::Headers {
+            first_height: height,
+        };
+        if height < evidence.committed_height
+            && evidence.versions.iter().all(|it| it.height != height)
+            && let Ok(TransferPiece::Headers { headers, .. }) =
+                self.request_piece(node, request).await
+            && let Some(first) = headers.first()
+        {
+            evidence.versions.push(first.header.version.into());
+        }
+    }
+
+    fn record_superseded_replicas(&self, nodes: impl Iterator<Item = NodeId>) {
+        for node in self.superseded_replicas.get_or_init(|| nodes.collect()) {
+            eprintln!("{node} has a log from before a recovery, so its blocks do not count");
+        }
+    }
+
+    /// Returns the evidence of the replicas that answer, except the superseded ones, which it records.
+    fn inspect_disks(&self) -> Result<Vec<(NodeId, DiskEvidence)>, SnapshotError> {
+        let exact_height = self.options.exact_height;
+        let mut disks = self.collect_evidence(Duration::MAX);
+        if let Some(height) = exact_height {
+            let calls =
+                (disks.iter_mut()).map(|(node, it)| self.add_earlier_version(*node, it, height));
+            self.runtime.block_on(join_all(calls));
+        }
+        let partitions = disks.chunks(self.client.topology().replica_count.into());
+        if let Some(node) = (partitions.clone()).find_map(|it| find_rival_replica(it, exact_height))
+        {
             let loss = format!(
                 "{node} and a peer follow different recoveries, and the export omits the blocks of {node}"
             );
-            self.check_loss(&loss, "stop the replicas that the last recovery left out")?;
+            self.check_loss(&loss, STOP_REMEDY)?;
         }
-        let list_superseded = || partitions.flat_map(list_superseded_replicas).collect();
-        for node in self.superseded_replicas.get_or_init(list_superseded) {
-            eprintln!("{node} has a log from before a recovery, so its blocks do not count");
-        }
+        self.record_superseded_replicas(partitions.flat_map(list_superseded_replicas));
         disks.retain(|(node, it)| {
             it.standing() != Standing::Unreachable && !self.is_superseded(*node)
         });
@@ -316,6 +345,50 @@ impl Replicas {
         Ok(Some(selection))
     }
 
+    /// Describes a block up to `max_height` that one of `witnesses` knows and `replica` does not have.
+    fn find_lineage_conflict(
+        &self,
+        (replica, mut evidence): (NodeId, DiskEvidence),
+        witnesses: &[Witness],
+        max_height: u64,
+    ) -> Option<String> {
+        let mut witnesses = witnesses.iter().filter(|it| it.height <= max_height);
+        let Witness { node, height, .. } = witnesses.find(|witness| {
+            let call = self.add_earlier_version(replica, &mut evidence, witness.height);
+            self.runtime.block_on(call);
+            !witness.is_held_by(&evidence)
+        })?;
+        Some(format!(
+            "{node} knows another committed block at height {height} than {replica}"
+        ))
+    }
+
+    /// Checks that the nodes which answer, except the superseded replicas, have one history up to `height`.
+    fn check_exact_height(&self, height: u64) -> Result<(), SnapshotError> {
+        // A replica that is starting has no evidence yet, but could serve the download.
+        let grace_deadline = Instant::now() + STARTUP_GRACE;
+        for &partition in &self.options.partitions {
+            self.fetch_log_tails(partition, grace_deadline)?;
+        }
+        let disks = self.inspect_disks()?;
+        let (mut witnesses, _) = self.runtime.block_on(collect_witnesses(&self.client));
+        witnesses.retain(|witness| !self.is_superseded(witness.node));
+        witnesses.extend(disks.iter().filter_map(|(node, it)| {
+            let committed_height = height.min(it.committed_height);
+            Witness::from_evidence(
+                *node,
+                &DiskEvidence {
+                    committed_height,
+                    ..it.clone()
+                },
+            )
+        }));
+        (disks.into_iter())
+            .filter(|(_, it)| it.committed_height >= height)
+            .find_map(|disk| self.find_lineage_conflict(disk, &witnesses, height))
+            .map_or(Ok(()), |loss| self.check_loss(&loss, STOP_REMEDY))
+    }
+
     /// Checks that the logs of `selection` have the block that each of `witnesses` knows, and no rival.
     fn check_lineages(
         &self,
@@ -335,11 +408,7 @@ impl Replicas {
                 partition,
                 reason: error.to_string(),
             })?;
-            let is_replaced = |it: &&Witness| it.height <= height && !it.is_held_by(&evidence);
-            if let Some(Witness { node, height, .. }) = witnesses.iter().find(is_replaced) {
-                let loss = format!(
-                    "{node} knows another committed block at height {height} than {replica}"
-                );
+            if let Some(loss) = self.find_lineage_conflict((replica, evidence), witnesses, height) {
                 return self.check_loss(&loss, TRUST_REMEDY);
             }
         }
@@ -373,24 +442,35 @@ impl Replicas {
         Ok(ExportTarget::Selected(selection.header))
     }
 
-    /// Returns whether a coordinator is active, and the highest committed height that any knows.
-    fn query_coordinators(&self) -> (bool, u64) {
+    /// Returns the epoch of the active coordinator, and the highest committed height that any knows.
+    fn query_coordinators(&self) -> (Option<u64>, u64) {
         let indexes = self.client.get_config().list_coordinators().into_iter();
         let calls = indexes.map(|index| self.client.get_coordinator_status(index));
         let statuses = self.runtime.block_on(join_all(calls)).into_iter().flatten();
-        statuses.fold((false, 0), |(is_active, height), status| {
+        statuses.fold((None, 0), |(leader_epoch, height), status| {
             let height = height.max(status.committed.version.height);
-            (is_active || status.is_active, height)
+            (
+                leader_epoch.max(status.is_active.then_some(status.epoch)),
+                height,
+            )
         })
     }
 }
 
 impl PieceSource for Replicas {
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
-        let (mut is_active, mut coordinator_height) = self.query_coordinators();
+        let (leader_epoch, mut coordinator_height) = self.query_coordinators();
+        let mut is_active = leader_epoch.is_some();
         let (exact_height, mut selection) = (self.options.exact_height, None);
         let (mut highest_disk, mut witnesses, mut silent_nodes) = (None, Vec::new(), Vec::new());
-        if !is_active && exact_height.is_none() {
+        if let Some(epoch) = leader_epoch {
+            // A replica that is cut off from the leader may still serve given-up blocks.
+            let mut disks = self.collect_evidence(SURVEY_TIMEOUT);
+            disks.retain(|(_, it)| is_separated_from_leader(it, epoch));
+            self.record_superseded_replicas(disks.into_iter().map(|(node, _)| node));
+        } else if let Some(height) = exact_height {
+            self.check_exact_height(height)?;
+        } else {
             let log_tails = self.collect_log_tails()?;
             let disks = self.inspect_disks()?;
             selection = self.select_header(log_tails)?;
@@ -410,10 +490,9 @@ impl PieceSource for Replicas {
                     .filter_map(|(node, it)| Witness::from_evidence(*node, it)),
             );
             // A coordinator may have become active meanwhile.
-            let (is_active_now, height) = self.query_coordinators();
-            (is_active, coordinator_height) = (is_active_now, coordinator_height.max(height));
-        } else if !is_active {
-            self.inspect_disks()?;
+            let (leader_epoch, height) = self.query_coordinators();
+            (is_active, coordinator_height) =
+                (leader_epoch.is_some(), coordinator_height.max(height));
         }
         let heights = self.survey_replicas(match is_active {
             true => SURVEY_TIMEOUT,

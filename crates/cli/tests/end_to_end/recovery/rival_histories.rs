@@ -1,0 +1,243 @@
+//! The feed and the export beside a replica whose given-up history had a recovery of its own.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all};
+use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
+use kiroa_client::{BlockChanges, Client, ClientError, ClientOptions};
+use kiroa_types::NodeId;
+
+use super::{REPLICATED, name_replica};
+use crate::{
+    fixture::{Fixture, TIMEOUT, assert_refused, wait_until},
+    snapshot::{ExportedFile, create_export_command},
+};
+
+/// A member of the quorums of both histories.
+const RESTORED: NodeId = name_replica(0, 0);
+const CURRENT: NodeId = name_replica(0, 1);
+const RIVAL: NodeId = name_replica(0, 2);
+const REPLICAS: [NodeId; 3] = [RESTORED, CURRENT, RIVAL];
+const COMMON_HEIGHT: u64 = 3;
+
+/// The epoch of the given-up history, relative to that of the current one.
+#[derive(Clone, Copy, PartialEq)]
+enum RivalEpoch {
+    Earlier,
+    /// As after a recovery on a coordinator whose clock was behind.
+    Later,
+    /// No recovery lies between the two epochs.
+    Equal,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn has_changes(fixture: &Fixture, node: NodeId, start_height: u64) -> bool {
+    let client = fixture.open_client();
+    let mut service = StateClient::new(client.get_channel(node).unwrap());
+    let response = service.get_changes(GetChangesRequest { start_height });
+    (response.await).is_ok_and(|it| !it.get_ref().blocks.is_empty())
+}
+
+fn wait_for_changes(fixture: &Fixture, node: NodeId, height: u64) {
+    wait_until(&format!("{node} serves height {height}"), || {
+        has_changes(fixture, node, height)
+    });
+}
+
+/// Starts only the replicas, with `--trust-disk`. Above `COMMON_HEIGHT`, `RIVAL` has empty blocks
+/// up to `rival_height`, and the others have the vector's blocks up to `current_height`.
+fn start_with_two_histories(
+    rival_epoch: RivalEpoch,
+    current_height: u64,
+    rival_height: u64,
+) -> Fixture {
+    let layout = format!("{REPLICATED} --set storage.is_feed_enabled=true");
+    let mut fixture = Fixture::start("dense", &layout);
+    fixture.submit_prefix(COMMON_HEIGHT as usize);
+    for node in REPLICAS {
+        fixture.wait_for_logged_header(node, COMMON_HEIGHT as usize);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let copies = REPLICAS.map(|node| (node, fixture.stop_and_read_files(node)));
+    let mut histories = [
+        (vec![RIVAL], CURRENT, rival_height),
+        (vec![RESTORED, CURRENT], RIVAL, current_height),
+    ];
+    if rival_epoch == RivalEpoch::Later {
+        histories.reverse();
+    }
+    let mut disks = Vec::new();
+    for (nodes, missing_node, height) in histories {
+        for (node, files) in &copies {
+            fixture.stop_and_replace_files(*node, files);
+        }
+        match rival_epoch {
+            RivalEpoch::Equal => fixture.start_all_nodes(),
+            _ => fixture.recover_without_replica(missing_node),
+        }
+        match missing_node {
+            RIVAL => fixture.submit_prefix(height as usize),
+            _ => fixture.submit_empty_blocks(COMMON_HEIGHT + 1..=height),
+        }
+        for &node in &nodes {
+            wait_for_changes(&fixture, node, height);
+        }
+        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+        disks.extend(
+            (nodes.into_iter()).map(|node| (node, fixture.stop_and_read_files(node), height)),
+        );
+    }
+    for (node, files, height) in disks {
+        fixture.stop_and_replace_files(node, &files);
+        let arguments = ["--trust-disk", "--enable-fault-control"];
+        fixture
+            .supervisor
+            .start_node_with(node, &arguments)
+            .unwrap();
+        wait_for_changes(&fixture, node, height);
+    }
+    fixture
+}
+
+/// Returns the first item of 30 feeds, each of which starts at a random replica.
+#[tokio::main]
+async fn read_first_blocks(
+    fixture: &Fixture,
+    height: u64,
+    timeout: Duration,
+) -> Vec<Result<BlockChanges, ClientError>> {
+    let options = ClientOptions {
+        timeout,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&fixture.cluster.directory, options).unwrap();
+    let calls = (0..30).map(async |_| {
+        Box::pin(client.stream_changes(height))
+            .next()
+            .await
+            .unwrap()
+    });
+    let results = tokio::time::timeout(TIMEOUT, join_all(calls)).await;
+    results.expect("a feed returned neither a block nor an error")
+}
+
+#[track_caller]
+fn assert_exported(fixture: &Fixture, arguments: &str, expected_height: usize) {
+    let exported = ExportedFile::export_with(fixture, arguments);
+    assert_eq!(exported.get_height(), expected_height);
+    std::fs::remove_file(exported.path).unwrap();
+}
+
+#[track_caller]
+fn assert_export_refused(fixture: &Fixture, arguments: &str, cause: &str) {
+    assert_refused(
+        create_export_command(fixture).args(arguments.split_whitespace()),
+        cause,
+    );
+}
+
+#[test]
+fn feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one() {
+    for rival_epoch in [RivalEpoch::Later, RivalEpoch::Earlier] {
+        let mut fixture = start_with_two_histories(rival_epoch, 8, 6);
+        for result in read_first_blocks(&fixture, 4, TIMEOUT) {
+            assert!(!result.unwrap().receipts.is_empty());
+        }
+        fixture.supervisor.kill_node(CURRENT).unwrap();
+        // `RIVAL` answers without blocks at height 7.
+        for height in [4, 7] {
+            for result in read_first_blocks(&fixture, height, Duration::from_secs(5)) {
+                assert!(
+                    matches!(result, Err(ClientError::Timeout { .. })),
+                    "{result:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn export_of_one_of_two_recovered_histories_needs_a_majority_or_a_common_height() {
+    for rival_epoch in [RivalEpoch::Later, RivalEpoch::Earlier] {
+        // At height 300, the evidence of `RIVAL` no longer lists `COMMON_HEIGHT`.
+        for (current_height, rival_height) in [(3, 6), (4, 300)] {
+            let mut fixture = start_with_two_histories(rival_epoch, current_height, rival_height);
+            if rival_epoch == RivalEpoch::Earlier {
+                for arguments in ["", &format!("--height {current_height}")] {
+                    assert_exported(&fixture, arguments, current_height as usize);
+                }
+                fixture.supervisor.kill_node(CURRENT).unwrap();
+            }
+            for arguments in ["", "--height 4"] {
+                assert_export_refused(&fixture, arguments, "follow different recoveries");
+            }
+            assert_exported(&fixture, "--height 3", 3);
+        }
+    }
+}
+
+#[test]
+fn export_compares_the_lineages_of_replicas_with_equal_epochs() {
+    for rival_height in [6, 300] {
+        let mut fixture = start_with_two_histories(RivalEpoch::Equal, 4, rival_height);
+        for arguments in ["", "--height 4", "--height 5"] {
+            assert_export_refused(&fixture, arguments, "another committed block at height 4");
+        }
+        assert_exported(&fixture, "--height 3", 3);
+        fixture.supervisor.kill_node(RIVAL).unwrap();
+        assert_exported(&fixture, "--height 4", 4);
+    }
+}
+
+#[test]
+fn export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks() {
+    let mut fixture = start_with_two_histories(RivalEpoch::Earlier, 4, 6);
+    let (runtime, nodes) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        fixture.list_nodes(),
+    );
+    wait_until("the replica is cut off", || {
+        let call = async {
+            fixture
+                .open_client()
+                .block_peers(RIVAL, &nodes, &nodes)
+                .await
+        };
+        runtime.block_on(call).is_ok()
+    });
+    fixture
+        .supervisor
+        .start_nodes([NodeId::Coordinator(0), NodeId::Shard(0)])
+        .unwrap();
+    fixture.assert_height(4);
+    for arguments in ["", "--height 4"] {
+        assert_exported(&fixture, arguments, 4);
+    }
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "the feed has a given-up block")]
+fn feed_passes_over_a_given_up_history_with_an_equal_epoch() {
+    let fixture = start_with_two_histories(RivalEpoch::Equal, 4, 6);
+    for result in read_first_blocks(&fixture, 4, TIMEOUT) {
+        assert!(
+            !result.unwrap().receipts.is_empty(),
+            "the feed has a given-up block"
+        );
+    }
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "the export has given-up blocks")]
+fn export_leaves_out_a_given_up_continuation_with_an_equal_epoch() {
+    let fixture = start_with_two_histories(RivalEpoch::Equal, COMMON_HEIGHT, 6);
+    let output = create_export_command(&fixture).output().unwrap();
+    for summary in crate::fixture::parse_lines(&output.stdout) {
+        assert_eq!(
+            summary["height"], COMMON_HEIGHT,
+            "the export has given-up blocks"
+        );
+    }
+}

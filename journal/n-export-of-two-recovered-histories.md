@@ -1,0 +1,27 @@
+# An export wrote a given-up history that had a recovery of its own
+
+**Found by.** Two model-run reviews of recovery. The case with an active coordinator was found during the fix.
+
+**Symptom.** Replicas A and C had one or two recoveries and committed blocks 4 to 6. Older copies of A and B were then recovered
+without C. Beside C, `snapshot export` wrote height 6 instead of 3, or with `--height 4` the given-up root, and exited with 0. It
+refused `--height 3`, which both histories have. With an active coordinator, it wrote the blocks of a C that was cut off.
+
+**Cause.** An epoch counted recoveries, which does not order two histories. A log that was a prefix of one with a later epoch passed
+as lagging. `--height` compared no lineages, and the other path compared only the last 256. With an active coordinator, the export
+compared no epochs.
+
+**Fix.** A recovery's epoch now follows the coordinator's clock. The export accepts that order only from a majority of the partition.
+Otherwise both logs must have the exported version, or it needs `--accept-data-loss`. Without a coordinator, both paths compare lineages
+and fetch the older headers for it, and `--height` waits for starting replicas too. With one, the export leaves out each replica that
+a recovery separates from the leader's epoch.
+
+**What remains.** With [equal epochs](n-feed-of-two-recovered-histories.md) and no block since the recovery, the current replicas look
+like lagging ones: `export_leaves_out_a_given_up_continuation_with_an_equal_epoch` is expected to fail. With an active coordinator, no
+lineages are compared. A replica that first answers after the export's inspection is not checked.
+
+**Tests.** `export_of_one_of_two_recovered_histories_needs_a_majority_or_a_common_height`,
+`export_compares_the_lineages_of_replicas_with_equal_epochs`, `export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks`,
+`export_refuses_to_select_between_the_histories_of_different_recoveries`.
+
+**Cost.** Without a majority, a disk that only lags from between two recoveries causes the refusal too. A silent replica delays an export
+by 1 s more with a coordinator. Without one, `--height` waits for missing and loading replicas as the other path does.
