@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of [the fix for given-up blocks](n-given-up-blocks-return.md).
 
-**How it showed.** A cluster was recovered on A and C and committed blocks. It was then recovered on B and an old copy of A, and committed others. When C returned, commits stopped with `divergence`. The feed could also return the blocks of C.
+**How it showed.** A cluster was recovered on A and C and committed blocks. It was then recovered on B and an old copy of A, and committed others. When C returned, commits stopped with `divergence`. The feed could also return the blocks of C. A model-run test of the operator's tools also showed a loss: if all nodes restarted with C just after a new block was acknowledged, the election adopted the blocks of C, and replaced that block without an error.
 
 **Cause.** A recovery led an epoch 2^32 above its logs. Epochs thus counted the recoveries of one history, and the given-up history had as many or more.
 

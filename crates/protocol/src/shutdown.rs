@@ -31,4 +31,8 @@ pub enum ShutdownStep {
         /// The lowest valid generation of the recipient's credentials, as the peer has stored it.
         min_generation: u32,
     },
+    /// From a voter that is asked to stop and has no token holders.
+    VoteQuery,
+    /// The peer votes. Any other peer does not answer.
+    Voting,
 }

@@ -275,6 +275,7 @@ impl Replica {
             return Ok(());
         }
         self.request_pass();
+        self.restart.record_heartbeat(now);
         let (epoch, leadership) = match heartbeat.phase {
             Phase::Probe { .. } => return Ok(()),
             Phase::Elect { epoch } => (epoch, None),

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use kiroa_protocol::{Generations, RequestId, ShutdownMessage, ShutdownStep, Timestamp};
+use kiroa_protocol::{
+    Generations, LEADER_LEASE, RequestId, ShutdownMessage, ShutdownStep, Timestamp,
+};
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
 use kiroa_types::{NodeId, Topology};
 
 use crate::{
     deadlines::Deadlines,
-    tokens::{HeldTokens, Redemption, TokenRequest},
+    tokens::{HeldTokens, Redemption, TokenRequest, VoterSurvey},
 };
 
 /// A voter that is asked to stop waits at most this long for its holders and their tokens.
@@ -48,6 +50,7 @@ struct PendingStop {
     id: RequestId,
     deadline: Timestamp,
     request: Option<TokenRequest>,
+    survey: VoterSurvey,
 }
 
 pub(crate) struct Restart {
@@ -75,6 +78,8 @@ pub(crate) struct Restart {
     held: HeldTokens,
     redemption: Redemption,
     designation: Designation,
+    /// Until this time, a coordinator counts as running, and may name holders.
+    coordinator_deadline: Timestamp,
     is_stopping: bool,
     stop: Option<PendingStop>,
     actions: Vec<RestartAction>,
@@ -104,6 +109,7 @@ impl Restart {
             held: HeldTokens::new(incarnation),
             redemption: Redemption::default(),
             designation: Designation::default(),
+            coordinator_deadline: Timestamp::ZERO,
             is_stopping: false,
             stop: None,
             actions: Vec::new(),
@@ -209,6 +215,11 @@ impl Restart {
         is_applicable
     }
 
+    /// Records a heartbeat of any coordinator, including a standby.
+    pub(crate) fn record_heartbeat(&mut self, now: Timestamp) {
+        self.coordinator_deadline = now + LEADER_LEASE;
+    }
+
     pub(crate) fn set_holders(&mut self, epoch: u64, holders: Vec<u16>, is_pending: bool) {
         // Blocks may now commit without this replica, so an export must not rely on its log alone.
         if self.has_reached_leader {
@@ -263,7 +274,18 @@ impl Restart {
                 );
                 answer.inspect(|&answer| self.send_message(peer, answer));
             }
+            (ShutdownStep::VoteQuery, _) => {
+                if voting_epoch.is_some() && !self.is_stopping {
+                    let step = ShutdownStep::Voting;
+                    self.send_message(peer, ShutdownMessage { step, ..message });
+                }
+            }
             _ if message.incarnation != self.incarnation => {}
+            (ShutdownStep::Voting, _) => {
+                if let Some(stop) = &mut self.stop {
+                    stop.survey.record_voter(peer);
+                }
+            }
             (ShutdownStep::Issue(token), Some(request)) => request.record_token(peer, token),
             (ShutdownStep::Issue(_), None) => {}
             (
@@ -321,6 +343,7 @@ impl Restart {
             id,
             deadline: now + MAX_STOP_DELAY,
             request: None,
+            survey: VoterSurvey::default(),
         });
         true
     }
@@ -357,12 +380,20 @@ impl Restart {
         let holders = (voting_epoch.map(|_| self.list_token_holders()))
             .filter(|it| it.len() >= self.min_holder_count);
         let (epoch, holders) = (self.designation.epoch, holders.unwrap_or_default());
+        // The leader may have named no holders only because it has not noticed a peer's failure.
+        let is_survey_pending = voting_epoch.is_some()
+            && holders.is_empty()
+            && stop.survey.count_voters() <= self.min_holder_count
+            && !deadlines.poll_deadline(self.coordinator_deadline);
+        if is_survey_pending {
+            self.send_requests(stop.survey.poll_requests(deadlines, &self.peers));
+        }
         let request = (stop.request.take())
             .filter(|request| request.is_addressed_to(epoch, &holders))
             .unwrap_or_else(|| TokenRequest::new(deadlines.now(), epoch, &holders));
         let request = stop.request.insert(request);
         let tokens = request.select_tokens(self.min_holder_count).or_else(|| {
-            let has_failed = !may_change && request.poll_failure(deadlines);
+            let has_failed = !may_change && !is_survey_pending && request.poll_failure(deadlines);
             (has_failed || deadlines.poll_deadline(stop.deadline)).then(Vec::new)
         });
         let Some(tokens) = tokens else {

@@ -188,6 +188,34 @@ fn select_due_requests(
     requests
 }
 
+/// The peers that have confirmed their vote since a request to stop.
+#[derive(Default)]
+pub(crate) struct VoterSurvey {
+    voters: BTreeSet<u16>,
+    retry_at: Timestamp,
+}
+
+impl VoterSurvey {
+    pub(crate) fn record_voter(&mut self, peer: u16) {
+        self.voters.insert(peer);
+    }
+
+    pub(crate) fn count_voters(&self) -> usize {
+        self.voters.len()
+    }
+
+    /// Returns the due requests to the `peers` that have not answered.
+    pub(crate) fn poll_requests(
+        &mut self,
+        deadlines: &mut Deadlines,
+        peers: &[u16],
+    ) -> BTreeMap<u16, ShutdownStep> {
+        let silent_peers = peers.iter().filter(|peer| !self.voters.contains(peer));
+        let requests = silent_peers.map(|&peer| (peer, ShutdownStep::VoteQuery));
+        select_due_requests(requests.collect(), &mut self.retry_at, deadlines)
+    }
+}
+
 /// The collection of this replica's tokens, just before it stops voting.
 pub(crate) struct TokenRequest {
     epoch: u64,

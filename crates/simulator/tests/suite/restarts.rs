@@ -278,9 +278,7 @@ fn replica_restarts_cleanly_after_the_leader_has_noticed_a_failed_peer() {
     assert_scenario_passes(build_restart_after_peer_failure(1500), &counters);
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "progress")]
 fn replica_restarts_cleanly_before_the_leader_notices_a_failed_peer() {
     assert_scenario_passes(build_restart_after_peer_failure(10), &["fault.clean_stop"]);
 }
