@@ -1,6 +1,5 @@
 """The issues in which a sole replica starts from less than its state."""
 
-import os
 import shutil
 
 import kiroa
@@ -10,17 +9,21 @@ from support import Cluster, Vector
 REPLICA = "state-0-0"
 ACKNOWLEDGED_HEIGHT = 8
 ELECTION_SECONDS = 15
-COPIED_BYTES = 8192
 
 
 @pytest.fixture
 def cluster(tmp_path, resources):
-    """A cluster at `ACKNOWLEDGED_HEIGHT`. `tmp_path / "unused"` has the replica's first files."""
+    """A cluster at `ACKNOWLEDGED_HEIGHT`.
+
+    `tmp_path` has the replica's first files in `unused`, and its log at height 0 in `log_prefix`.
+    """
     vector = Vector("tiny")
     flags = "--shards 1 --partitions 1 --replicas 1 --coordinators 1"
     cluster = Cluster(tmp_path / "cluster", vector.genesis_path, flags, resources)
     shutil.copytree(cluster.directory / "data" / REPLICA, tmp_path / "unused")
     cluster.start_all_nodes()
+    cluster.open_client().wait_until_ready()
+    shutil.copy(min((cluster.directory / "data" / REPLICA).glob("log-*")), tmp_path / "log_prefix")
     list(cluster.open_client().submit_blocks(vector.blocks[:ACKNOWLEDGED_HEIGHT]))
     return cluster
 
@@ -37,14 +40,16 @@ def assert_restart_loses_no_block(cluster):
     assert height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}"
 
 
-def test_partial_copy_of_a_killed_replica_is_refused_without_a_move(cluster):
+def test_partial_copy_of_a_killed_replica_is_refused_without_a_move(cluster, tmp_path):
     cluster.kill_node(REPLICA)
     directory = cluster.directory / "data" / REPLICA
-    os.truncate(min(directory.glob("log-*")), COPIED_BYTES)
+    shutil.copy(tmp_path / "log_prefix", min(directory.glob("log-*")))
     assert_restart_loses_no_block(cluster)
 
 
 def test_reinstalled_marker_starts_no_second_history(cluster, tmp_path):
+    cluster.kill_node("coordinator-0")
+    shutil.rmtree(cluster.directory / "data" / "coordinator-0")
     cluster.kill_node(REPLICA)
     directory = cluster.directory / "data" / REPLICA
     shutil.rmtree(directory)

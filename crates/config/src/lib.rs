@@ -12,6 +12,7 @@ mod durability;
 mod editor;
 mod error;
 mod files;
+mod first_commit;
 mod holder;
 mod identity;
 mod moves;

@@ -121,6 +121,13 @@ impl Coordinator {
         Self { wall_clock, ..self }
     }
 
+    /// Sets the `version` that an earlier process of this coordinator saw committed. Replicas that
+    /// have never followed a leader then win no election without it.
+    pub fn with_stored_commit(mut self, version: Option<kiroa_types::StateVersion>) -> Self {
+        self.election.set_stored_commit(version);
+        self
+    }
+
     fn get_committed_height(&self) -> u64 {
         self.commits.history().committed_height()
     }

@@ -29,7 +29,10 @@ use tokio::{
     sync::{OwnedSemaphorePermit, oneshot},
 };
 
-use crate::{api::Sequencer, pools::Pools, process_metrics::ProcessMetrics, telemetry::Telemetry};
+use crate::{
+    api::Sequencer, first_commit::FirstCommit, pools::Pools, process_metrics::ProcessMetrics,
+    telemetry::Telemetry,
+};
 
 /// A deadline that moves later by less than this leaves the timer alone: an early expiry is
 /// harmless, and rarer than the system calls that it saves.
@@ -54,6 +57,7 @@ pub(crate) struct Resources {
     /// Chooses the shards for the runs of arriving blocks; `None` if they are not forwarded.
     pub(crate) run_scheduler: Option<Mutex<RunScheduler>>,
     pub(crate) sequencer: Sequencer,
+    pub(crate) first_commit: FirstCommit,
     /// The injected delays, which a shard also applies to uploads.
     pub(crate) faults: Faults,
     pub(crate) stop_sender: mpsc::Sender<StopCause>,

@@ -9,6 +9,7 @@ mod build;
 mod create;
 mod driver;
 mod error;
+mod first_commit;
 mod home_core;
 mod log_writer;
 mod moved_state;

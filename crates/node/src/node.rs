@@ -26,6 +26,7 @@ use crate::{
     NodeError,
     api::{ApiOptions, ApiServer, Role},
     driver::{Driver, Resources, StopCause},
+    first_commit::FirstCommit,
     get_storage_identity, list_versions,
     log_writer::FLUSH_TIMEOUT,
     moved_state::{check_moved_state, compare_inventory},
@@ -261,6 +262,7 @@ impl Node {
                 .clone(),
             run_scheduler: (settings.coordinator.is_forwarding_enabled).then(Default::default),
             sequencer: Default::default(),
+            first_commit: FirstCommit::load_record(cluster, node),
             faults: options.faults,
             stop_sender,
         };
@@ -310,6 +312,7 @@ impl Node {
                         kiroa_protocol::Build::new(build, &*runtime),
                         settings.coordinator,
                     )
+                    .with_stored_commit(started.resources.first_commit.stored_version)
                     .with_wall_clock(|_| UNIX_EPOCH.elapsed().unwrap_or_default()),
                 )
                 .map(|driver| {

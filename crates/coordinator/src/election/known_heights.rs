@@ -1,5 +1,5 @@
-//! The committed versions that other nodes hold in memory. They are the only evidence against an
-//! election or an admission on old disks.
+//! The committed versions that other nodes hold in memory, and the one that this coordinator has
+//! stored. They are the only evidence against an election or an admission on old disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -85,6 +85,9 @@ pub(super) struct KnownHeights {
     /// An entry outlasts failed elections, because its node may become unreachable.
     versions: BTreeMap<NodeId, KnownVersion>,
     next_request_at: Timestamp,
+    /// This coordinator and a version that it saw committed before its start. It binds only an
+    /// initial quorum, because a recovery may have given that version up.
+    pub(super) stored_commit: Option<(NodeId, StateVersion)>,
 }
 
 impl KnownHeights {
@@ -169,7 +172,19 @@ impl KnownHeights {
             Some((replica.node(), known))
         };
         let entries = self.versions.iter().map(|(&node, &known)| (node, known));
+        let stored =
+            (self.stored_commit.filter(|_| kind == QuorumKind::Initial)).map(|(node, version)| {
+                (
+                    node,
+                    KnownVersion {
+                        version,
+                        sequence: 0,
+                        epoch,
+                    },
+                )
+            });
         (entries.chain(replicas.iter().filter_map(find_announcement)))
+            .chain(stored)
             .filter(move |&(node, _)| kind.is_bound_by(node))
     }
 }

@@ -260,6 +260,10 @@ impl Election {
         }
     }
 
+    pub(crate) fn set_stored_commit(&mut self, version: Option<StateVersion>) {
+        self.known_heights.stored_commit = version.map(|it| (NodeId::Coordinator(self.id), it));
+    }
+
     pub(crate) fn set_members(
         &mut self,
         shards: impl Iterator<Item = u16>,

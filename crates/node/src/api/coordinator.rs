@@ -51,7 +51,11 @@ impl Role for Coordinator {
         tokio::spawn(async move {
             let mut previous = None;
             loop {
-                let health = match service.run_query(api::Request::GetStatus).await {
+                let answer = service.run_query(api::Request::GetStatus).await;
+                if let Ok(Ok(api::Response::Status(status))) = &answer {
+                    (service.driver.resources.first_commit).start_write(status.committed.version);
+                }
+                let health = match answer {
                     Ok(Ok(api::Response::Status(status))) if status.problem.is_none() => {
                         ServingStatus::Serving
                     }
@@ -148,6 +152,20 @@ impl Service<Coordinator> {
         }
     }
 
+    /// Returns the committed `result` once this node has recorded that the cluster has a commit.
+    async fn record_commit(&self, result: proto::BlockResult) -> proto::BlockResult {
+        let first_commit = &self.driver.resources.first_commit;
+        let version = result
+            .header
+            .as_ref()
+            .and_then(|header| header.version.clone());
+        if let Some(Ok(version)) = version.map(TryInto::try_into) {
+            first_commit.start_write(version);
+        }
+        first_commit.wait_for_write().await;
+        result
+    }
+
     async fn wait_for_result(&self, height: u64) -> Result<proto::BlockResult, Status> {
         loop {
             match self.poll_result(height, false).await? {
@@ -172,12 +190,14 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         let (sender, receiver) = mpsc::channel(MAX_STREAM_BLOCKS - 1);
         let reader = MessageReader::from_request(request)?;
         (self.driver.resources.upload_runtime).spawn(self.clone().read_submissions(reader, sender));
-        let results = stream::try_unfold(receiver, async |mut receiver| {
-            let Some(pending) = receiver.recv().await else {
-                return Ok(None);
-            };
-            Ok(Some((pending?.await?, receiver)))
-        });
+        let results =
+            stream::try_unfold((self.clone(), receiver), async |(service, mut receiver)| {
+                let Some(pending) = receiver.recv().await else {
+                    return Ok(None);
+                };
+                let result = service.record_commit(pending?.await?).await;
+                Ok(Some((result, (service, receiver))))
+            });
         Ok(results.boxed().into())
     }
 
@@ -258,7 +278,8 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         &self,
         request: Request<proto::FinalizeRequest>,
     ) -> Result<Response<proto::BlockResult>, Status> {
-        convert_answer(self.run_command(convert_request(request)?, 0).await?).map(Response::new)
+        let result = convert_answer(self.run_command(convert_request(request)?, 0).await?)?;
+        Ok(Response::new(self.record_commit(result).await))
     }
 
     async fn watch_placement(

@@ -265,3 +265,21 @@ fn unused_marker_starts_no_second_history_below_the_height_of_a_shard() {
         .unwrap();
     fixture.wait_for_refusal("state-0-0 is at height 0, but height 3 is committed");
 }
+
+#[test]
+fn unused_marker_starts_no_second_history_after_every_node_has_restarted() {
+    let (mut fixture, unused_files) = start_cluster();
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let files = fixture.stop_and_read_files(NODE);
+    fixture.stop_and_replace_files(NODE, &unused_files);
+    // At the second start, the replica has the base state and no marker.
+    for _ in 0..2 {
+        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+        for node in fixture.list_nodes() {
+            fixture.supervisor.start_node(node).unwrap();
+        }
+        fixture.wait_for_refusal("state-0-0 is at height 0, but height ");
+    }
+    fixture.restart_with_files(NODE, &files);
+    fixture.submit_prefix(4);
+}
