@@ -23,5 +23,7 @@ lineages are compared. A replica that first answers after the export's inspectio
 `export_compares_the_lineages_of_replicas_with_equal_epochs`, `export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks`,
 `export_refuses_to_select_between_the_histories_of_different_recoveries`.
 
-**Cost.** Without a majority, a disk that only lags from between two recoveries causes the refusal too. A silent replica delays an export
+**Cost.** Without a majority, a disk that only lags from between two recoveries causes the refusal too, as a model-run test of the
+operator's tools showed: `export_without_a_majority_passes_over_a_disk_that_lags_since_an_earlier_recovery` is expected to fail. After a wrong
+clock, the same two disks are the current log and its given-up continuation, so an export that accepts them can be wrong. A silent replica delays an export
 by 1 s more with a coordinator. Without one, `--height` waits for missing and loading replicas as the other path does.

@@ -152,6 +152,22 @@ def test_earlier_failures_do_not_extend_the_timeout_of_the_epoch_check(
     assert check_timeouts == {5}
 
 
+def test_empty_answers_of_a_lagging_replica_do_not_hide_a_refusal(dense, tmp_path):
+    with ThreadPoolExecutor(1) as executor, ExitStack() as resources:
+        flags = "--shards 1 --partitions 1 --replicas 3"
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
+        cluster.start_all_nodes()
+        cluster.kill_node("state-0-2")
+        for block in dense.blocks[:3]:
+            cluster.open_client().submit_block(block)
+        cluster.kill_node("coordinator-0")
+        cluster.start_node("state-0-2", "--trust-disk")
+        # The other replicas refuse height 1, because the feed is disabled.
+        call = executor.submit(next, cluster.open_client(timeout=5).stream_changes(1))
+        with pytest.raises(kiroa.ClusterTimeoutError):
+            call.result(40)
+
+
 def test_feed_reads_the_only_running_replica(start_cluster, dense):
     cluster = start_cluster(f"--replicas 3 {FEED}")
     client = cluster.open_client(timeout=5)

@@ -156,14 +156,27 @@ impl PartitionFeed {
             client.topology().replica_count,
             client.shared.options.timeout,
         );
-        let (mut answered_at, mut refusals) = (Instant::now(), BTreeMap::new());
+        let (mut answered_at, mut refusals) = (Instant::now(), BTreeMap::<_, ClientError>::new());
         let (mut empty_count, mut failure_count, mut outage) = (0, 0, None);
         while self.blocks.is_empty() {
             let call_timeout = timeout.min(CALL_TIMEOUT_STEP * (failure_count + 1));
-            match self
+            let mut result = self
                 .request_blocks(client, height, call_timeout, failure_count > 0)
-                .await
-            {
+                .await;
+            // A peer's refusal shows that `height` is committed.
+            let is_committed = refusals
+                .values()
+                .any(|it| matches!(it, ClientError::Api(_)));
+            if is_committed && result.is_ok() && self.blocks.is_empty() {
+                result = Err(ClientError::Call {
+                    node: self.get_node(self.replica),
+                    code: Code::Unavailable,
+                    detail: format!(
+                        "it lags below height {height}, which another replica has refused"
+                    ),
+                });
+            }
+            match result {
                 Ok(()) if !self.blocks.is_empty() => break,
                 Ok(()) => {
                     (answered_at, failure_count, outage) = (Instant::now(), 0, None);

@@ -12,7 +12,7 @@ import grpc
 
 from kiroa._cluster import ClusterDirectory, NodeChannel, Route
 from kiroa._encoding import compute_digest
-from kiroa._errors import CallError, ClusterTimeoutError, InvalidResponseError, KiroaError
+from kiroa._errors import ApiError, CallError, ClusterTimeoutError, InvalidResponseError, KiroaError
 from kiroa._responses import BlockResult, Header, parse_result
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import StateStub
@@ -142,6 +142,10 @@ class _PartitionFeed:
             cause = self._request_blocks(height, call_timeout, failure_count > 0)
             if self._blocks:
                 break
+            # A peer's refusal shows that `height` is committed.
+            if cause is None and any(isinstance(it, ApiError) for it in refusals.values()):
+                detail = f"it lags below height {height}, which another replica has refused"
+                cause = CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
             if cause is None:
                 answered_at, failure_count, refusals = time.monotonic(), 0, {}
                 empty_count += 1

@@ -107,3 +107,34 @@ async fn feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal() {
         "{refusal:?}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_answers_of_a_lagging_replica_do_not_hide_a_refusal() {
+    let mut fixture = Fixture::start("tiny", "--shards 1 --partitions 1 --replicas 3");
+    let node = NodeId::State {
+        partition: 0,
+        replica: 2,
+    };
+    fixture.supervisor.kill_node(node).unwrap();
+    (1..=3).for_each(|height| fixture.submit_prefix(height));
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    fixture
+        .supervisor
+        .start_node_with(node, &["--trust-disk"])
+        .unwrap();
+    let options = ClientOptions {
+        timeout: Duration::from_secs(5),
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&fixture.cluster.directory, options).unwrap();
+    // The other replicas refuse height 1, because the feed is disabled.
+    let mut feed = Box::pin(client.stream_changes(1));
+    let result = tokio::time::timeout(Duration::from_secs(40), feed.next()).await;
+    assert!(
+        matches!(result, Ok(Some(Err(ClientError::Timeout { .. })))),
+        "{result:?}"
+    );
+}

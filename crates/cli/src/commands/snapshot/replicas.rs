@@ -203,7 +203,10 @@ impl Replicas {
     /// Fails with `loss` and `remedy`, or only warns if the operator accepts the loss.
     fn check_loss(&self, loss: &str, remedy: &str) -> Result<(), SnapshotError> {
         if !self.options.is_loss_accepted {
-            let reason = format!("{loss}; {remedy}, or pass --accept-data-loss");
+            let reason = match self.options.exact_height {
+                Some(_) => format!("{loss}; {remedy}"),
+                None => format!("{loss}; {remedy}, or pass --accept-data-loss"),
+            };
             return Err(SnapshotError::Behind(reason));
         }
         warn_of_loss(loss);

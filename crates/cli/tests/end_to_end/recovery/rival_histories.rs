@@ -183,6 +183,8 @@ fn export_compares_the_lineages_of_replicas_with_equal_epochs() {
         for arguments in ["", "--height 4", "--height 5"] {
             assert_export_refused(&fixture, arguments, "another committed block at height 4");
         }
+        // The error does not name `--accept-data-loss`, which conflicts with `--height`.
+        assert_export_refused(&fixture, "--height 4", "left out\n");
         assert_exported(&fixture, "--height 3", 3);
         fixture.supervisor.kill_node(RIVAL).unwrap();
         assert_exported(&fixture, "--height 4", 4);
@@ -240,4 +242,18 @@ fn export_leaves_out_a_given_up_continuation_with_an_equal_epoch() {
             "the export has given-up blocks"
         );
     }
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "follow different recoveries")]
+fn export_without_a_majority_passes_over_a_disk_that_lags_since_an_earlier_recovery() {
+    let mut fixture = start_with_two_histories(RivalEpoch::Earlier, 6, COMMON_HEIGHT);
+    fixture.supervisor.kill_node(CURRENT).unwrap();
+    let output = create_export_command(&fixture).output().unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
 }
