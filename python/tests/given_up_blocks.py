@@ -27,7 +27,20 @@ def wait_for_changes(client: kiroa.Client, node: str, height: int) -> None:
     wait_until(f"{node} serves height {height}", has_changes)
 
 
-def accept_data_loss(cluster: Cluster) -> None:
+def accept_data_loss(cluster: Cluster, quorum: list[str]) -> None:
+    client = cluster.open_client()
+
+    def is_loaded(node: str) -> bool:
+        request = kiroa_pb2.GetDiskEvidenceRequest()
+        with client.open_channel(node) as channel:
+            try:
+                stub = kiroa_pb2_grpc.StateStub(channel)
+                return bool(stub.GetDiskEvidence(request, TIMEOUT_SECONDS).versions)
+            except grpc.RpcError:
+                return False
+
+    # With a minority, `recover` succeeds too, but only prepares an export.
+    wait_until(f"{quorum} have loaded", lambda: all(map(is_loaded, quorum)))
     command = [PROGRAM, "recover", "--yes", "--accept-data-loss", "--dir", cluster.directory]
     wait_until(
         "the disks are trusted", lambda: subprocess.run(command, check=False).returncode == 0
@@ -58,7 +71,7 @@ def give_up_blocks(cluster: Cluster, vector: Vector) -> kiroa.Header:
         (data_directory / f"{node}.copy").rename(data_directory / node)
     for node in [*STATELESS_NODES, *RECOVERED_REPLICAS]:
         cluster.start_node(node)
-    accept_data_loss(cluster)
+    accept_data_loss(cluster, RECOVERED_REPLICAS)
     client = cluster.open_client()
     list(client.submit_blocks(vector.blocks[:OLD_HEIGHT]))
     header = client.submit_block(kiroa.Block(OLD_HEIGHT + 1, bytes(32), [])).header
@@ -103,7 +116,7 @@ def start_with_two_histories(cluster: Cluster, vector: Vector, is_rival_later: b
         restore_disks("common")
         for node in [*STATELESS_NODES, *quorum]:
             cluster.start_node(node)
-        accept_data_loss(cluster)
+        accept_data_loss(cluster, quorum)
         commit_and_copy(blocks, kept_nodes, "diverged")
     restore_disks("diverged")
     for node in replicas:
