@@ -122,6 +122,12 @@ fn match_final_block(
     }
     let id = context.pipeline.sessions().find_final(height)?.id();
     if id.block_hash == block.hash {
+        // The commit would reveal another parent only after the stream's later blocks are accepted.
+        if get_parent_version(block).is_some()
+            && let Err(error) = check_parent(block, id.base_version, context)
+        {
+            return Some(Err(error));
+        }
         let session = (context.pipeline).insert_block(now, id.base_version, block.clone(), true);
         return Some(session.map(|_| condition));
     }
