@@ -8,9 +8,11 @@ use tonic::Status;
 
 use super::{Service, report_stop};
 
+/// A committed height, or why the coordinator will report no further one.
+type Progress = Result<u64, ApiError>;
+
 pub(super) struct CommitWatch {
-    /// A committed height, or why the coordinator will report no further one.
-    progress: watch::Sender<Result<u64, ApiError>>,
+    progress: watch::Sender<Progress>,
     new_waiter: Notify,
 }
 
@@ -24,7 +26,8 @@ impl Default for CommitWatch {
 }
 
 impl CommitWatch {
-    async fn wait_for_height(&self, height: u64) -> Result<(), ApiError> {
+    /// Returns a receiver that has seen a committed height of at least `height`.
+    async fn wait_for_height(&self, height: u64) -> Result<watch::Receiver<Progress>, ApiError> {
         let mut progress = self.progress.subscribe();
         // An error from before the subscription is outdated.
         let mut committed_height = progress.borrow_and_update().clone().ok();
@@ -33,7 +36,16 @@ impl CommitWatch {
             progress.changed().await.map_err(|_| ApiError::NotActive)?;
             committed_height = Some(progress.borrow_and_update().clone()?);
         }
-        Ok(())
+        Ok(progress)
+    }
+
+    /// Replaces the height that `receiver` has seen with `committed_height`, unless it has changed.
+    fn lower_height(&self, receiver: &watch::Receiver<Progress>, committed_height: u64) {
+        self.progress.send_modify(|progress| {
+            if matches!(receiver.has_changed(), Ok(false)) {
+                *progress = Ok(committed_height);
+            }
+        });
     }
 }
 
@@ -78,16 +90,24 @@ impl Service<Coordinator> {
         is_every_replica_required: bool,
     ) -> Result<Result<Response, ApiError>, Status> {
         let _permit = self.limits.admit_long_poll()?;
-        let wait = self.commits.wait_for_height(height);
-        let Ok(result) = tokio::time::timeout(self.limits.timeout, wait).await else {
-            return Ok(Err(ApiError::Timeout));
-        };
-        result.map_err(encode_status)?;
-        let request = Request::GetResult {
-            height,
-            is_waiting: false,
-            is_every_replica_required,
-        };
-        self.run_admitted_query(request, 0).await
+        loop {
+            let wait = self.commits.wait_for_height(height);
+            let Ok(result) = tokio::time::timeout(self.limits.timeout, wait).await else {
+                return Ok(Err(ApiError::Timeout));
+            };
+            let receiver = result.map_err(encode_status)?;
+            let request = Request::GetResult {
+                height,
+                is_waiting: false,
+                is_every_replica_required,
+            };
+            match self.run_admitted_query(request, 0).await? {
+                // A recovery has given up the published height.
+                Err(ApiError::NotCommitted {
+                    committed_height, ..
+                }) => self.commits.lower_height(&receiver, committed_height),
+                answer => return Ok(answer),
+            }
+        }
     }
 }

@@ -1,5 +1,8 @@
-//! A replica has heard of a committed block that no running disk has (P3).
+//! A node has heard of a committed block that no running disk has (P3).
 
+use std::{thread, time::Duration};
+
+use kiroa_client::Client;
 use kiroa_types::NodeId;
 
 use super::{REPLICATED, name_replica};
@@ -39,4 +42,48 @@ fn recover_and_export_respect_the_height_that_only_a_lagging_replica_knows() {
     export.arg(fixture.directory.path().join("state.snapshot"));
     assert_refused(&mut export, "height 8 was committed");
     run_successfully(export.arg("--accept-data-loss"));
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn wait_for_result(client: Client, height: u64) {
+    client.wait_for_result(height).await.unwrap();
+}
+
+#[test]
+fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
+    let replicas = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let mut fixture = Fixture::start(
+        "dense",
+        "--shards 1 --partitions 1 --replicas 3 --coordinators 2",
+    );
+    fixture.submit_prefix(3);
+    let copy = fixture.stop_and_read_files(replicas[0]);
+    fixture.supervisor.start_node(replicas[0]).unwrap();
+    fixture.wait_for_admission(replicas[0]);
+    fixture.supervisor.kill_node(replicas[1]).unwrap();
+    fixture.submit_prefix(8);
+    wait_for_result(fixture.open_client(), 8);
+    // The coordinator stops following commits two request timeouts after its last waiter.
+    thread::sleep(Duration::from_secs(11));
+    let (survivor, mut nodes) = (fixture.find_active_coordinator(), fixture.list_nodes());
+    fixture.supervisor.pause_node(survivor).unwrap();
+    nodes.retain(|&node| node != survivor);
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    fixture.stop_and_replace_files(replicas[0], &copy);
+    nodes.retain(|&node| node != replicas[2]);
+    fixture.supervisor.start_nodes(nodes.clone()).unwrap();
+    for node in &replicas[..2] {
+        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
+    }
+    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    fixture.supervisor.resume_node(survivor).unwrap();
+    nodes.retain(|node| matches!(node, NodeId::Coordinator(_)));
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    assert_eq!(fixture.find_active_coordinator(), survivor);
+    let client = fixture.open_client();
+    let waiter = thread::spawn(|| wait_for_result(client, 4));
+    // This delay only lets the call arrive before the commit.
+    thread::sleep(Duration::from_secs(1));
+    fixture.submit_prefix(4);
+    waiter.join().unwrap();
 }
