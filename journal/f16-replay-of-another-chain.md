@@ -25,7 +25,17 @@
 
 - **Found by** a model-run test of that change.
 - **Symptom.** A cluster that was imported at height 20 replayed a file whose blocks 11 to 19 differed, and whose block 20 was equal.
-- **Open.** The snapshot has one lineage, and deriving it from the file needs an earlier one, which the cluster lacks. A file
-  that starts at an equal block is likewise identical for both chains. Only `--trusted-lineage` decides; requiring it always
-  would end every replay without a second validator.
-- **Test.** `test_replay_refuses_a_file_that_forks_below_its_overlap`, expected to fail.
+- **Cause.** Any equal block counted as an overlap, but unrelated chains have equal empty blocks. Files were not compared with
+  each other below the snapshot either.
+- **Fix.** An overlap must have a transaction, or cover every block from height 1. Files are compared at every height for which
+  the cluster has no header.
+- **Tests.** `replay_takes_no_overlap_of_only_empty_blocks_as_evidence`, `replay_compares_the_files_with_each_other_below_the_snapshot`.
+- **Cost.** A correct file needs `--trusted-lineage` too if the snapshot's block is empty. The last case of
+  `replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps` had an empty overlap, and now starts one block lower.
+- **Open, without a fix.** Let the cluster have B1, X2 and the file X2, A3, where X2 has transactions. The file of the chain
+  A1, X2, A3 has the same bytes as that of the chain B1, X2, A3, which must be accepted. The same holds for a file that forks
+  above the committed height. No check of these inputs separates them; only `--trusted-lineage` adds the missing fact.
+  `test_replay_refuses_a_file_that_forks_below_its_overlap` is expected to fail.
+- **Rejected.** Requiring the flag always ends every replay without a second validator. A genesis root in the snapshot would
+  check only files that start at height 1, and a lineage in the block file only those whose writer knows it. Released
+  snapshots and files have neither.

@@ -14,7 +14,27 @@
   rival's successor. A model-run test of this fix showed that; CHANGELOG.md gives the ways to continue.
 - **Open.** Without the field, no full fix exists. Let B1 be committed, and let A2 arrive before A1, or at a new leader.
   The request has the same bytes as the first one of a feeder whose chain is B1, A2, which the released API must accept.
-  `test_interleaved_block_without_a_parent_does_not_precede_a_refused_one` is expected to fail. `kiroa feed` is such a client,
-  because a feeder generates only its own blocks and so cannot know a lineage.
+  `test_interleaved_block_without_a_parent_does_not_precede_a_refused_one` is expected to fail. No command sends such a
+  request, and Python has no `is_interleaved`. Rust's `start_submitter` does: it receives only A2 in both cases, so the same
+  argument applies to it. The only remedy left is to refuse every such request, also the correct ones.
 - **Rejected.** Naming only the parent's block hash accepts A3 on B1, X if both chains have the same block X, such as an
   empty one. Refusing every interleaved block without a parent would stop all released feeders.
+
+## `kiroa feed`
+
+- **Found by** a model's review of this fix.
+- **Symptom.** A feeder committed its block 3 on another client's block 1 or 2.
+- **Cause.** A feeder signed only its own blocks, so it knew no lineage.
+- **Fix.** It hashes every block of the run, and derives each parent from the version that was committed at its start.
+- **Test.** `feeder_does_not_follow_a_rival_of_an_earlier_block`.
+- **Cost.** Before the timed run, each of N feeders signs N times as many blocks. `--cache` keeps the hashes.
+
+## The first block of a stream
+
+- **Found by** a model's review of the clients for the same mistake.
+- **Symptom.** A client committed A1. The cluster lost it and committed another client's B1. The first client's A2 then committed.
+- **Cause.** `acknowledged_height` compares no lineage, and a new stream has no earlier block.
+- **Fix.** Both libraries name the last block that the client submitted or finalized as the parent of the next height.
+  `finalize_block` names the parent that it checked.
+- **Tests.** `next_block_does_not_follow_a_rival_of_the_clients_last_commit`, in Rust and in Python.
+- **Cost.** 34 bytes in a request. A program that means to continue the rival's chain needs a new client.
