@@ -7,5 +7,12 @@
 - **Fix.** The machine's `not_committed` lowers that height, and the call waits again.
 - **Test.** `coordinator_that_outlives_a_recovery_waits_for_a_given_up_height`.
 - **Cost.** One more query after such a recovery.
-- **Not changed.** The order of interleaved blocks uses such a height too. By the code, an early block below it gets
-  `height_gap`, which these streams retry, instead of waiting for its predecessor.
+
+## Interleaved blocks
+
+- **Found by** a model-run test of the core.
+- **Symptom.** That coordinator also committed an interleaved block on the rival of a parent that it had just refused.
+- **Cause.** The sequencer kept the old committed height too, and recorded no hash below it.
+- **Fix.** Each interleaved block reads the machine's height on arrival. If that has fallen, the sequencer starts again.
+- **Test.** The end of the same one.
+- **Cost.** One status request to the machine for each interleaved block; its effect on throughput was not measured.

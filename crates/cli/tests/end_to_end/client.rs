@@ -315,6 +315,56 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
     assert_standby_is_polled(&client, &standby, 3).await;
 }
 
+/// Submits a block that no vector has, on an interleaved stream of its own and without a parent.
+pub(crate) async fn assert_interleaved_rival_is_refused(client: Client, height: u64) {
+    let context = BlockContext {
+        height,
+        fee_recipient: [7; 32],
+    };
+    let block = Block::from_batches(context, &[encode_batch(&[[1]])]).unwrap();
+    let (blocks, mut commits) = client.start_submitter(SubmitOptions {
+        is_interleaved: true,
+        ..SubmitOptions::default()
+    });
+    blocks.send(block.into()).await.unwrap();
+    let error = commits.recv().await.unwrap().unwrap_err();
+    assert!(
+        matches!(error, ClientError::Api(ApiError::ConflictingBlock { .. })),
+        "{error}"
+    );
+}
+
+/// Both rivals become due at once if two blocks commit within one poll, so the test has many rounds.
+#[tokio::test]
+async fn interleaved_block_does_not_follow_a_rival_of_its_waiting_parent() {
+    let fixture = Fixture::start("tiny", "--shards 1 --partitions 1");
+    let [client, feeder] = [(); 2].map(|()| fixture.open_client());
+    feeder.wait_until_ready().await.unwrap();
+    let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
+    for committed_height in (0..20).step_by(2) {
+        let mut rivals = Vec::new();
+        for height in [committed_height + 2, committed_height + 3] {
+            rivals.push(tokio::spawn(assert_interleaved_rival_is_refused(
+                feeder.clone(),
+                height,
+            )));
+            tokio::time::sleep(Duration::from_millis(700 + committed_height)).await;
+        }
+        for height in [committed_height + 1, committed_height + 2] {
+            let context = BlockContext {
+                height,
+                fee_recipient: [0; 32],
+            };
+            let block = Block::from_batches(context, &[] as &[&[u8]]).unwrap();
+            blocks.send(block.into()).await.unwrap();
+        }
+        for rival in rivals {
+            commits.recv().await.unwrap().unwrap();
+            rival.await.unwrap();
+        }
+    }
+}
+
 /// A copy of the unused cluster commits a rival of height 1, so `acknowledged_height` passes.
 #[tokio::test]
 async fn next_block_does_not_follow_a_rival_of_the_clients_last_commit() {

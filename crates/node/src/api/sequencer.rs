@@ -23,6 +23,8 @@ use super::{
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// Limit on the wait for a predecessor. The client then submits the block again.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bound on `Progress::block_hashes`, which keeps the lowest heights.
+const MAX_BLOCK_HASHES: usize = 1 << 16;
 
 #[derive(Default)]
 struct Progress {
@@ -32,12 +34,19 @@ struct Progress {
     /// The bytes of each uncommitted block that went to the machine. They are at most
     /// `MAX_STREAM_BLOCKS` above `committed_height`.
     byte_counts: BTreeMap<u64, usize>,
-    /// The last block that went to the machine at each height from `committed_height` on, whatever
-    /// its answer. It is the parent of a block that names none.
+    /// The last block that arrived or went to the machine at each height from `committed_height` on,
+    /// whatever its answer. It is the parent of a block that names none.
     block_hashes: BTreeMap<u64, Hash>,
 }
 
 impl Progress {
+    fn record_hash(&mut self, height: u64, hash: Hash) {
+        (self.block_hashes).extend((height >= self.committed_height).then_some((height, hash)));
+        if self.block_hashes.len() > MAX_BLOCK_HASHES {
+            self.block_hashes.pop_last();
+        }
+    }
+
     /// A block also waits while the machine would refuse it as `Busy`. Its sender would learn of
     /// that only after all earlier blocks had committed, with the pipeline empty.
     fn is_due(&self, height: u64, byte_count: usize) -> bool {
@@ -70,8 +79,7 @@ impl Sequencer {
 
     fn record_submission(&self, height: u64, hash: Hash, byte_count: usize) {
         self.0.send_modify(|progress| {
-            (progress.block_hashes)
-                .extend((height >= progress.committed_height).then_some((height, hash)));
+            progress.record_hash(height, hash);
             progress.submitted_height = progress.submitted_height.max(height);
             (progress.byte_counts)
                 .extend((height > progress.committed_height).then_some((height, byte_count)));
@@ -92,6 +100,31 @@ impl Sequencer {
 }
 
 impl Service<Coordinator> {
+    /// Records a block before its wait, because its child can become due at the same time. If the
+    /// committed height has fallen, it first discards the progress, which a recovery has given up.
+    async fn record_arrival(&self, height: u64, hash: Hash) -> Result<(), Status> {
+        let progress = &self.driver.resources.sequencer.0;
+        let known_height = progress.borrow().committed_height;
+        let answer = self.driver.send_request(Request::GetStatus, None).await;
+        let committed_height = match answer.map_err(report_stop)? {
+            Ok(Response::Status(status)) if status.is_active => status.committed.version.height,
+            Ok(Response::Status(status)) => {
+                return Err(encode_status(status.problem.unwrap_or(ApiError::NotActive)));
+            }
+            _ => return Err(encode_status(ApiError::NotActive)),
+        };
+        progress.send_modify(|progress| {
+            if committed_height < known_height && progress.committed_height == known_height {
+                *progress = Progress {
+                    committed_height,
+                    ..Progress::default()
+                };
+            }
+            progress.record_hash(height, hash);
+        });
+        Ok(())
+    }
+
     /// Returns whether the block is due, and false if its predecessor is lost.
     async fn wait_for_turn(
         &self,
@@ -132,6 +165,7 @@ impl Service<Coordinator> {
         let (mut block, acknowledged_height) =
             (received.block, received.message.acknowledged_height);
         let (height, hash, byte_count) = (block.context.height, block.hash, block.count_bytes());
+        self.record_arrival(height, hash).await?;
         let turn = self.wait_for_turn((height, byte_count), acknowledged_height);
         let is_due = (timeout(PREDECESSOR_TIMEOUT, turn).await)
             .map_err(|_| encode_status(ApiError::Timeout))??;

@@ -49,6 +49,13 @@ async fn wait_for_result(client: Client, height: u64) {
     client.wait_for_result(height).await.unwrap();
 }
 
+#[tokio::main(flavor = "current_thread")]
+async fn submit_rivals(fixture: &Fixture, heights: &[u64]) {
+    for &height in heights {
+        crate::client::assert_interleaved_rival_is_refused(fixture.open_client(), height).await;
+    }
+}
+
 #[test]
 fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     let replicas = [0, 1, 2].map(|replica| name_replica(0, replica));
@@ -63,6 +70,7 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     fixture.supervisor.kill_node(replicas[1]).unwrap();
     fixture.submit_prefix(8);
     wait_for_result(fixture.open_client(), 8);
+    submit_rivals(&fixture, &[8, 9]);
     // The coordinator stops following commits two request timeouts after its last waiter.
     thread::sleep(Duration::from_secs(11));
     let (survivor, mut nodes) = (fixture.find_active_coordinator(), fixture.list_nodes());
@@ -86,4 +94,5 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     thread::sleep(Duration::from_secs(1));
     fixture.submit_prefix(4);
     waiter.join().unwrap();
+    submit_rivals(&fixture, &[4, 5]);
 }
