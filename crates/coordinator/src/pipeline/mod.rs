@@ -182,7 +182,17 @@ impl Pipeline {
         block: SubmittedBlock,
         is_final: bool,
     ) -> Result<SessionId, ApiError> {
-        (self.sessions).insert_block(now, base_version, block, is_final)
+        let existing = (self.sessions).find_session(base_version.derive_child(&block.hash));
+        let replaces_missing_runs = existing.is_some_and(|session| {
+            self.find_missing_run(session).is_some()
+                && (block.source != RunSource::Sender || session.has_other_runs(&block))
+        });
+        let id = (self.sessions).insert_block(now, base_version, block, is_final)?;
+        // The retries that lacked a manifest's runs do not predict the result with other content.
+        if replaces_missing_runs && let Some(attempt) = self.attempts.get(&id) {
+            self.recovery.reset_backoffs(attempt);
+        }
+        Ok(id)
     }
 
     /// Makes the live `version` and its ancestors final, and drops their rivals.

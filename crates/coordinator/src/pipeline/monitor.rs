@@ -179,7 +179,11 @@ impl Monitor {
         self.serial_job_timeout = Duration::ZERO;
     }
 
-    /// Returns whether nothing was retried since a block last executed.
+    pub(super) fn reset_backoff(&mut self) {
+        self.backoff.reset();
+    }
+
+    /// Returns whether nothing was retried since a block last executed or the backoff was reset.
     pub(super) fn is_first_try(&self) -> bool {
         self.backoff.step() == 0
     }

@@ -94,9 +94,12 @@ impl Placer {
             let holder = match (&block.source, previous) {
                 (RunSource::Preloaded, _) => {
                     let (shard, digest) = (run.shard.unwrap_or_default(), run.digest);
+                    let is_first_preloaded_attempt =
+                        previous.is_none_or(|it| it.assignment().are_runs_awaited);
                     let is_usable = health.can_execute(shard, selection.build)
                         && !health.is_removed(shard)
-                        && (is_selected(&shard) || previous.is_none() && !health.is_slow(shard));
+                        && (is_selected(&shard)
+                            || is_first_preloaded_attempt && !health.is_slow(shard));
                     let error = ApiError::BatchUnavailable { shard, digest };
                     Some(is_usable.then_some(shard).ok_or(error)?)
                 }

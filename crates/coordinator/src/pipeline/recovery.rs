@@ -94,6 +94,12 @@ impl Recovery {
         (self.monitor).record_execution(now, watch, session.byte_count());
     }
 
+    /// Resets the backoff of retries, and that of the polls of `attempt`.
+    pub(super) fn reset_backoffs(&mut self, attempt: &Attempt) {
+        self.monitor.reset_backoff();
+        (self.watches).retain(|_, (awaited, _)| *awaited != attempt.live().attempt);
+    }
+
     /// Schedules the retry of `attempt`. The delay lets the blocks of its chain that no longer
     /// depend on a lost shard finish first.
     pub(super) fn fail_attempt(&mut self, now: Timestamp, attempt: &Attempt) {

@@ -15,7 +15,8 @@ pub(crate) struct Session {
     version: StateVersion,
     block: SubmittedBlock,
     /// A resubmission that describes other runs than the unconfirmed `block`. Either may be wrong,
-    /// so it applies only once `block` has failed.
+    /// so it applies only once `block` has failed. A manifest and references to preloaded batches
+    /// are also alternatives to each other, because either may have lost its content.
     alternative: Option<SubmittedBlock>,
     /// The sender's claim or an estimate, until the content is confirmed.
     byte_count: usize,
@@ -89,9 +90,12 @@ impl Session {
         self.unconfirmed_since = None;
         self.confirmed_transaction_count = Some(transaction_count);
         self.byte_count = byte_count;
-        // The latest sender is the likeliest to supply a retry.
         let is_consistent = |it: &SubmittedBlock| it.count_transactions() == transaction_count;
-        if let Some(block) = self.alternative.take().filter(is_consistent) {
+        self.alternative = self.alternative.take().filter(is_consistent);
+        // The latest sender is the likeliest to supply a retry. A preloaded batch cannot move.
+        if let Some(block) = (self.alternative).take_if(|it| {
+            it.source == RunSource::Sender || self.block.source == RunSource::Preloaded
+        }) {
             self.block = block;
         }
     }
@@ -104,12 +108,15 @@ impl Session {
     }
 
     /// Turns to the alternative, because an attempt has ended without one of the present runs. If
-    /// the two disagree on the number of transactions, one is wrong, so they take turns.
+    /// the two disagree on the number of transactions, one is wrong, so they take turns. A manifest
+    /// stays the alternative to preloaded batches, so that its sender gets no error about them.
     pub(super) fn apply_alternative(&mut self) {
         if let Some(block) = self.alternative.take() {
             let previous = self.set_block(block);
-            self.alternative = Some(previous)
-                .filter(|it| it.count_transactions() != self.block.count_transactions());
+            self.alternative = Some(previous).filter(|it| {
+                it.count_transactions() != self.block.count_transactions()
+                    || (it.source == RunSource::Sender && self.block.source == RunSource::Preloaded)
+            });
         }
     }
 
@@ -119,6 +126,12 @@ impl Session {
             self.byte_count = block.count_bytes();
         }
         std::mem::replace(&mut self.block, block)
+    }
+
+    /// Returns whether `block` describes other runs than the present ones.
+    pub(super) fn has_other_runs(&self, block: &SubmittedBlock) -> bool {
+        let describe_run = |run: &RunPlacement| (run.digest, run.transaction_count);
+        !(block.runs.iter().map(describe_run)).eq(self.block.runs.iter().map(describe_run))
     }
 
     /// Takes the runs of a resubmission, unless the present ones are easier to supply.
@@ -131,18 +144,13 @@ impl Session {
             )));
         }
         self.is_only_manifest &= block.source == RunSource::Sender;
-        let is_kept = match (&self.block.source, &block.source) {
-            (RunSource::Coordinator(_), _) | (RunSource::Sender, RunSource::Preloaded) => true,
-            (RunSource::Sender | RunSource::Preloaded, _) => false,
-        };
         let has_failed = self.content_error.take().is_some();
-        let describe_run = |run: &RunPlacement| (run.digest, run.transaction_count);
-        let has_other_runs =
-            !(block.runs.iter().map(describe_run)).eq(self.block.runs.iter().map(describe_run));
-        match block.source {
-            _ if is_kept => {}
+        let has_other_runs = self.has_other_runs(&block);
+        match (&self.block.source, &block.source) {
+            (RunSource::Coordinator(_), _) => {}
+            (RunSource::Sender, RunSource::Preloaded) => self.alternative = Some(block),
             // The coordinator has cut these runs itself.
-            RunSource::Coordinator(_) => {
+            (_, RunSource::Coordinator(_)) => {
                 self.alternative = None;
                 self.set_block(block);
             }

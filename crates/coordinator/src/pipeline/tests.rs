@@ -300,13 +300,7 @@ fn run_that_its_sender_has_not_supplied_does_not_move_the_block_to_another_build
         (fixture.pipeline.finalize_version(Timestamp::ZERO, version)).unwrap();
         let mut builds = std::collections::BTreeSet::new();
         for step in 0..500 {
-            let slices =
-                Vec::from_iter(fixture.pipeline.attempts.iter().map(|attempt| SliceReport {
-                    attempt: attempt.live().attempt.sequence,
-                    slice: 0,
-                    progress: SliceProgress::AwaitingRun,
-                    job_count: 0,
-                }));
+            let slices = fixture.report_missing_runs();
             let now = Duration::from_millis(10) * step;
             fixture.advance_with_statuses(now, |shard, status| {
                 status.build.id = BuildId((shard < other_build_count).into());
@@ -362,4 +356,106 @@ fn final_preloaded_blocks_stay_within_the_pipeline_bytes() {
         byte_count <= max_bytes,
         "started blocks of {byte_count} bytes exceed pipeline_bytes"
     );
+}
+
+impl Fixture {
+    /// Reports that slice 0 of every attempt lacks its run.
+    fn report_missing_runs(&self) -> Vec<SliceReport> {
+        Vec::from_iter(self.pipeline.attempts.iter().map(|attempt| SliceReport {
+            attempt: attempt.live().attempt.sequence,
+            slice: 0,
+            progress: SliceProgress::AwaitingRun,
+            job_count: 0,
+        }))
+    }
+
+    /// Advances from `now` until the only block has a new attempt, and returns that time. No run arrives.
+    fn advance_until_retry(&mut self, mut now: Timestamp) -> Timestamp {
+        let get_tag = |fixture: &Self| {
+            fixture
+                .pipeline
+                .attempts
+                .iter()
+                .next()
+                .map(Attempt::get_tag)
+        };
+        let (previous_tag, deadline) = (get_tag(self), now + Duration::from_secs(60));
+        while get_tag(self).is_none() || get_tag(self) == previous_tag {
+            assert!(now < deadline, "no retry before {deadline:?}");
+            now += Duration::from_millis(10);
+            let slices = self.report_missing_runs();
+            self.advance_with_statuses(now, |_, status| status.slices = slices.clone());
+        }
+        now
+    }
+
+    fn get_only_session(&self) -> &Session {
+        self.pipeline.sessions.iter().next().unwrap()
+    }
+
+    /// Sends the only block again, as one run with another digest from `source`.
+    fn resubmit_block(&mut self, now: Timestamp, source: RunSource) {
+        let mut block = self.get_only_session().block().clone();
+        (block.runs[0].digest, block.source) = (Hash::digest(b"batch"), source);
+        (self
+            .pipeline
+            .insert_block(now, create_genesis().version, block, false))
+        .unwrap();
+    }
+}
+
+#[test]
+fn preloaded_batches_replace_a_manifest_whose_runs_are_lost() {
+    for is_confirmed in [false, true] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        let version = fixture.insert_manifest(create_genesis().version, 0, 1);
+        let mut now = fixture.advance_until_retry(Timestamp::ZERO);
+        fixture.resubmit_block(now, RunSource::Preloaded);
+        let id = fixture.get_only_session().id();
+        if is_confirmed {
+            fixture.confirm_run(version, 1);
+            (fixture.pipeline.attempts).retire_attempt(&id, &fixture.pipeline.sessions);
+            now = fixture.advance_until_retry(now);
+        }
+        assert_eq!(fixture.get_only_session().block().source, RunSource::Sender);
+        fixture.advance_until_retry(now);
+        let assignment = fixture.pipeline.attempts.get(&id).unwrap().assignment();
+        assert!(
+            !assignment.are_runs_awaited,
+            "is_confirmed = {is_confirmed}"
+        );
+
+        // If the batch is missing too, the manifest's sender can still supply its runs.
+        let (shard, digest) = (0, assignment.placements[0].run_digest);
+        let error = ApiError::BatchUnavailable { shard, digest };
+        fixture.pipeline.report_content_errors(vec![(id, error)]);
+        assert_eq!(fixture.get_only_session().block().source, RunSource::Sender);
+        assert_eq!(fixture.get_only_session().content_error(), None);
+    }
+}
+
+#[test]
+fn new_content_for_a_manifest_without_runs_resets_the_retry_backoff() {
+    let run = kiroa_types::Run::from_batch(kiroa_types::encode_batch(&[[1]]).into()).unwrap();
+    for source in [
+        RunSource::Coordinator(vec![run]),
+        RunSource::Preloaded,
+        RunSource::Sender,
+    ] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        fixture.insert_manifest(create_genesis().version, 0, 1);
+        fixture.advance_pipeline(Timestamp::ZERO);
+        let first_delay = fixture.advance_until_retry(Timestamp::ZERO);
+        let mut now = first_delay;
+        while now < Duration::from_secs(25) {
+            now = fixture.advance_until_retry(now);
+        }
+        fixture.resubmit_block(now, source.clone());
+        let delay = fixture.advance_until_retry(now) - now;
+        // Polls have jitter.
+        assert!(
+            delay < first_delay * 3 / 2,
+            "{source:?}: delay = {delay:?}, first_delay = {first_delay:?}"
+        );
+    }
 }
