@@ -26,7 +26,7 @@ use tonic_health::server::HealthReporter;
 use self::{admission::QueryLimits, commit_watch::CommitWatch, message_budget::MessageBudget};
 use crate::driver::Driver;
 
-/// Bound on the blocks and batches that a machine has not answered; further ones wait.
+/// Bound on the blocks of streams that a machine has not answered; further ones wait.
 const MAX_PENDING_BYTES: usize = 256 << 20;
 /// The smallest share of `MAX_PENDING_BYTES` that a request takes.
 const MIN_REQUEST_BYTES: usize = 64 << 10;
@@ -48,6 +48,8 @@ pub(crate) struct Service<M: Machine> {
     commits: Arc<CommitWatch>,
     byte_permits: Arc<Semaphore>,
     block_buffers: MessageBudget,
+    /// For the content of the unary commands that the machine has not answered.
+    command_budget: MessageBudget,
 }
 
 impl<M: Machine> Clone for Service<M> {
@@ -58,6 +60,7 @@ impl<M: Machine> Clone for Service<M> {
             commits: self.commits.clone(),
             byte_permits: self.byte_permits.clone(),
             block_buffers: self.block_buffers.clone(),
+            command_budget: self.command_budget.clone(),
         }
     }
 }
@@ -70,6 +73,7 @@ impl<M: Machine> Service<M> {
             commits: Arc::default(),
             byte_permits: Semaphore::new(MAX_PENDING_BYTES).into(),
             block_buffers: MessageBudget::default(),
+            command_budget: MessageBudget::default(),
         }
     }
 
@@ -90,6 +94,7 @@ impl<M: Machine> Service<M> {
     }
 
     /// Waits until `byte_count` more bytes may be pending, then passes `request` to the machine.
+    /// This is the flow control of streams.
     async fn send_command(
         &self,
         request: M::Request,
@@ -106,15 +111,16 @@ impl<M: Machine> Service<M> {
             .send_request(request, Some(permit.map_err(report_stop)?)))
     }
 
+    /// Passes the `request` of a unary call to the machine at once, so that its timeout starts now.
+    /// It must not wait for pending requests, which may need it in order to finish. One with a
+    /// `byte_count` of 0 always fits the budget.
     async fn run_command(
         &self,
         request: M::Request,
         byte_count: usize,
     ) -> Result<M::Response, Status> {
-        self.send_command(request, byte_count)
-            .await?
-            .await
-            .map_err(report_stop)
+        let permit = self.command_budget.reserve_bytes(byte_count)?;
+        (self.driver.send_request(request, Some(permit)).await).map_err(report_stop)
     }
 }
 

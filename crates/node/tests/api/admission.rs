@@ -5,7 +5,7 @@ use kiroa_api::{
     decode_status,
     proto::{self, shard_client::ShardClient},
 };
-use kiroa_config::Tuning;
+use kiroa_config::{ClientRole, Tuning};
 use kiroa_node::NodeOptions;
 use kiroa_protocol::api::{ApiError, BatchReference, BlockContent, ManifestRun};
 use kiroa_types::{
@@ -15,7 +15,9 @@ use kiroa_types::{
 use tonic::Status;
 
 use crate::{
-    cluster::{SHARD, TestCluster, connect_coordinator, encode_block, submit_blocks},
+    cluster::{
+        SHARD, TestCluster, connect_coordinator, encode_block, get_diagnostics, submit_blocks,
+    },
     retry::{CallError, expect_refusal, retry_call, wait_until},
 };
 
@@ -431,4 +433,54 @@ async fn speculate_and_finalize_report_the_missing_content_of_an_ancestor() {
     assert!(error.message().contains("preloaded batch"), "{error}");
     commit_block(&cluster, encode_whole(&parent)).await;
     (retry_call(async || coordinator.finalize(request.clone()).await).await).unwrap();
+}
+
+/// The descendants have 300 MiB, which is above the bound on submissions without a result.
+#[tokio::test]
+async fn proposals_that_wait_for_a_missing_run_delay_no_other_request() {
+    const DESCENDANT_COUNT: u8 = 10;
+    let mut tuning = Tuning::default();
+    // No request ends by its timeout.
+    (tuning.apply_assignment("coordinator.request_timeout=300s")).unwrap();
+    let cluster = TestCluster::start_with(NodeOptions::default(), 1, tuning).await;
+    let genesis = cluster
+        .admin
+        .wait_until_ready()
+        .await
+        .unwrap()
+        .committed
+        .version;
+    let (ancestor, rival) = (create_block(1, 1, 2), create_block(1, 2, 2));
+    let lineage = genesis.derive_child(&ancestor.compute_hash()).lineage;
+    let transactions = vec![vec![0; 64 << 10]; 480];
+    let mut proposals = vec![(encode_manifest(&ancestor), None)];
+    proposals.extend((0..DESCENDANT_COUNT).map(|index| {
+        (
+            encode_block(2, &transactions[index.into()..]),
+            Some(lineage.0.to_vec().into()),
+        )
+    }));
+    let connection = cluster.open_connection(ClientRole::Admin).await;
+    let mut calls = Vec::new();
+    for (block, parent_lineage) in proposals {
+        let (mut connection, block) = (connection.clone(), Some(block));
+        let request = proto::SpeculateRequest {
+            block,
+            parent_lineage,
+        };
+        calls.push(tokio::spawn(
+            async move { connection.speculate(request).await },
+        ));
+        // On a slow host an election may end the calls.
+        wait_until("every open call has reached the pipeline", async || {
+            let open_count = calls.iter().filter(|it| !it.is_finished()).count();
+            let diagnostics = get_diagnostics(&cluster.query).await;
+            diagnostics.sum_values("pending_blocks") == open_count as u64
+        })
+        .await;
+    }
+    commit_block(&cluster, encode_whole(&rival)).await;
+    for call in calls {
+        call.await.unwrap().unwrap_err();
+    }
 }
