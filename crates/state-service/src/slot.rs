@@ -118,9 +118,9 @@ impl StateSlot {
         self.replaced_height = (self.replaced_height).max(version.map_or(0, |it| it.height));
         let loader = self.loader.clone();
         move || {
-            let (storage, log_epoch) = (state.storage().clone(), state.log().durable_epoch());
+            let storage = state.storage().clone();
             drop(state);
-            loader.install_replacement(&storage, receiver, log_epoch)
+            loader.install_replacement(&storage, receiver)
         }
     }
 

@@ -7,8 +7,7 @@ use std::sync::{
 
 use kiroa_protocol::RECENT_HEADER_COUNT;
 use kiroa_storage::{
-    CommittedHeader, Disk, Identity, LogEntry, Opened, Recovered, Storage, StorageError,
-    TransferReceiver,
+    CommittedHeader, Disk, Identity, Opened, Recovered, Storage, StorageError, TransferReceiver,
 };
 use kiroa_types::GenesisSource;
 
@@ -150,29 +149,20 @@ impl Loader {
 
     /// Replaces the state in `storage` with the finished transfer of `receiver`. If that is
     /// invalid, loads the old state again.
-    ///
-    /// The new state keeps the `log_epoch` of the old one, as it would if it had fetched the same
-    /// committed blocks. Without one, it would count as the copy of a replica that lost its disk.
     pub(crate) fn install_replacement(
         &self,
         storage: &Storage,
         receiver: TransferReceiver,
-        log_epoch: u64,
     ) -> Result<Loaded> {
         match storage.install_replacement(receiver) {
             Err(error @ StorageError::InvalidTransfer(_)) => {
                 tracing::warn!(%error, "keeping the old state and restarting the snapshot transfer");
                 self.load_directory(None, false)
             }
-            result => {
-                let mut recovered = result?;
-                (recovered.storage).append(&[LogEntry::LogEpoch(log_epoch)], true)?;
-                recovered.log_epoch = log_epoch;
-                Ok(Loaded::from_recovered(
-                    recovered,
-                    self.identity.base.version.height,
-                )?)
-            }
+            result => Ok(Loaded::from_recovered(
+                result?,
+                self.identity.base.version.height,
+            )?),
         }
     }
 }

@@ -92,11 +92,15 @@ impl Storage {
     }
 
     /// Closes this handle, verifies the finished transfer of `receiver`, which came from
-    /// [`Self::open_replacement`], and only then replaces the state with it. The promised epoch is
-    /// kept. On [`StorageError::InvalidTransfer`](crate::StorageError::InvalidTransfer) the
-    /// directory still opens with the old state.
+    /// [`Self::open_replacement`], and only then replaces the state with it. On
+    /// [`StorageError::InvalidTransfer`](crate::StorageError::InvalidTransfer) the directory still
+    /// opens with the old state.
+    ///
+    /// The new state keeps the promised epoch and the log epoch, as it would if it had fetched the
+    /// same blocks. Without a log epoch, it would count as the copy of a replica that lost its disk.
     pub fn install_replacement(&self, mut receiver: TransferReceiver) -> Result<Recovered> {
         receiver.promise_epoch(self.close_handle("the state is being replaced")?)?;
+        receiver.set_log_epoch(self.get_log_epoch());
         let Recovered { store, .. } = receiver.finish()?;
         let directory = &self.context.directory;
         let manifest = install_complete_replacement(directory)?;

@@ -445,6 +445,10 @@ impl Storage {
         Ok(())
     }
 
+    pub(crate) fn get_log_epoch(&self) -> u64 {
+        self.index.read().log_epoch
+    }
+
     /// Waits for the writes in progress, refuses later ones, and returns the promised epoch.
     pub fn close_handle(&self, cause: &str) -> Result<u64> {
         let _locks = (self.checkpoints.lock(), self.writer.lock());

@@ -311,6 +311,23 @@ fn own_disk_can_be_trusted_after_a_replacement_and_after_a_further_restart() {
 }
 
 #[test]
+fn log_epoch_survives_a_power_loss_at_every_operation_of_an_installation() {
+    for operation_count in 0.. {
+        let mut cluster = create_installing_cluster(true);
+        cluster.nodes[0].disk.fail_after(operation_count);
+        cluster.release_jobs(0);
+        let is_installed = cluster.nodes[0].error.is_none();
+        cluster.restart_node(0);
+        let log_epoch = cluster.probe_status(0).log_epoch;
+        assert_eq!(log_epoch, create_epoch(2), "operation {operation_count}");
+        if is_installed {
+            assert!(operation_count > 0);
+            break;
+        }
+    }
+}
+
+#[test]
 fn p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission() {
     let mut cluster = create_installing_cluster(true);
     let mut files = cluster.nodes[0].disk.export_files();

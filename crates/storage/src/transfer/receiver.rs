@@ -138,6 +138,11 @@ impl TransferReceiver {
         result.inspect_err(|_| self.phase = Phase::Closed)
     }
 
+    /// Sets the log epoch that [`Self::finish`] writes atomically with the completion.
+    pub(crate) fn set_log_epoch(&mut self, log_epoch: u64) {
+        self.manifest.log_epoch = log_epoch;
+    }
+
     /// Returns the number of segment bytes received so far.
     pub fn count_received_bytes(&self) -> u64 {
         self.manifest.checkpoint.count_bytes()
