@@ -180,8 +180,13 @@ impl Log {
             // A `log_epoch` of 0 shows across restarts that a peer's copy has not caught up yet.
             let may_align = self.aligned_epoch > 0
                 || (leader.admission_height).is_some_and(|it| it <= chain.get_watermark().height);
+            // Holding `start` proves nothing about committed blocks above it, which a recovery may
+            // have given up.
+            let is_prefix = chain.get_watermark().height <= leader.start.height
+                || chain.headers().is_watermark_verified();
             if !is_aligned
                 && may_align
+                && is_prefix
                 && chain.is_logged(leader.start)
                 && !chain.is_unconfirmed(leader.start)
                 && (epochs.adopted_builds().iter()).all(|adopted| chain.has_build(adopted))

@@ -200,7 +200,7 @@ impl Replica {
                 self.queries.handle_client_request(
                     id,
                     request,
-                    self.slot.get_readable(),
+                    self.slot.get_queryable(&self.epochs),
                     is_loading,
                     is_selectable,
                 );
@@ -251,7 +251,7 @@ impl Replica {
             }
             (NodeId::Coordinator(_), Message::Query { id, query }) => {
                 self.queries
-                    .handle_query(from, id, query, self.slot.get_readable())
+                    .handle_query(from, id, query, self.slot.get_queryable(&self.epochs))
             }
             (_, Message::CatchUp(bytes)) => {
                 let is_accepted =
@@ -303,12 +303,13 @@ impl Replica {
 
     /// Promises `epoch` if it is new, and drops all that older epochs have not logged yet.
     fn raise_promise(&mut self, now: Timestamp, epoch: u64) -> Result {
+        let previous_epoch = self.epochs.promise();
         if !self.epochs.raise_promise(epoch) {
             return Ok(());
         }
         self.catch_up.end_epoch(epoch);
         if let Some(state) = self.slot.get_loaded_mut() {
-            state.end_epoch();
+            state.end_epoch(previous_epoch, epoch);
             self.inherited_height = state.chain().get_watermark().height;
         }
         let retired = self.intake.attempts().create_retired_revision(epoch);
@@ -326,13 +327,15 @@ impl Replica {
         // A log whose last blocks a recovery gave up must not follow that epoch. Only an admission
         // shows that the heartbeat is recent and that its leader is not deposed.
         let (own_height, height) = (self.inherited_height, start.height.max(last.version.height));
-        if let Some(state) = self.slot.get_loaded().filter(|_| own_height > height)
+        if let Some(state) = self.slot.get_loaded()
             && precedes_recovery(state.log().aligned_epoch(), self.epochs.promise())
         {
-            return match is_admitted {
-                true => Err(ReplicaError::AbandonedHistory { own_height, height }),
-                false => Ok(()),
-            };
+            match (is_admitted, own_height > height) {
+                (true, true) => return Err(ReplicaError::AbandonedHistory { own_height, height }),
+                (true, false) => state.chain().headers().check_history(*start)?,
+                (false, true) => return Ok(()),
+                (false, false) => {}
+            }
         }
         self.epochs.follow_leader(*start, last.version, is_admitted);
         if let Some(state) = self.slot.get_loaded_mut() {

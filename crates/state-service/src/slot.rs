@@ -8,6 +8,7 @@ use kiroa_types::{GenesisSource, StateVersion};
 
 use crate::{
     chain::Chain,
+    epochs::Epochs,
     error::Result,
     options::ReplicaOptions,
     read_failure::ReadFailure,
@@ -78,9 +79,14 @@ impl StateSlot {
         }
     }
 
-    /// Returns the state if the replica may answer reads and queries.
-    pub(crate) fn get_readable(&self) -> Option<&LoadedState> {
+    /// Returns the state if the replica may answer reads, which name their version.
+    fn get_readable(&self) -> Option<&LoadedState> {
         (self.get_loaded()).filter(|state| state.is_voting() && !state.is_replaying())
+    }
+
+    /// Returns the state if the replica may answer queries and clients, which can name a height alone.
+    pub(crate) fn get_queryable(&self, epochs: &Epochs) -> Option<&LoadedState> {
+        (self.get_readable()).filter(|state| !state.may_have_given_up_blocks(epochs))
     }
 
     pub(crate) fn get_readable_chain(&self) -> Option<&Chain> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
+use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp, precedes_recovery};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
@@ -141,6 +141,13 @@ impl LoadedState {
         self.is_replaying
     }
 
+    /// Returns whether the leader's epoch follows a recovery that may have given up the watermark.
+    pub(crate) fn may_have_given_up_blocks(&self, epochs: &Epochs) -> bool {
+        epochs.leader().is_some()
+            && precedes_recovery(self.log.aligned_epoch(), epochs.promise())
+            && !self.chain.headers().is_watermark_verified()
+    }
+
     /// Returns the last height of a replay that failed, after which the disk must be loaded again.
     pub(crate) fn get_failed_replay_height(&self) -> Option<u64> {
         self.has_replay_failed.then_some(self.replay_height)
@@ -198,8 +205,14 @@ impl LoadedState {
         Ok(has_records || self.chain.get_header_height() > header_height)
     }
 
-    /// Drops all that the previous epoch has not logged yet.
-    pub(crate) fn end_epoch(&mut self) {
+    /// Drops all that the previous epoch has not logged yet, and its headers above the watermark
+    /// if a recovery precedes `next_epoch`.
+    pub(crate) fn end_epoch(&mut self, previous_epoch: u64, next_epoch: u64) {
+        if precedes_recovery(previous_epoch, next_epoch)
+            || precedes_recovery(self.log.aligned_epoch(), next_epoch)
+        {
+            self.chain.forget_announcements();
+        }
         self.collected.retain_outputs(|_| false);
         self.fetched.clear_records();
         self.staging.end_epoch();

@@ -9,6 +9,7 @@ mod execution;
 mod leader;
 mod maintenance;
 mod queries;
+mod recovery;
 mod reports;
 mod restarts;
 mod startup;

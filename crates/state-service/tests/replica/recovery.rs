@@ -1,0 +1,132 @@
+//! A replica that returns after a recovery, further behind than the headers of a heartbeat reach.
+
+use kiroa_protocol::{JobClass, RECOVERY_EPOCH_STEP, ReadRefusal, VotingStatus};
+use kiroa_state_service::ReplicaRequest;
+
+use crate::{cluster::Cluster, leader::create_epoch};
+
+const OLD_EPOCH: u64 = create_epoch(2);
+const RECOVERY_EPOCH: u64 = OLD_EPOCH + RECOVERY_EPOCH_STEP;
+const GET_ROOT: ReplicaRequest = ReplicaRequest::GetRoot { height: None };
+
+/// Runs `extend_chain` at height 3, isolates replica 0, and recovers the others at height 3.
+fn create_recovered_cluster(extend_chain: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.storage.min_checkpoint_log_bytes = u64::MAX / 2;
+    cluster.leader.is_sending_roots = true;
+    cluster.start_nodes();
+    cluster.commit_blocks(3);
+    let old_disks = [1, 2].map(|index| (index, cluster.nodes[index].disk.copy_contents()));
+    extend_chain(&mut cluster);
+    cluster.nodes[0].is_isolated = true;
+    for (index, disk) in old_disks {
+        cluster.nodes[index].disk = disk;
+        cluster.restart_node(index);
+    }
+    cluster.leader.headers.truncate(4);
+    cluster.start_epoch(RECOVERY_EPOCH, cluster.leader.get_committed());
+    cluster
+}
+
+fn commit_rival_blocks(cluster: &mut Cluster, block_count: u64) {
+    for _ in 0..block_count {
+        let attempt = cluster.execute_block(cluster.leader.get_committed(), 1, true);
+        cluster.commit_block(&attempt);
+    }
+}
+
+/// Connects replica 0 to the leader, and drops all messages between replicas.
+fn connect_leader(cluster: &mut Cluster) {
+    cluster.peer_filter = Box::new(|_, message| *message = None);
+    cluster.nodes[0].is_isolated = false;
+    cluster.run_heartbeats(500);
+}
+
+fn connect_peers(cluster: &mut Cluster) {
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.run_heartbeats(3000);
+}
+
+#[test]
+fn log_with_given_up_blocks_keeps_its_epoch_and_answers_no_request() {
+    for is_restarted in [false, true] {
+        let mut cluster = create_recovered_cluster(|cluster| cluster.commit_blocks(5));
+        commit_rival_blocks(&mut cluster, 30);
+        if is_restarted {
+            cluster.restart_node(0);
+        }
+        connect_leader(&mut cluster);
+        assert_eq!(cluster.probe_status(0).log_epoch, OLD_EPOCH);
+        assert_eq!(
+            cluster.send_request(0, GET_ROOT),
+            Err(ReadRefusal::NotCaughtUp)
+        );
+        connect_peers(&mut cluster);
+        cluster.assert_stopped(0, "another history");
+        cluster.restart_node(0);
+        assert_eq!(cluster.probe_status(0).log_epoch, OLD_EPOCH);
+    }
+}
+
+#[test]
+fn log_that_conflicts_with_a_start_after_a_recovery_stops_the_node() {
+    let mut cluster = create_recovered_cluster(|cluster| cluster.commit_blocks(5));
+    commit_rival_blocks(&mut cluster, 2);
+    cluster.start_epoch(
+        RECOVERY_EPOCH + create_epoch(2),
+        cluster.leader.get_committed(),
+    );
+    commit_rival_blocks(&mut cluster, 30);
+    connect_leader(&mut cluster);
+    cluster.assert_stopped(0, "another history");
+}
+
+#[test]
+fn header_from_before_a_recovery_commits_no_block_after_it() {
+    let mut cluster = create_recovered_cluster(|cluster| {
+        cluster.advance_time(100);
+        cluster.nodes[0].deferred_classes = vec![JobClass::Log];
+        cluster.commit_blocks(1);
+    });
+    commit_rival_blocks(&mut cluster, 30);
+    connect_leader(&mut cluster);
+    cluster.release_jobs(0);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 3);
+    connect_peers(&mut cluster);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn copy_of_given_up_blocks_takes_no_epoch_and_does_not_vote() {
+    let mut cluster = create_recovered_cluster(|cluster| {
+        cluster.commit_blocks(5);
+        cluster.leader.is_admitting = false;
+        cluster.nodes[0].disk.wipe_contents();
+        cluster.restart_node(0);
+        cluster.run_heartbeats(1000);
+        cluster.leader.is_admitting = true;
+    });
+    assert_eq!(cluster.get_metric(0, "committed_height"), 8);
+    connect_leader(&mut cluster);
+    let status = cluster.probe_status(0);
+    assert_eq!(
+        (status.log_epoch, status.voting_status),
+        (0, VotingStatus::Unverified)
+    );
+    commit_rival_blocks(&mut cluster, 1);
+    cluster.assert_stopped(0, "another history");
+}
+
+#[test]
+fn prefix_of_the_recovered_chain_catches_up() {
+    for resubmitted_count in [0, 5] {
+        let mut cluster =
+            create_recovered_cluster(|cluster| cluster.commit_blocks(resubmitted_count));
+        cluster.commit_blocks(resubmitted_count);
+        commit_rival_blocks(&mut cluster, 30);
+        connect_leader(&mut cluster);
+        connect_peers(&mut cluster);
+        cluster.assert_current(0);
+        assert!(cluster.send_request(0, GET_ROOT).is_ok());
+    }
+}
