@@ -1,5 +1,6 @@
 //! `kiroa snapshot`.
 
+mod calls;
 mod export;
 mod heights;
 mod histories;

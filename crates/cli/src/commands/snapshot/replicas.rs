@@ -21,6 +21,7 @@ use kiroa_types::NodeId;
 use tokio::{runtime::Runtime, time::timeout};
 
 use super::{
+    calls::PendingCalls,
     heights::{HeightRange, ReplicaHeights},
     histories::{find_rival_replica, is_separated_from_leader},
 };
@@ -48,6 +49,13 @@ pub(super) struct ReplicaOptions {
     pub(super) partitions: Vec<u16>,
 }
 
+impl ReplicaOptions {
+    /// Returns the wait for one replica. A paused one must leave time for the others.
+    fn get_replica_timeout(&self) -> Duration {
+        self.timeout / 4
+    }
+}
+
 fn warn_of_loss(loss: &str) {
     eprintln!("warning: {loss}; consensus must submit the later blocks again");
 }
@@ -56,6 +64,8 @@ fn warn_of_loss(loss: &str) {
 pub(super) struct Replicas {
     runtime: Runtime,
     client: Client,
+    /// Its calls may take the whole of `options.timeout`, as a large piece needs.
+    transfer_client: Client,
     options: ReplicaOptions,
     /// For each partition, the replica that answered last.
     preferred_replicas: Vec<AtomicU16>,
@@ -66,16 +76,20 @@ pub(super) struct Replicas {
 impl Replicas {
     pub(super) fn open(directory: &Path, options: ReplicaOptions) -> Result<Self> {
         let runtime = Runtime::new()?;
-        let client_options = ClientOptions {
-            // A paused replica must leave time for the others.
-            timeout: options.timeout / 4,
-            ..ClientOptions::default()
+        let open_client = |timeout| {
+            let client_options = ClientOptions {
+                timeout,
+                ..ClientOptions::default()
+            };
+            runtime.block_on(async { Client::open(directory, client_options) })
         };
-        let client = runtime.block_on(async { Client::open(directory, client_options) })?;
+        let client = open_client(options.get_replica_timeout())?;
+        let transfer_client = open_client(options.timeout)?;
         let partitions = 0..client.topology().partitioning.partition_count();
         Ok(Self {
             runtime,
             client,
+            transfer_client,
             options,
             preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
             superseded_replicas: OnceLock::new(),
@@ -91,12 +105,21 @@ impl Replicas {
         node: NodeId,
         request: TransferRequest,
     ) -> Result<TransferPiece, ClientError> {
+        self.send_request(&self.client, node, request).await
+    }
+
+    async fn send_request(
+        &self,
+        client: &Client,
+        node: NodeId,
+        request: TransferRequest,
+    ) -> Result<TransferPiece, ClientError> {
         if self.is_superseded(node) {
             let cause = format!("{node} has a log from before a recovery");
             return Err(ClientError::InvalidResponse(cause));
         }
         let payload = postcard::to_stdvec(&request).expect("a request has a known length");
-        let call = self.client.get_snapshot_piece(node, payload.into());
+        let call = client.get_snapshot_piece(node, payload.into());
         postcard::from_bytes(&call.await?).map_err(|error| {
             ClientError::InvalidResponse(format!(
                 "{error}; if {node} runs another version than this program, export with that version"
@@ -587,32 +610,43 @@ impl PieceSource for Replicas {
     ) -> Result<TransferPiece, String> {
         let preferred_replica = &self.preferred_replicas[usize::from(partition)];
         let start = Instant::now();
+        let (mut calls, replica_timeout) =
+            (PendingCalls::new(), self.options.get_replica_timeout());
         loop {
             let replica = preferred_replica.load(Relaxed);
             let node = NodeId::State { partition, replica };
-            let cause = match self.runtime.block_on(self.request_piece(node, request)) {
-                Ok(piece) if is_usable(&piece) => return Ok(piece),
-                Ok(TransferPiece::Blocks {
+            let call = self.send_request(&self.transfer_client, node, request);
+            let answer =
+                (self.runtime).block_on(calls.call_replica(replica, call, replica_timeout));
+            let replica = answer.as_ref().map_or(replica, |(replica, _)| *replica);
+            let node = NodeId::State { partition, replica };
+            let cause = match answer.map(|(_, answer)| answer) {
+                None => format!("{node} gave no answer within {replica_timeout:?}"),
+                Some(Ok(piece)) if is_usable(&piece) => {
+                    preferred_replica.store(replica, Relaxed);
+                    return Ok(piece);
+                }
+                Some(Ok(TransferPiece::Blocks {
                     first_height,
                     retained_height,
                     ..
-                }) if first_height < retained_height => {
+                })) if first_height < retained_height => {
                     self.check_retention(first_height.saturating_sub(1))?;
                     format!("{node} no longer retains height {first_height}")
                 }
-                Ok(TransferPiece::Headers {
+                Some(Ok(TransferPiece::Headers {
                     committed_height, ..
-                }) => {
+                })) => {
                     format!("{node} lacks a header; its committed height is {committed_height}")
                 }
-                Ok(_) => match request {
+                Some(Ok(_)) => match request {
                     TransferRequest::SegmentsUpTo { max_height, .. } => format!(
                         "{node} has neither a checkpoint up to height {max_height} nor the blocks above it"
                     ),
                     _ => format!("{node} has no data for {request:?}"),
                 },
-                Err(error) if error.is_permission_denied() => return Err(error.to_string()),
-                Err(error) => error.to_string(),
+                Some(Err(error)) if error.is_permission_denied() => return Err(error.to_string()),
+                Some(Err(error)) => error.to_string(),
             };
             if start.elapsed() >= self.options.timeout {
                 let timeout = self.options.timeout;
