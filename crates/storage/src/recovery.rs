@@ -79,7 +79,6 @@ pub(crate) fn recover(
         .ok_or_else(|| directory.report_damage("the manifest lacks headers or segments"))?;
     let header_file = HeaderFile::new(directory, base_height);
     let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
-    Inventory::check_last_segment(directory)?;
     let (index, tail) = scan_log(directory, &manifest, last_filed_header)?;
     let committed = index.get_committed();
     let first_height = (committed.get_height())

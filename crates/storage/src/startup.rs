@@ -213,6 +213,10 @@ pub fn open(
         None => (Manifest::default(), None),
     };
     let is_owner_missing = manifest.owner.replace(*identity).is_none();
+    // A manifest without an owner is from an earlier release, which appends beside an inventory.
+    if manifest.is_complete && !is_owner_missing {
+        Inventory::check_last_segment(directory)?;
+    }
     let recovered = (manifest.is_complete)
         .then(|| recover(&context, manifest.clone(), store))
         .transpose()

@@ -129,6 +129,23 @@ fn directory_of_version_2_is_upgraded_through_a_power_loss_at_every_operation_an
 }
 
 #[test]
+fn inventory_from_before_a_rollback_does_not_describe_the_log_of_an_earlier_release() {
+    for version in [1, 2] {
+        let (disk, replica) = create_replica(1);
+        replica.0.storage.write_inventory().unwrap();
+        let mut files = read_fixture(version);
+        files.insert(
+            "inventory".to_owned(),
+            disk.export_files()["inventory"].clone(),
+        );
+        let disk = MemoryDisk::new();
+        disk.replace_files(files);
+        assert_eq!(recover_disk(&disk).committed.get_height(), 2);
+        assert!(!disk.export_files().contains_key("inventory"));
+    }
+}
+
+#[test]
 fn later_format_version_is_refused_and_is_not_damage() {
     let mut files = read_fixture(3);
     let identity = files.get_mut("identity").unwrap();
