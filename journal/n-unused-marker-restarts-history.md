@@ -36,3 +36,7 @@ continues without the record until its next start.
 **What remains.** If the coordinators' directories are replaced too, every file equals that of the first start, which must succeed,
 so no fix exists. If only some are, a coordinator without the record can still win; it could ask the others for theirs, which was
 not tried. `test_reinstalled_marker_starts_no_second_history` is expected to fail.
+
+A model-run test of this fix found two gaps, for which no fix has been tried. An empty replica beside the markers makes the quorum
+`Assumed`, which the record does not bind: `test_unused_markers_beside_an_empty_replica_start_no_second_history` is expected to
+fail. And a standby writes its record only at a later health poll, so one that is killed at once has none.

@@ -12,6 +12,7 @@ RESTORED, LAGGING, MISSING = "state-0-0", "state-0-1", "state-0-2"
 STATELESS_NODES = ["coordinator-0", "shard-0"]
 OLD_HEIGHT, ACKNOWLEDGED_HEIGHT = 3, 8
 ELECTION_SECONDS = 15
+FLAGS = "--shards 1 --partitions 1 --replicas 3 --coordinators 1"
 
 
 @pytest.fixture
@@ -21,8 +22,7 @@ def vector():
 
 @pytest.fixture
 def cluster(tmp_path, vector, resources):
-    flags = "--shards 1 --partitions 1 --replicas 3 --coordinators 1"
-    cluster = Cluster(tmp_path / "cluster", vector.genesis_path, flags, resources)
+    cluster = Cluster(tmp_path / "cluster", vector.genesis_path, FLAGS, resources)
     cluster.start_all_nodes()
     return cluster
 
@@ -50,6 +50,25 @@ def assert_no_rival_commits(cluster):
     except kiroa.KiroaError:
         return
     pytest.fail(f"a rival replaced the acknowledged block at height {OLD_HEIGHT + 1}")
+
+
+def test_unused_markers_beside_an_empty_replica_start_no_second_history(
+    tmp_path, vector, resources
+):
+    cluster = Cluster(tmp_path / "cluster", vector.genesis_path, FLAGS, resources)
+    unused = shutil.copytree(cluster.directory / "data", tmp_path / "unused")
+    cluster.start_all_nodes()
+    list(cluster.open_client().submit_blocks(vector.blocks[:ACKNOWLEDGED_HEIGHT]))
+    for node in cluster.nodes:
+        cluster.kill_node(node)
+    for node in [RESTORED, LAGGING, MISSING]:
+        shutil.rmtree(get_data_directory(cluster, node))
+    for node in [RESTORED, LAGGING]:
+        (unused / node).rename(get_data_directory(cluster, node))
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    with pytest.raises(kiroa.KiroaError):
+        cluster.open_client(ELECTION_SECONDS).submit_block(kiroa.Block(1, bytes(32), []))
 
 
 @pytest.mark.parametrize("procedure", ["empty-replica", "recover"])
