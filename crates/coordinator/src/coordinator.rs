@@ -1,9 +1,10 @@
 //! The coordinator's state machine, which connects the components.
 
 mod description;
+mod refusals;
 mod rounds;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use kiroa_protocol::{
     Build, Input, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId, Stage, Timestamp,
@@ -12,6 +13,7 @@ use kiroa_protocol::{
 };
 use kiroa_types::{Header, NodeId, Topology};
 
+use self::refusals::DeferredRequest;
 use crate::{
     CoordinatorOptions,
     commits::Commits,
@@ -76,6 +78,7 @@ pub struct Coordinator {
     is_evidence_kept: bool,
     pipeline: Pipeline,
     requests: Requests,
+    deferred_requests: VecDeque<DeferredRequest>,
     /// Whether blocks could be taken after the last input.
     is_available: bool,
     ignored_message_count: u64,
@@ -110,6 +113,7 @@ impl Coordinator {
             is_evidence_kept: false,
             pipeline: Pipeline::new(options, incarnation),
             requests: Requests::new(base.version.height),
+            deferred_requests: VecDeque::new(),
             is_available: false,
             ignored_message_count: 0,
         }
@@ -349,10 +353,13 @@ impl Coordinator {
         let is_active = self.election.is_active();
         let (pipeline, context) = &mut self.borrow_pipeline(outbox);
         let has_progressed = is_active && pipeline.record_progress(context);
+        let has_resumed = self.resume_requests(outbox);
         let problem = self.find_problem();
         let was_available = std::mem::replace(&mut self.is_available, problem.is_none());
-        let mut is_step_due =
-            change == Change::Other || has_progressed || was_available != self.is_available;
+        let mut is_step_due = change == Change::Other
+            || has_progressed
+            || has_resumed
+            || was_available != self.is_available;
         loop {
             if is_active && is_step_due {
                 let (pipeline, context) = &mut self.borrow_pipeline(outbox);
@@ -397,7 +404,7 @@ impl Machine for Coordinator {
             Input::Completion(Completion(JobResult::Assembled(assembled))) => {
                 self.requests.queries().handle_assembled(*assembled)
             }
-            Input::Request { id, request } => self.handle_request(id, request, outbox),
+            Input::Request { id, request } => self.admit_request(id, request, outbox),
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(peer, is_reachable)
             }
