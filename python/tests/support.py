@@ -128,7 +128,10 @@ class Cluster:
         self.processes[node].wait()
 
     def pause_node(self, node: str) -> None:
-        self.processes[node].send_signal(signal.SIGSTOP)
+        """Returns once every thread of `node` has stopped, which can be long after the signal."""
+        process = self.processes[node]
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume_node(self, node: str) -> None:
         self.processes[node].send_signal(signal.SIGCONT)

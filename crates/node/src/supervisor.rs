@@ -14,7 +14,7 @@ use std::{
 };
 
 use kiroa_types::NodeId;
-use rustix::process::{self, Pid, Signal};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::{NodeError, build::EXECUTABLE_PATH};
 
@@ -217,22 +217,33 @@ impl Supervisor {
         self.start_node(node)
     }
 
-    /// Sends SIGSTOP to `node`.
+    /// Sends SIGSTOP to `node`. Its threads keep running until one of them has handled the signal.
+    pub fn request_pause(&self, node: NodeId) -> io::Result<()> {
+        self.send_signal(node, Signal::STOP).map(drop)
+    }
+
+    /// Sends SIGSTOP to `node`, and blocks until all of its threads have stopped or it has exited.
     pub fn pause_node(&self, node: NodeId) -> io::Result<()> {
-        self.send_signal(node, Signal::STOP)
+        let pid = self.send_signal(node, Signal::STOP)?;
+        // `NOWAIT` leaves an exit status to `Child`.
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), options))?;
+        Ok(())
     }
 
     /// Sends SIGCONT to `node`.
     pub fn resume_node(&self, node: NodeId) -> io::Result<()> {
-        self.send_signal(node, Signal::CONT)
+        self.send_signal(node, Signal::CONT).map(drop)
     }
 
-    fn send_signal(&self, node: NodeId, signal: Signal) -> io::Result<()> {
+    fn send_signal(&self, node: NodeId, signal: Signal) -> io::Result<Pid> {
         let child = self
             .children
             .get(&node)
             .ok_or_else(|| io::Error::other(format!("{node} is not running")))?;
-        Ok(process::kill_process(Pid::from_child(child), signal)?)
+        let pid = Pid::from_child(child);
+        process::kill_process(pid, signal)?;
+        Ok(pid)
     }
 
     /// Returns the process id of `node`, until it is killed or [`Self::collect_exits`] reports it.

@@ -6,7 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, TryStreamExt, future::select_all, poll};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{select_all, try_join_all},
+    poll,
+};
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{
     ApiError, Client, ClientError, ClientOptions, Commit, Submission, SubmitOptions,
@@ -316,7 +320,7 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
 }
 
 /// Submits a block that no vector has, on an interleaved stream of its own and without a parent.
-pub(crate) async fn assert_interleaved_rival_is_refused(client: Client, height: u64) {
+async fn submit_interleaved_rival(client: Client, height: u64) -> Result<Commit, ClientError> {
     let context = BlockContext {
         height,
         fee_recipient: [7; 32],
@@ -327,11 +331,20 @@ pub(crate) async fn assert_interleaved_rival_is_refused(client: Client, height: 
         ..SubmitOptions::default()
     });
     blocks.send(block.into()).await.unwrap();
-    let error = commits.recv().await.unwrap().unwrap_err();
+    commits.recv().await.unwrap()
+}
+
+#[track_caller]
+fn assert_conflict(result: Result<Commit, ClientError>) {
+    let error = result.unwrap_err();
     assert!(
         matches!(error, ClientError::Api(ApiError::ConflictingBlock { .. })),
         "{error}"
     );
+}
+
+pub(crate) async fn assert_interleaved_rival_is_refused(client: Client, height: u64) {
+    assert_conflict(submit_interleaved_rival(client, height).await);
 }
 
 /// Both rivals become due at once if two blocks commit within one poll, so the test has many rounds.
@@ -340,11 +353,13 @@ async fn interleaved_block_does_not_follow_a_rival_of_its_waiting_parent() {
     let fixture = Fixture::start("tiny", "--shards 1 --partitions 1");
     let [client, feeder] = [(); 2].map(|()| fixture.open_client());
     feeder.wait_until_ready().await.unwrap();
-    let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
-    for committed_height in (0..20).step_by(2) {
+    let (mut committed_height, mut refusal_count) = (0, 0);
+    while refusal_count < 10 {
+        assert!(committed_height < 200, "only {refusal_count} rivals lost");
+        let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
         let mut rivals = Vec::new();
         for height in [committed_height + 2, committed_height + 3] {
-            rivals.push(tokio::spawn(assert_interleaved_rival_is_refused(
+            rivals.push(tokio::spawn(submit_interleaved_rival(
                 feeder.clone(),
                 height,
             )));
@@ -358,9 +373,17 @@ async fn interleaved_block_does_not_follow_a_rival_of_its_waiting_parent() {
             let block = Block::from_batches(context, &[] as &[&[u8]]).unwrap();
             blocks.send(block.into()).await.unwrap();
         }
-        for rival in rivals {
-            commits.recv().await.unwrap().unwrap();
-            rival.await.unwrap();
+        commits.recv().await.unwrap().unwrap();
+        // The first rival wins if the client's first block commits before its second one arrives.
+        let result = commits.recv().await.unwrap();
+        let rival_results = try_join_all(rivals).await.unwrap();
+        if result.is_ok() {
+            rival_results.into_iter().for_each(assert_conflict);
+            (committed_height, refusal_count) = (committed_height + 2, refusal_count + 1);
+        } else {
+            assert_conflict(result);
+            assert!(rival_results.iter().all(Result::is_ok), "{rival_results:?}");
+            committed_height += 3;
         }
     }
 }

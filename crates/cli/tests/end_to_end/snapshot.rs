@@ -287,10 +287,15 @@ fn partition_files_of_an_earlier_height_are_restored_together_and_separately() {
     exported.assert_import_continues("--shards 1 --partitions 2 --replicas 3");
 }
 
+/// Commits 10 blocks. Pipelined ones could share a log frame, which `SHORT_LOG` retains as a whole.
+fn submit_in_separate_segments(fixture: &Fixture) {
+    (1..=10).for_each(|height| fixture.submit_prefix(height));
+}
+
 #[test]
 fn export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained() {
     let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {SHORT_LOG}"));
-    fixture.submit_prefix(10);
+    submit_in_separate_segments(&fixture);
     // Waiting for this timeout would fail the test.
     let create_command = |arguments: &str| {
         let mut command = create_export_command(&fixture);
@@ -332,7 +337,7 @@ fn lowest_height_that_an_export_names_can_be_exported() {
     .unwrap();
     let node = "state-0-0".parse().unwrap();
     fixture.supervisor.restart_node(node).unwrap();
-    fixture.submit_prefix(10);
+    submit_in_separate_segments(&fixture);
     // Returns the height in the refusal, or `None` if the export succeeds.
     let export_with = |flags: &str| {
         let directory = tempfile::TempDir::new().unwrap();

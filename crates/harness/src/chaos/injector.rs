@@ -128,7 +128,7 @@ impl<'a> Injector<'a> {
             Step::Kill(nodes) => supervisor.kill_nodes(nodes)?,
             Step::Start(nodes) => supervisor.start_nodes(nodes)?,
             Step::Pause(nodes) => {
-                (nodes.iter()).try_for_each(|&node| supervisor.pause_node(node))?
+                (nodes.iter()).try_for_each(|&node| supervisor.request_pause(node))?
             }
             Step::Resume(nodes) => {
                 (nodes.iter()).try_for_each(|&node| supervisor.resume_node(node))?

@@ -138,8 +138,8 @@ fn refused_export_names_the_lowest_height_above_a_lost_block() {
         &format!("--shards 1 --partitions 1 {SHORT_PASSES}"),
     );
     let node = name_replica(0, 0);
-    // Separate frames keep the damage from reaching the next block.
-    for height in [3, 8] {
+    // Separate frames keep the damage from reaching another block.
+    for height in [2, 3, 8] {
         fixture.submit_prefix(height);
         fixture.wait_for_logged_header(node, height);
     }

@@ -63,6 +63,9 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
         "dense",
         "--shards 1 --partitions 1 --replicas 3 --coordinators 2",
     );
+    // After a takeover, the survivor would not have seen the calls below.
+    let survivor = NodeId::Coordinator(0);
+    (fixture.supervisor.kill_node(NodeId::Coordinator(1))).unwrap();
     fixture.submit_prefix(3);
     let copy = fixture.stop_and_read_files(replicas[0]);
     fixture.supervisor.start_node(replicas[0]).unwrap();
@@ -73,7 +76,7 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     submit_rivals(&fixture, &[8, 9]);
     // The coordinator stops following commits two request timeouts after its last waiter.
     thread::sleep(Duration::from_secs(11));
-    let (survivor, mut nodes) = (fixture.find_active_coordinator(), fixture.list_nodes());
+    let mut nodes = fixture.list_nodes();
     fixture.supervisor.pause_node(survivor).unwrap();
     nodes.retain(|&node| node != survivor);
     fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
