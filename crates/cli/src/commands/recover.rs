@@ -7,18 +7,22 @@ pub(super) mod witnesses;
 use std::{
     io::{self, BufRead, Write},
     path::PathBuf,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use kiroa_api::proto::{DiskEvidence, Standing};
-use kiroa_client::{Client, ClientOptions};
+use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_types::NodeId;
 
 use self::{
-    outcome::{Outcome, REFUSAL_ADVICE, wait_for_outcome},
+    outcome::{Outcome, POLL_INTERVAL, REFUSAL_ADVICE, wait_for_outcome},
     witnesses::{Witness, collect_witnesses, describe_silence, list_superseded_replicas},
 };
+
+/// A replica that was just started refuses connections like a stopped one, for at most this long.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Let restarted replicas vote when their partition cannot verify them
 ///
@@ -59,6 +63,34 @@ fn has_quorum(partition: &[Replica], majority: usize) -> bool {
     count_replicas(partition, &[Standing::Voting]) >= majority
         || (count_replicas(partition, &[Standing::Unreachable]) == 0
             && count_replicas(partition, &[Standing::Voting, Standing::Unverified]) >= majority)
+}
+
+/// Asks each replica for its evidence, and again until [`STARTUP_TIMEOUT`] while a majority of some
+/// partition is unreachable or loading. Only an export could follow from that.
+async fn collect_evidence(client: &Client) -> Vec<Result<DiskEvidence, ClientError>> {
+    let (topology, deadline) = (client.topology(), Instant::now() + STARTUP_TIMEOUT);
+    let mut is_wait_reported = false;
+    loop {
+        let calls = (topology.list_state_nodes()).map(|node| client.get_disk_evidence(node));
+        let answers = join_all(calls).await;
+        let has_majorities = answers
+            .chunks(topology.replica_count.into())
+            .all(|partition| {
+                let loaded = partition
+                    .iter()
+                    .flatten()
+                    .filter(|it| it.standing() != Standing::Loading);
+                loaded.count() >= topology.majority()
+            });
+        let is_refused = (answers.iter()).any(|it| it.as_ref().is_err_and(|it| !it.is_retryable()));
+        if has_majorities || is_refused || Instant::now() >= deadline {
+            return answers;
+        }
+        if !std::mem::replace(&mut is_wait_reported, true) {
+            eprintln!("waiting for replicas that may be starting, for up to {STARTUP_TIMEOUT:?}");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn write_evidence(output: &mut impl Write, replicas: &[Replica]) -> io::Result<()> {
@@ -201,10 +233,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("--exclude names {node}, which is not a state node of this cluster");
     }
-    let (answers, (mut witnesses, silent_nodes)) = tokio::join!(
-        join_all(nodes.iter().map(|&node| client.get_disk_evidence(node))),
-        collect_witnesses(&client)
-    );
+    let answers = collect_evidence(&client).await;
     let is_any_answered = answers.iter().any(Result::is_ok);
     let mut replicas = Vec::<Replica>::new();
     for (node, answer) in nodes.into_iter().zip(answers) {
@@ -231,6 +260,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("{node} is still loading its disk; run this command again when it has finished");
     }
+    let (mut witnesses, silent_nodes) = collect_witnesses(&client).await;
     let partitions = replicas.chunks(topology.replica_count.into());
     let superseded = Vec::from_iter(partitions.flat_map(list_superseded_replicas));
     witnesses.retain(|witness| !superseded.contains(&witness.node));
@@ -324,10 +354,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         writeln!(output, "{node} votes")?;
     }
     if needs_export {
-        writeln!(
-            output,
-            "too few disks remain for a quorum: start more replicas, or run `kiroa snapshot export` and restore that snapshot"
-        )?;
+        let advice = "too few disks remain for a quorum: start more replicas, or run `kiroa snapshot export` and restore that snapshot";
+        // The procedure for an export runs no coordinator. With one, success means a quorum.
+        ensure!(client.get_status().await.is_err(), advice);
+        writeln!(output, "{advice}")?;
         return Ok(());
     }
     check_outcome(&client, &arguments, &silent_nodes, (true, has_lost_blocks)).await

@@ -8,7 +8,7 @@ use kiroa_types::NodeId;
 
 /// An election that has not ended by then is catching up, or waits for nodes.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) const REFUSAL_ADVICE: &str = "start the missing replicas with their disks, or give those blocks up: stop all nodes, start them, and run this command again";
 

@@ -448,12 +448,44 @@ fn recover_leaves_out_an_excluded_disk_and_prepares_an_export() {
     );
     let (is_success, output) = run_recover(&fixture, "--exclude state-0-1 --yes", "");
     assert!(
-        is_success && output.contains("kiroa snapshot export"),
+        !is_success && output.contains("kiroa snapshot export"),
         "{output}"
     );
     fixture.wait_for_refusal("state-0-0 is up, state-0-1 has restarted and is not verified");
     assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
     fixture.supervisor.check_running().unwrap();
+}
+
+#[test]
+fn recover_of_a_minority_succeeds_only_while_no_coordinator_runs() {
+    let mut fixture = restart_without_one_replica();
+    fixture.supervisor.kill_node(SURVIVORS[1]).unwrap();
+    for is_coordinator_stopped in [false, true] {
+        let (is_success, output) = run_recover(&fixture, "--yes --accept-data-loss", "");
+        assert!(output.contains("too few disks remain"), "{output}");
+        assert_eq!(is_success, is_coordinator_stopped, "{output}");
+        fixture
+            .supervisor
+            .kill_node(NodeId::Coordinator(0))
+            .unwrap();
+    }
+}
+
+#[test]
+fn recover_waits_for_a_starting_replica_that_completes_the_quorum() {
+    use std::io::{BufRead, BufReader};
+
+    let mut fixture = restart_without_one_replica();
+    fixture.supervisor.kill_node(SURVIVORS[1]).unwrap();
+    let mut command = fixture.create_command("recover --yes");
+    let child = command.stderr(std::process::Stdio::piped()).spawn();
+    let mut process = crate::fixture::Process(child.unwrap());
+    let mut lines = BufReader::new(process.0.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("waiting for replicas")));
+    fixture.supervisor.start_node(SURVIVORS[1]).unwrap();
+    let errors = Vec::from_iter(lines.map(Result::unwrap));
+    assert!(process.0.wait().unwrap().success(), "{errors:?}");
+    fixture.submit_prefix(10);
 }
 
 #[test]
