@@ -12,6 +12,6 @@
 
 **Tests.** `replica_with_given_up_blocks_of_earlier_recoveries_exits_and_the_cluster_continues`, `recovery_supersedes_earlier_recoveries_that_none_of_its_logs_has_recorded`, `recovery_with_a_wrong_clock_completes_and_supersedes_its_own_logs`. The simulator's wall clocks differ by up to 1,000 s.
 
-**Open.** If the second recovery's clock is behind the time of the first, the given-up history has the higher epoch. Coordinators then follow it instead of reporting `divergence`, and a replica that has committed a rival block exits. One that has only logged such a block drops it. If both clocks are before 2025, or behind the logs, the epochs are still about equal. `recovery_supersedes_an_earlier_one_although_its_clock_is_behind` shows the wrong order.
+A [wrong clock](n-wrong-clock-orders-recoveries.md) needed a further rule.
 
 **Cost.** Such an election takes 250 to 500 ms longer. Epochs after it exceed 2^53, so a reader that converts them to floating point loses the coordinator's id.

@@ -33,10 +33,22 @@ lost with the replica's host.
 **Cost.** A cluster's first result waits for one small file, for at most 2 s. If that write fails, the coordinator warns and
 continues without the record until its next start.
 
-**What remains.** If the coordinators' directories are replaced too, every file equals that of the first start, which must succeed,
-so no fix exists. If only some are, a coordinator without the record can still win; it could ask the others for theirs, which was
-not tried. `test_reinstalled_marker_starts_no_second_history` is expected to fail.
+## Beside an empty replica, or without the leader's record
 
-A model-run test of this fix found two gaps, for which no fix has been tried. An empty replica beside the markers makes the quorum
-`Assumed`, which the record does not bind: `test_unused_markers_beside_an_empty_replica_start_no_second_history` is expected to
-fail. And a standby writes its record only at a later health poll, so one that is killed at once has none.
+**Found by** a model-run test of the previous fix.
+
+**Cause.** The record bound only a quorum in which every replica had state, and only the coordinator that stored it.
+
+**Fix.** It binds every election in which no log of some partition has followed a leader. Coordinators report their records to a
+candidate. If a record arrives after such an election, the leader steps down and refuses.
+
+**Tests.** `unused_markers_beside_an_empty_replica_start_no_second_history`,
+`unused_marker_is_refused_by_the_record_of_a_standby_that_starts_late`,
+`stored_commit_of_a_standby_binds_only_replicas_that_never_followed_a_leader`.
+
+**Cost.** One more field in protocol 5.
+
+**What remains.** If no coordinator with a record answers, every running node is as at the first start, which must succeed without
+a standby, so no fix exists. `test_reinstalled_marker_starts_no_second_history` is expected to fail. A standby writes its record
+about 300 ms after the first commit, and has none if it is killed sooner. Delaying the first result for that write was rejected: a
+standby that is killed just before the commit has no record either.

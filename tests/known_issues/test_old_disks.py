@@ -52,25 +52,6 @@ def assert_no_rival_commits(cluster):
     pytest.fail(f"a rival replaced the acknowledged block at height {OLD_HEIGHT + 1}")
 
 
-def test_unused_markers_beside_an_empty_replica_start_no_second_history(
-    tmp_path, vector, resources
-):
-    cluster = Cluster(tmp_path / "cluster", vector.genesis_path, FLAGS, resources)
-    unused = shutil.copytree(cluster.directory / "data", tmp_path / "unused")
-    cluster.start_all_nodes()
-    list(cluster.open_client().submit_blocks(vector.blocks[:ACKNOWLEDGED_HEIGHT]))
-    for node in cluster.nodes:
-        cluster.kill_node(node)
-    for node in [RESTORED, LAGGING, MISSING]:
-        shutil.rmtree(get_data_directory(cluster, node))
-    for node in [RESTORED, LAGGING]:
-        (unused / node).rename(get_data_directory(cluster, node))
-    for node in cluster.nodes:
-        cluster.start_node(node)
-    with pytest.raises(kiroa.KiroaError):
-        cluster.open_client(ELECTION_SECONDS).submit_block(kiroa.Block(1, bytes(32), []))
-
-
 @pytest.mark.parametrize("procedure", ["empty-replica", "recover"])
 def test_old_disk_replaces_no_block_after_every_node_restarts(cluster, vector, tmp_path, procedure):
     client = cluster.open_client()

@@ -11,7 +11,7 @@ use kiroa_protocol::{
     VotingStatus,
     api::{ApiError, Request, Response},
 };
-use kiroa_types::{Header, NodeId, Topology};
+use kiroa_types::{Header, NodeId, StateVersion, Topology};
 
 use self::refusals::DeferredRequest;
 use crate::{
@@ -72,6 +72,8 @@ pub struct Coordinator {
     heartbeats: Heartbeats,
     next_shard_heartbeat: Timestamp,
     commits: Commits,
+    /// See [`Self::with_stored_commit`].
+    stored_commit: Option<StateVersion>,
     health: Health,
     /// Whether `health` outlasts the election that this coordinator chose to repeat. Otherwise it
     /// would select the shards again whose failure ended the epoch.
@@ -109,6 +111,7 @@ impl Coordinator {
             heartbeats: Heartbeats::new(incarnation),
             next_shard_heartbeat: Timestamp::ZERO,
             commits: Commits::new(base),
+            stored_commit: None,
             health: Health::new(build, topology.shard_count),
             is_evidence_kept: false,
             pipeline: Pipeline::new(options, incarnation),
@@ -127,8 +130,9 @@ impl Coordinator {
 
     /// Sets the `version` that an earlier process of this coordinator saw committed. Replicas that
     /// have never followed a leader then win no election without it.
-    pub fn with_stored_commit(mut self, version: Option<kiroa_types::StateVersion>) -> Self {
+    pub fn with_stored_commit(mut self, version: Option<StateVersion>) -> Self {
         self.election.set_stored_commit(version);
+        self.stored_commit = version;
         self
     }
 
@@ -258,6 +262,7 @@ impl Coordinator {
                     epoch: self.election.epoch(),
                     revision: 0,
                     committed: self.commits.history().committed().version,
+                    stored_commit: self.stored_commit,
                 };
                 outbox.send_message(from, report)
             }
@@ -268,6 +273,7 @@ impl Coordinator {
                     epoch,
                     revision,
                     committed,
+                    stored_commit,
                 },
             ) if self.heartbeats.is_issued(id) => {
                 let is_revision_unknown = matches!(from, NodeId::Shard(shard)
@@ -277,7 +283,7 @@ impl Coordinator {
                     context,
                     (from, id.sequence),
                     (epoch, is_revision_unknown),
-                    committed,
+                    (committed, stored_commit),
                 )
             }
             (_, Message::QueryReply { id, answer }) if self.heartbeats.is_issued(id) => {

@@ -85,6 +85,8 @@ pub enum Message {
         revision: u64,
         /// The last version that the sender knows to be committed.
         committed: StateVersion,
+        /// The first commit that an earlier process of a coordinator has stored.
+        stored_commit: Option<StateVersion>,
     },
 }
 

@@ -113,6 +113,7 @@ impl Shard {
                     epoch: live_attempts.epoch,
                     revision: live_attempts.revision,
                     committed: live_attempts.get_committed_version(),
+                    stored_commit: None,
                 };
                 outbox.send_message(from, report);
             }

@@ -1,4 +1,4 @@
-//! The committed versions that other nodes hold in memory, and the one that this coordinator has
+//! The committed versions that other nodes hold in memory, and those that the coordinators have
 //! stored. They are the only evidence against an election or an admission on old disks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,14 +85,16 @@ pub(super) struct KnownHeights {
     /// An entry outlasts failed elections, because its node may become unreachable.
     versions: BTreeMap<NodeId, KnownVersion>,
     next_request_at: Timestamp,
-    /// This coordinator and a version that it saw committed before its start. It binds only an
-    /// initial quorum, because a recovery may have given that version up.
-    pub(super) stored_commit: Option<(NodeId, StateVersion)>,
+    /// A version that each coordinator, including this one, saw committed before its start.
+    stored_commits: BTreeMap<NodeId, StateVersion>,
 }
 
 impl KnownHeights {
     pub(super) fn set_members(&mut self, members: BTreeSet<NodeId>) {
         self.versions.retain(|node, _| members.contains(node));
+        for node in self.members.difference(&members) {
+            self.stored_commits.remove(node);
+        }
         self.members = members;
     }
 
@@ -133,6 +135,13 @@ impl KnownHeights {
         (self.versions).insert(node, KnownVersion { sequence, ..known });
     }
 
+    pub(super) fn record_stored_commit(&mut self, node: NodeId, version: Option<StateVersion>) {
+        match version {
+            Some(version) => self.stored_commits.insert(node, version),
+            None => self.stored_commits.remove(&node),
+        };
+    }
+
     /// Forgets the versions from the elections up to `won_epoch`, whose leader has decided anew.
     pub(super) fn remove_versions_through(&mut self, won_epoch: u64) {
         self.versions.retain(|_, known| known.epoch > won_epoch);
@@ -157,9 +166,11 @@ impl KnownHeights {
     }
 
     /// Iterates over the versions that a quorum of `kind` in `epoch` must hold, with their nodes.
+    /// The stored commits count only if `has_unused_partition`, because a recovery may have given
+    /// them up.
     pub(super) fn iter_bounds(
         &self,
-        kind: QuorumKind,
+        (kind, has_unused_partition): (QuorumKind, bool),
         (replicas, epoch): (&Replicas, u64),
     ) -> impl Iterator<Item = (NodeId, KnownVersion)> {
         let find_announcement = move |replica: &Replica| {
@@ -172,17 +183,18 @@ impl KnownHeights {
             Some((replica.node(), known))
         };
         let entries = self.versions.iter().map(|(&node, &known)| (node, known));
-        let stored =
-            (self.stored_commit.filter(|_| kind == QuorumKind::Initial)).map(|(node, version)| {
-                (
-                    node,
-                    KnownVersion {
-                        version,
-                        sequence: 0,
-                        epoch,
-                    },
-                )
-            });
+        let stored = (self
+            .stored_commits
+            .iter()
+            .filter(move |_| has_unused_partition))
+        .map(move |(&node, &version)| {
+            let known = KnownVersion {
+                version,
+                sequence: 0,
+                epoch,
+            };
+            (node, known)
+        });
         (entries.chain(replicas.iter().filter_map(find_announcement)))
             .chain(stored)
             .filter(move |&(node, _)| kind.is_bound_by(node))

@@ -3,6 +3,7 @@
 mod known_heights;
 mod lease;
 mod prefix;
+mod recoveries;
 #[cfg(test)]
 mod tests;
 mod token_holders;
@@ -17,7 +18,7 @@ use kiroa_protocol::{
     VotingStatus, api::ApiError, compute_clock_epoch, compute_next_epoch, get_epoch_owner,
     precedes_recovery,
 };
-use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
+use kiroa_types::{BuildId, Hash, NodeId, SessionId, StateVersion};
 
 use self::{
     known_heights::{KnownHeights, KnownVersion, QuorumKind, classify_quorums},
@@ -26,6 +27,7 @@ use self::{
         contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
         list_best_log_epochs, list_best_logs, select_prefix,
     },
+    recoveries::check_recovery_order,
     token_holders::TokenHolders,
 };
 use crate::{
@@ -34,6 +36,9 @@ use crate::{
     replicas::{Replica, Replicas, get_watermark, has_state, holds_version, is_voter},
     timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
+
+/// A recovery whose clock is behind its epoch skips a random number of steps below this one.
+const MAX_RANDOM_STEP_COUNT: u64 = 4096;
 
 enum Role {
     /// Probing the replicas.
@@ -92,6 +97,10 @@ pub(crate) struct Election {
     epoch_sequence: u64,
     /// The wall-clock time at which this coordinator started its last election.
     start_unix_time: Duration,
+    /// The last result of [`Self::select_recovery_epoch`].
+    recovery_epoch: Option<u64>,
+    /// The epoch that this process won on a partition of which no log had followed a leader.
+    initial_epoch: Option<u64>,
     /// Whether another process of this coordinator may be leading `epoch`, as after a move.
     has_rival_process: bool,
     lease: Lease,
@@ -125,6 +134,8 @@ impl Election {
             epoch: 0,
             epoch_sequence: 0,
             start_unix_time: Duration::ZERO,
+            recovery_epoch: None,
+            initial_epoch: None,
             has_rival_process: false,
             lease: Lease::new(incarnation),
             admitted: BTreeMap::new(),
@@ -261,7 +272,12 @@ impl Election {
     }
 
     pub(crate) fn set_stored_commit(&mut self, version: Option<StateVersion>) {
-        self.known_heights.stored_commit = version.map(|it| (NodeId::Coordinator(self.id), it));
+        (self.known_heights).record_stored_commit(NodeId::Coordinator(self.id), version);
+    }
+
+    /// Returns whether this process began the chain on unused disks, and no recovery has followed.
+    fn has_begun_chain(&self, commits: &Commits) -> bool {
+        (self.initial_epoch).is_some_and(|it| !precedes_recovery(it, commits.latest_log_epoch()))
     }
 
     pub(crate) fn set_members(
@@ -285,13 +301,13 @@ impl Election {
 
     /// Takes the answer of `node` to request `sequence`. Steps down if a shard follows an `epoch`
     /// that makes it ignore this one, as after a restore of every replica from old copies, or if
-    /// another coordinator knows a `committed` version that this leader lacks.
+    /// another coordinator knows a `committed` version or has a `stored_commit` that this leader lacks.
     pub(crate) fn observe_height(
         &mut self,
         context: &mut ElectionContext<'_>,
         (node, sequence): (NodeId, u64),
         (epoch, is_revision_unknown): (u64, bool),
-        committed: StateVersion,
+        (committed, stored_commit): (StateVersion, Option<StateVersion>),
     ) {
         if self.is_standby() || !self.known_heights.record_answer(node, sequence) {
             return;
@@ -305,11 +321,15 @@ impl Election {
             context.commits.history(),
             context.heartbeats.get_next_sequence(),
         );
-        let is_in_chain = match &self.role {
-            Role::Adopting { prefix, .. } => contains_version(history, prefix, committed),
-            Role::Active { .. } => contains_version(history, [], committed),
+        let is_contained = |version| match &self.role {
+            Role::Adopting { prefix, .. } => contains_version(history, prefix, version),
+            Role::Active { .. } => contains_version(history, [], version),
             _ => false,
         };
+        let is_in_chain = is_contained(committed);
+        let lacks_stored_commit =
+            self.has_begun_chain(context.commits) && !stored_commit.is_none_or(is_contained);
+        self.known_heights.record_stored_commit(node, stored_commit);
         // A shard replaces its version with that of the next leader that it follows.
         if !is_in_chain && (!self.is_leading() || matches!(node, NodeId::Coordinator(_))) {
             let known = KnownVersion {
@@ -324,7 +344,7 @@ impl Election {
             NodeId::Shard(_) => {
                 epoch > self.epoch || (epoch == self.epoch && (!is_in_chain || is_revision_unknown))
             }
-            _ => self.is_leading() && !is_in_chain,
+            _ => self.is_leading() && (!is_in_chain || lacks_stored_commit),
         };
         if is_deposed {
             (self.epoch, self.epoch_sequence) = (epoch.max(self.epoch), next_sequence);
@@ -555,6 +575,7 @@ impl Election {
         {
             // A missing disk may return with blocks that this quorum lacks. It must not outrank it.
             (self.epoch, self.role) = (raised, Role::Standby);
+            self.recovery_epoch = Some(raised);
             return self.start_due_election(context);
         }
         let is_excluded = |replica: &Replica| self.excluded.contains(&replica.node());
@@ -570,15 +591,21 @@ impl Election {
         for (_, status) in list_best_logs(&quorums) {
             context.commits.merge_best_log(status);
         }
-        let committed = context.commits.history().committed();
-        let selection = select_prefix(committed, &quorums)
+        let history = context.commits.history();
+        let (committed, majority) = (history.committed(), replicas.topology().majority());
+        let has_unused_partition = list_best_log_epochs(&quorums).contains(&0);
+        let prefix = select_prefix(committed, &quorums);
+        let selection = check_recovery_order(history, prefix.as_deref().ok(), &quorums, majority)
+            .and(prefix)
             .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));
         match selection {
             Ok((prefix, roots)) => {
-                let history = context.commits.history();
-                let missing = (self.known_heights.iter_bounds(kind, (replicas, epoch)))
-                    .filter(|(_, known)| !contains_version(history, &prefix, known.version))
-                    .max_by_key(|(_, known)| known.version);
+                let is_unused = has_unused_partition || self.has_begun_chain(context.commits);
+                let missing = (self
+                    .known_heights
+                    .iter_bounds((kind, is_unused), (replicas, epoch)))
+                .filter(|(_, known)| !contains_version(history, &prefix, known.version))
+                .max_by_key(|(_, known)| known.version);
                 if let Some((
                     node,
                     KnownVersion {
@@ -603,6 +630,7 @@ impl Election {
                     context.commits.set_partition_roots(roots);
                 }
                 self.best_log_epochs = list_best_log_epochs(&quorums);
+                self.initial_epoch = has_unused_partition.then_some(epoch).or(self.initial_epoch);
                 self.start_adoption(context, prefix)
             }
             Err(refusal) => self.wait_for_promises(Some(quorum_since), Some(refusal)),
@@ -613,14 +641,21 @@ impl Election {
     /// `self.epoch` is a step above `log_epoch` and has reached the clock epoch of its start.
     ///
     /// The step outranks the history that the quorum's logs continue. The clock outranks earlier
-    /// recoveries, of which no node of the quorum may know.
+    /// recoveries, of which no node of the quorum may know. A clock that is behind `self.epoch`
+    /// orders nothing, so a random number of steps then keeps the epochs of two recoveries apart.
     fn select_recovery_epoch(&self, log_epoch: u64, unix_time: Duration) -> Option<u64> {
         let above_logs = (self.epoch.checked_add(RECOVERY_EPOCH_STEP))
             .filter(|_| self.epoch.saturating_sub(log_epoch) < RECOVERY_EPOCH_STEP);
         let above_clock = compute_clock_epoch(unix_time)
             .filter(|_| Some(self.epoch) < compute_clock_epoch(self.start_unix_time))
             .and_then(|epoch| compute_next_epoch(epoch, self.id));
-        (above_logs.max(above_clock)).filter(|&epoch| epoch > self.epoch)
+        let is_raised = (self.recovery_epoch).is_some_and(|it| !precedes_recovery(it, self.epoch));
+        let seed = [self.incarnation, self.election_count].map(u64::to_le_bytes);
+        let step_count = 1 + Hash::digest(seed.as_flattened()).get_prefix() % MAX_RANDOM_STEP_COUNT;
+        let above_promises = (self.epoch.checked_add(step_count * RECOVERY_EPOCH_STEP))
+            .filter(|_| above_logs.is_some() || !is_raised)
+            .filter(|_| is_clock_behind(self.epoch, unix_time));
+        (above_logs.max(above_clock).max(above_promises)).filter(|&epoch| epoch > self.epoch)
     }
 
     /// Only the incarnations whose logs were considered may adopt `start`. Any other could hold a
@@ -757,13 +792,17 @@ impl Election {
     }
 }
 
+/// Returns whether `unix_time` is implausible, or over a second behind `epoch`.
+fn is_clock_behind(epoch: u64, unix_time: Duration) -> bool {
+    compute_clock_epoch(unix_time)
+        .is_none_or(|it| epoch.saturating_sub(it) > 2 * RECOVERY_EPOCH_STEP)
+}
+
 /// Returns whether a recovery in `epoch` must wait, so that every recovery after `unix_time`
-/// supersedes it. It does not wait for a clock that is over a second behind `epoch`.
+/// supersedes it.
 fn is_clock_awaited(epoch: u64, unix_time: Duration) -> bool {
-    compute_clock_epoch(unix_time).is_some_and(|clock_epoch| {
-        !precedes_recovery(epoch, clock_epoch)
-            && epoch.saturating_sub(clock_epoch) <= 2 * RECOVERY_EPOCH_STEP
-    })
+    !is_clock_behind(epoch, unix_time)
+        && compute_clock_epoch(unix_time).is_some_and(|it| !precedes_recovery(epoch, it))
 }
 
 /// Returns the replicas that `is_selected` accepts, in each partition whose other `is_present`

@@ -1,7 +1,7 @@
 //! Elections and admissions on disks that may be old. Every test proves P3.
 
 use kiroa_protocol::{CLOCK_EPOCH_ORIGIN, HeartbeatId};
-use kiroa_types::Hash;
+use kiroa_types::{Hash, Header};
 
 use super::*;
 use crate::{
@@ -33,6 +33,8 @@ struct Fixture {
     statuses: BTreeMap<NodeId, ReplicaStatus>,
     /// The nodes that answer, with the arguments of [`Election::observe_height`].
     answers: BTreeMap<NodeId, ((u64, bool), StateVersion)>,
+    /// The first commit that `STANDBY` has stored.
+    stored_commit: Option<StateVersion>,
 }
 
 impl Fixture {
@@ -48,6 +50,7 @@ impl Fixture {
             answers: [SHARD, STANDBY]
                 .map(|it| (it, ((0, false), create_genesis().version)))
                 .into(),
+            stored_commit: None,
         };
         fixture.election.set_members(0..1, 0..2);
         fixture.restart_replicas(standings);
@@ -83,7 +86,9 @@ impl Fixture {
             status.promised_epoch = self.election.epoch;
         }
         for (&node, status) in &self.statuses {
-            self.election.observe_status(status, 0, id.sequence + 1);
+            let height = self.commits.history().committed_height();
+            self.election
+                .observe_status(status, height, id.sequence + 1);
             self.replicas
                 .record_status(node, status.clone(), id.sequence + 1);
         }
@@ -123,8 +128,12 @@ impl Fixture {
             };
             for node in recipients {
                 if let Some(&(epoch, version)) = self.answers.get(&node) {
-                    self.election
-                        .observe_height(context, (node, id.sequence), epoch, version);
+                    self.election.observe_height(
+                        context,
+                        (node, id.sequence),
+                        epoch,
+                        (version, self.stored_commit.filter(|_| node == STANDBY)),
+                    );
                 }
             }
             self.election.advance(context);
@@ -298,11 +307,27 @@ fn replicas_that_never_followed_a_leader_are_bound_by_the_version_of_a_shard() {
     fixture.assert_stale_refusal();
 }
 
+#[test]
+fn stored_commit_of_a_standby_binds_only_replicas_that_never_followed_a_leader() {
+    for standings in [RESTARTED, ONE_EMPTY] {
+        for log_epoch in [0, EPOCH] {
+            let mut fixture = Fixture::new(standings);
+            (fixture.statuses.values_mut()).for_each(|status| status.log_epoch = log_epoch);
+            fixture.stored_commit = Some(create_session().derive_version());
+            if log_epoch == 0 {
+                fixture.assert_stale_refusal();
+                fixture.stored_commit = None;
+            }
+            fixture.complete_election();
+        }
+    }
+}
+
 /// Only the first partition has followed the recovery, and it has not logged the last header.
 #[test]
 fn election_after_an_interrupted_recovery_takes_the_watermark_of_each_best_log() {
     let mut fixture = Fixture::new(VOTERS);
-    let header = kiroa_types::Header {
+    let header = Header {
         version: create_session().derive_version(),
         block_hash: create_session().block_hash,
         ..create_genesis()
@@ -375,12 +400,97 @@ fn recovery_with_a_wrong_clock_completes_and_supersedes_its_own_logs() {
     }
 }
 
+#[test]
+fn recoveries_with_a_clock_behind_their_logs_have_distinct_epochs_above_every_promise() {
+    let (log_epoch, _) = restore_disks_after_recoveries(1);
+    for promised_epoch in [log_epoch, log_epoch + 9 * RECOVERY_EPOCH_STEP] {
+        let mut epochs = [1, 2].map(|incarnation| {
+            let mut fixture = Fixture::new(ONE_EMPTY);
+            (fixture.clock_offset, fixture.election.incarnation) = (Duration::ZERO, incarnation);
+            for status in fixture.statuses.values_mut() {
+                (status.promised_epoch, status.log_epoch) = (promised_epoch, log_epoch);
+                status.promise_incarnation = Some(incarnation);
+            }
+            fixture.complete_election()
+        });
+        epochs.sort_unstable();
+        assert!(precedes_recovery(promised_epoch, epochs[0]));
+        assert!(precedes_recovery(epochs[0], epochs[1]));
+    }
+}
+
+/// Returns the genesis and `height` headers of the chain that `seed` selects.
+fn create_headers(seed: &[u8], height: usize) -> Vec<Header> {
+    let block_hash = Hash::digest(seed);
+    let create_child = |parent: &Header| {
+        Some(Header {
+            version: parent.version.derive_child(&block_hash),
+            block_hash,
+            ..*parent
+        })
+    };
+    Vec::from_iter(std::iter::successors(Some(create_genesis()), create_child).take(height + 1))
+}
+
+/// Returns a cluster whose replicas follow two recoveries. The first `higher_count` of each
+/// partition have the higher epoch and `higher_headers`. The others have block 1 in their logs,
+/// with its header if `is_header_logged`.
+fn create_rival_recoveries(
+    standings: [VotingStatus; 3],
+    (higher_count, higher_headers): (usize, &[Header]),
+    is_header_logged: bool,
+) -> Fixture {
+    let mut fixture = Fixture::new(standings);
+    for (index, (&node, status)) in fixture.statuses.iter_mut().enumerate() {
+        status.log_epoch += RECOVERY_EPOCH_STEP;
+        if index % 3 < higher_count {
+            status.log_epoch += RECOVERY_EPOCH_STEP;
+            status.headers = higher_headers.to_vec();
+        } else if is_header_logged {
+            status.headers = create_headers(b"block", 1);
+        } else {
+            status.versions.push(create_report(&[1]));
+        }
+        status.promised_epoch = status.log_epoch;
+        fixture.commits.observe_status(node, status, false);
+    }
+    fixture.run_seconds(2);
+    fixture
+}
+
+#[test]
+fn recovery_replaces_a_block_of_another_one_only_if_a_majority_follows_it() {
+    let rival = create_headers(b"rival", 5);
+    // The higher epoch has no block, a rival block, or only headers above that height.
+    for headers in [&rival[..1], &rival[..2], &rival[3..]] {
+        for is_header_logged in [false, true] {
+            let fixture = create_rival_recoveries(RESTARTED, (2, headers), is_header_logged);
+            assert!(fixture.has_voter());
+            let fixture = create_rival_recoveries(RESTARTED, (1, headers), is_header_logged);
+            assert!(!fixture.has_voter());
+            let refusal = fixture.election.get_refusal().unwrap().to_string();
+            assert!(refusal.contains("follow different recoveries"), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn recovery_without_a_majority_is_followed_only_if_it_continues_the_other_logs() {
+    for standings in [RESTARTED, ONE_EMPTY] {
+        for (seed, is_continued) in [(b"block", true), (b"rival", false)] {
+            let fixture = create_rival_recoveries(standings, (1, &create_headers(seed, 2)), true);
+            assert_eq!(fixture.election.is_active(), is_continued);
+        }
+    }
+}
+
 /// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "is not superseded")]
-fn recovery_supersedes_an_earlier_one_although_its_clock_is_behind() {
-    let (earlier_epoch, mut fixture) = restore_disks_after_recoveries(1);
-    fixture.clock_offset -= Duration::from_secs(60);
-    let is_superseded = precedes_recovery(earlier_epoch, fixture.complete_election());
-    assert!(is_superseded, "epoch {earlier_epoch} is not superseded");
+#[should_panic(expected = "drops the only copy")]
+fn wrong_clock_and_a_lost_disk_drop_no_block_whose_header_is_unlogged() {
+    let fixture = create_rival_recoveries(ONE_EMPTY, (1, &create_headers(b"rival", 1)), false);
+    assert!(
+        !fixture.election.is_leading(),
+        "the election drops the only copy of block 1"
+    );
 }

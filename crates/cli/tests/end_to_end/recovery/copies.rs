@@ -283,3 +283,47 @@ fn unused_marker_starts_no_second_history_after_every_node_has_restarted() {
     fixture.restart_with_files(NODE, &files);
     fixture.submit_prefix(4);
 }
+
+/// Commits blocks until every coordinator has recorded one, kills every node, and gives each replica
+/// its unused directory.
+fn reinstall_markers(layout: &str) -> Fixture {
+    let mut fixture = Fixture::create("tiny", layout);
+    let replicas = fixture.cluster.config.topology.list_state_nodes();
+    let copies = Vec::from_iter(replicas.map(|node| (node, fixture.stop_and_read_files(node))));
+    fixture.start_all_nodes();
+    fixture.submit_prefix(3);
+    for index in fixture.cluster.config.list_coordinators() {
+        let path = fixture.get_data_path(NodeId::Coordinator(index), "first_commit.toml");
+        wait_until("the coordinator has its record", || path.exists());
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for (node, files) in &copies {
+        fixture.stop_and_replace_files(*node, files);
+    }
+    fixture
+}
+
+#[test]
+fn unused_markers_beside_an_empty_replica_start_no_second_history() {
+    let mut fixture = reinstall_markers(REPLICATED);
+    fixture.stop_and_replace_files(name_replica(0, 2), &Files::new());
+    fixture
+        .supervisor
+        .start_nodes(fixture.list_nodes())
+        .unwrap();
+    fixture.wait_for_refusal("is at height 0, but height ");
+}
+
+#[test]
+fn unused_marker_is_refused_by_the_record_of_a_standby_that_starts_late() {
+    let mut fixture = reinstall_markers("--coordinators 2 --shards 1 --partitions 1 --replicas 1");
+    let [leader, standby] = [0, 1].map(NodeId::Coordinator);
+    fixture.stop_and_replace_files(leader, &Files::new());
+    fixture
+        .supervisor
+        .start_nodes([leader, NodeId::Shard(0), NODE])
+        .unwrap();
+    fixture.assert_height(0);
+    fixture.supervisor.start_node(standby).unwrap();
+    fixture.wait_for_refusal("state-0-0 is at height 0, but height ");
+}

@@ -337,6 +337,36 @@ fn export_refuses_to_select_between_the_histories_of_different_recoveries() {
     assert_eq!(ExportedFile::export_from(&fixture).get_height(), 6);
 }
 
+/// The disks equal those after two recoveries, of which the later one had a clock that was behind.
+#[test]
+fn higher_recovery_epoch_of_a_minority_replaces_no_acknowledged_block() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    let [restored, current, rival] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    fixture.submit_prefix(3);
+    for node in [restored, current, rival] {
+        fixture.wait_for_logged_header(node, 3);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let common_files = fixture.stop_and_read_files(restored);
+    fixture.recover_without_replica(rival);
+    fixture.submit_prefix(4);
+    let current_files = fixture.stop_and_read_files(restored);
+    fixture.stop_and_replace_files(restored, &common_files);
+    fixture.recover_without_replica(current);
+    fixture.submit_empty_blocks(4..=6);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.stop_and_replace_files(restored, &current_files);
+    fixture
+        .supervisor
+        .start_nodes(fixture.list_nodes())
+        .unwrap();
+    fixture.wait_for_refusal("follow different recoveries");
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.stop_and_replace_files(rival, &Files::new());
+    fixture.start_all_nodes();
+    fixture.assert_height(4);
+}
+
 #[test]
 fn stale_survivor_is_exported_beside_newer_checkpoints() {
     let layout = "--shards 1 --partitions 2 --replicas 3 --set storage.min_checkpoint_log_bytes=1 \
