@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kiroa_protocol::{
     Outcome, RECEIPT_PARTITION, ReplicaStatus, Timestamp,
     api::{ApiError, BlockResult},
-    precedes_recovery,
+    may_precede_recovery, precedes_recovery,
 };
 use kiroa_types::{
     BuildId, Hash, Header, NodeId, SessionId, StateVersion, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
@@ -154,13 +154,20 @@ impl Commits {
         }
     }
 
+    /// Returns whether a recovery may have given up the watermark of `status`. Until some log shows
+    /// an epoch, that holds for any copy.
+    fn may_be_given_up(&self, status: &ReplicaStatus) -> bool {
+        may_precede_recovery(status.log_epoch, self.latest_log_epoch)
+            || status.log_epoch.max(self.latest_log_epoch) == 0
+    }
+
     /// A recovery may have given up blocks. So a log from before it is ignored, and the first log
     /// from after it replaces a history that it does not continue.
     fn observe_headers(&mut self, from: NodeId, status: &ReplicaStatus, is_leading: bool) {
         let Some(header) = status.headers.last().filter(|_| has_state(status)) else {
             return;
         };
-        if precedes_recovery(status.log_epoch, self.latest_log_epoch) {
+        if self.may_be_given_up(status) {
             return;
         }
         let committed = self.history.committed();
@@ -183,10 +190,11 @@ impl Commits {
         }
     }
 
-    /// Takes the headers of a quorum's best log. If that precedes a recovery, the recovery did not
-    /// reach a majority of this partition, so it has given up nothing yet.
+    /// Takes the headers of a quorum's best log, or of a copy whose watermark the best logs hold. If
+    /// a best log precedes a recovery, that did not reach a majority of this partition, so it has
+    /// given up nothing yet.
     pub(crate) fn merge_best_log(&mut self, status: &ReplicaStatus) {
-        if precedes_recovery(status.log_epoch, self.latest_log_epoch) {
+        if self.may_be_given_up(status) {
             self.history.merge_headers(&status.headers);
         }
     }

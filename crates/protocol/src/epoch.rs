@@ -26,6 +26,12 @@ pub fn precedes_recovery(log_epoch: u64, epoch: u64) -> bool {
     log_epoch > 0 && epoch.saturating_sub(log_epoch) > RECOVERY_EPOCH_STEP / 2
 }
 
+/// As [`precedes_recovery`], but a `log_epoch` of 0 counts as older than every recovery. A peer's
+/// copy has that value until it catches up, so its age is unknown.
+pub fn may_precede_recovery(log_epoch: u64, epoch: u64) -> bool {
+    precedes_recovery(log_epoch.max(1), epoch)
+}
+
 /// The Unix time at which [`compute_clock_epoch`] is 0: 2025-01-01T00:00:00Z.
 pub const CLOCK_EPOCH_ORIGIN: Duration = Duration::from_secs(1_735_689_600);
 

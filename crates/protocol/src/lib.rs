@@ -34,7 +34,7 @@ pub use control::{
 pub use endpoint::{Effect, Endpoint};
 pub use epoch::{
     CLOCK_EPOCH_ORIGIN, RECOVERY_EPOCH_STEP, compute_clock_epoch, compute_next_epoch,
-    get_epoch_owner, precedes_recovery,
+    get_epoch_owner, may_precede_recovery, precedes_recovery,
 };
 pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
 pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES, PROTOCOL_VERSION};

@@ -5,7 +5,7 @@ mod actions;
 use kiroa_protocol::{
     Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
     RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp,
-    VotingStatus, get_epoch_owner, precedes_recovery,
+    VotingStatus, get_epoch_owner, may_precede_recovery,
 };
 use kiroa_storage::StorageError;
 use kiroa_types::{NodeId, Topology};
@@ -328,7 +328,7 @@ impl Replica {
         // shows that the heartbeat is recent and that its leader is not deposed.
         let (own_height, height) = (self.inherited_height, start.height.max(last.version.height));
         if let Some(state) = self.slot.get_loaded()
-            && precedes_recovery(state.log().aligned_epoch(), self.epochs.promise())
+            && may_precede_recovery(state.log().aligned_epoch(), self.epochs.promise())
         {
             match (is_admitted, own_height > height) {
                 (true, true) => return Err(ReplicaError::AbandonedHistory { own_height, height }),
@@ -403,7 +403,8 @@ impl Replica {
                 self.epochs.forget_admission();
                 let is_first_load = self.slot.load_count() == 0 && self.restart.has_initial_disk();
                 self.inherited_height = recovered.committed.get_height() * u64::from(is_first_load);
-                if is_first_load && precedes_recovery(recovered.log_epoch, self.epochs.promise()) {
+                if is_first_load && may_precede_recovery(recovered.log_epoch, self.epochs.promise())
+                {
                     // No heartbeat so far was compared with this height.
                     self.epochs.forget_leader();
                 }

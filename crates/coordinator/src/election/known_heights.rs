@@ -173,14 +173,25 @@ impl KnownHeights {
         (kind, has_unused_partition): (QuorumKind, bool),
         (replicas, epoch): (&Replicas, u64),
     ) -> impl Iterator<Item = (NodeId, KnownVersion)> {
-        let find_announcement = move |replica: &Replica| {
+        let list_announcements = move |replica: &Replica| {
             let status = replica.status().filter(|it| it.promised_epoch == epoch)?;
-            let known = KnownVersion {
-                version: status.announced_version?,
-                sequence: replica.promise_sequence(),
-                epoch,
-            };
-            Some((replica.node(), known))
+            // The watermark of a copy is not in this coordinator's history after a recovery.
+            let copied = status.headers.last().filter(|_| status.log_epoch == 0);
+            let versions = status
+                .announced_version
+                .into_iter()
+                .chain(copied.map(|it| it.version));
+            let (node, sequence) = (replica.node(), replica.promise_sequence());
+            Some(versions.map(move |version| {
+                (
+                    node,
+                    KnownVersion {
+                        version,
+                        sequence,
+                        epoch,
+                    },
+                )
+            }))
         };
         let entries = self.versions.iter().map(|(&node, &known)| (node, known));
         let stored = (self
@@ -195,7 +206,7 @@ impl KnownHeights {
             };
             (node, known)
         });
-        (entries.chain(replicas.iter().filter_map(find_announcement)))
+        (entries.chain(replicas.iter().filter_map(list_announcements).flatten()))
             .chain(stored)
             .filter(move |&(node, _)| kind.is_bound_by(node))
     }

@@ -16,7 +16,7 @@ use std::{
 use kiroa_protocol::{
     AdoptedBuild, Backoff, LEADER_LEASE, RECOVERY_EPOCH_STEP, ReplicaStatus, Timestamp,
     VotingStatus, api::ApiError, compute_clock_epoch, compute_next_epoch, get_epoch_owner,
-    precedes_recovery,
+    may_precede_recovery, precedes_recovery,
 };
 use kiroa_types::{BuildId, Hash, NodeId, SessionId, StateVersion};
 
@@ -97,6 +97,9 @@ pub(crate) struct Election {
     epoch_sequence: u64,
     /// The wall-clock time at which this coordinator started its last election.
     start_unix_time: Duration,
+    /// Whether this coordinator has admitted a replica by an assumed quorum, which cannot show that
+    /// it had no successor. Its next election is then a recovery.
+    is_recovery_due: bool,
     /// The last result of [`Self::select_recovery_epoch`].
     recovery_epoch: Option<u64>,
     /// The epoch that this process won on a partition of which no log had followed a leader.
@@ -134,6 +137,7 @@ impl Election {
             epoch: 0,
             epoch_sequence: 0,
             start_unix_time: Duration::ZERO,
+            is_recovery_due: false,
             recovery_epoch: None,
             initial_epoch: None,
             has_rival_process: false,
@@ -254,7 +258,7 @@ impl Election {
         self.known_heights.remove_versions_through(status.log_epoch);
         let is_ahead = has_state(status)
             && get_watermark(status) > committed_height
-            && !precedes_recovery(status.log_epoch, self.epoch);
+            && !may_precede_recovery(status.log_epoch, self.epoch);
         let is_epoch_shared = matches!(self.role, Role::Electing { .. })
             && status.promised_epoch == self.epoch
             && status.promise_incarnation != Some(self.incarnation);
@@ -499,6 +503,7 @@ impl Election {
             && let Some(epoch) = compute_next_epoch(self.epoch, self.id)
         {
             tracing::info!(epoch, is_silent, is_replacement_due, ?latencies, lag = ?context.lag, "starting an election");
+            self.is_recovery_due &= self.is_epoch_owner();
             (self.epoch, self.has_rival_process) = (epoch, false);
             self.start_unix_time = context.unix_time;
             self.lease.acquire(position.1);
@@ -559,6 +564,7 @@ impl Election {
         let Some((kind, partition)) = kinds.into_iter().max().filter(|_| has_all_quorums) else {
             return self.wait_for_promises(None, None);
         };
+        let is_recovery = kind == QuorumKind::Assumed || self.is_recovery_due;
         // One of the remaining replicas may need less catch-up.
         let quorum_since = quorum_since.unwrap_or(now);
         let is_awaited =
@@ -569,7 +575,7 @@ impl Election {
         }
         let log_epochs = (replicas.iter().filter(|it| is_confirmed(it)))
             .filter_map(|replica| Some(replica.status()?.log_epoch));
-        if kind == QuorumKind::Assumed
+        if is_recovery
             && let Some(raised) =
                 self.select_recovery_epoch(log_epochs.max().unwrap_or(0), context.unix_time)
         {
@@ -588,7 +594,12 @@ impl Election {
                     .collect()
             })
             .collect();
-        for (_, status) in list_best_logs(&quorums) {
+        let best_logs = list_best_logs(&quorums);
+        let is_held = |version| best_logs.iter().all(|(_, it)| holds_version(it, version));
+        let copies = quorums.iter().flatten().filter(|(_, status)| {
+            status.log_epoch == 0 && status.headers.last().is_some_and(|it| is_held(it.version))
+        });
+        for (_, status) in best_logs.iter().chain(copies) {
             context.commits.merge_best_log(status);
         }
         let history = context.commits.history();
@@ -622,7 +633,7 @@ impl Election {
                     return self.wait_for_promises(Some(quorum_since), refusal);
                 }
                 if !self.poll_answers(now, (kind, partition), sequence)
-                    || (kind == QuorumKind::Assumed && is_clock_awaited(epoch, context.unix_time))
+                    || (is_recovery && is_clock_awaited(epoch, context.unix_time))
                 {
                     return self.wait_for_promises(Some(quorum_since), None);
                 }
@@ -631,6 +642,7 @@ impl Election {
                 }
                 self.best_log_epochs = list_best_log_epochs(&quorums);
                 self.initial_epoch = has_unused_partition.then_some(epoch).or(self.initial_epoch);
+                self.is_recovery_due = false;
                 self.start_adoption(context, prefix)
             }
             Err(refusal) => self.wait_for_promises(Some(quorum_since), Some(refusal)),
@@ -775,19 +787,34 @@ impl Election {
     /// A restarted replica may have forgotten a promise to a newer epoch, so it is admitted only
     /// after a round that began later shows that no such epoch was granted. Without a verified
     /// majority in that round, the other nodes must know of none either.
+    ///
+    /// After an admission by an assumed quorum, a missing disk may have the blocks of such an epoch.
+    /// This epoch therefore ends once an election is possible, which is before its next commit (P3).
     fn admit_replicas(&mut self, context: &mut ElectionContext<'_>) {
         let (epoch, replicas) = (self.epoch, context.replicas);
         for replica in replicas.iter() {
             let sequence = replica.first_sequence();
-            if !self.is_admitted(replica)
-                && replica.get_status_since(sequence).is_some()
-                && let Some(quorum) =
-                    classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence)).min()
-                && self.poll_answers(context.now, quorum, sequence)
-            {
+            if self.is_admitted(replica) || replica.get_status_since(sequence).is_none() {
+                continue;
+            }
+            let list_quorums =
+                || classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence));
+            let Some(quorum) = list_quorums().min() else {
+                continue;
+            };
+            let is_assumed = quorum.0 == QuorumKind::Assumed;
+            // The election then precedes the next heartbeat, and asks the other nodes itself.
+            let is_electing =
+                is_assumed && list_quorums().count() == replicas.iter_partitions().len();
+            if is_electing || self.poll_answers(context.now, quorum, sequence) {
                 (self.admitted).extend(identify_run(replica).map(|run| (replica.node(), run)));
                 context.heartbeats.request_round(context.now);
+                self.is_recovery_due |= is_assumed;
             }
+        }
+        let has_quorum = |partition| replicas.has_quorum(partition, Replica::status);
+        if self.is_recovery_due && replicas.iter_partitions().all(has_quorum) {
+            self.repeat_election(context.commits.history().committed_height());
         }
     }
 }

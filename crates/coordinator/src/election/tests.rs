@@ -75,9 +75,12 @@ impl Fixture {
             match self.election.get_demand(&self.replicas, replica) {
                 Demand::Probe => continue,
                 Demand::Lead {
+                    start,
                     admitted_incarnation,
                     ..
-                } if admitted_incarnation == Some(status.incarnation) => {
+                } if admitted_incarnation == Some(status.incarnation)
+                    && get_watermark(status) <= start.height =>
+                {
                     (status.voting_status, status.log_epoch) =
                         (VotingStatus::Voting, self.election.epoch);
                 }
@@ -89,6 +92,7 @@ impl Fixture {
             let height = self.commits.history().committed_height();
             self.election
                 .observe_status(status, height, id.sequence + 1);
+            (self.commits).observe_status(node, &mut status.clone(), self.election.is_leading());
             self.replicas
                 .record_status(node, status.clone(), id.sequence + 1);
         }
@@ -441,7 +445,7 @@ fn create_rival_recoveries(
     is_header_logged: bool,
 ) -> Fixture {
     let mut fixture = Fixture::new(standings);
-    for (index, (&node, status)) in fixture.statuses.iter_mut().enumerate() {
+    for (index, status) in fixture.statuses.values_mut().enumerate() {
         status.log_epoch += RECOVERY_EPOCH_STEP;
         if index % 3 < higher_count {
             status.log_epoch += RECOVERY_EPOCH_STEP;
@@ -452,7 +456,6 @@ fn create_rival_recoveries(
             status.versions.push(create_report(&[1]));
         }
         status.promised_epoch = status.log_epoch;
-        fixture.commits.observe_status(node, status, false);
     }
     fixture.run_seconds(2);
     fixture
@@ -493,4 +496,75 @@ fn wrong_clock_and_a_lost_disk_drop_no_block_whose_header_is_unlogged() {
         !fixture.election.is_leading(),
         "the election drops the only copy of block 1"
     );
+}
+
+#[test]
+fn leader_recovers_in_a_new_epoch_if_only_an_assumed_quorum_confirms_its_own() {
+    for (standings, is_vote_assumed) in [(ONE_EMPTY, false), (VOTERS, true)] {
+        for is_partition_late in [false, true] {
+            let mut fixture = Fixture::new(VOTERS);
+            fixture.run_seconds(1);
+            // A successor may have led this epoch on the missing disks.
+            let successor_epoch = fixture.election.epoch + EPOCH;
+            fixture.restart_replicas(standings);
+            for (index, status) in fixture.statuses.values_mut().enumerate() {
+                status.is_vote_assumed = is_vote_assumed;
+                if is_partition_late && index > 3 {
+                    status.voting_status = VotingStatus::Loading;
+                }
+            }
+            fixture.run_seconds(2);
+            assert!(precedes_recovery(
+                successor_epoch,
+                fixture.complete_election()
+            ));
+        }
+    }
+}
+
+/// Returns a recovered cluster at the genesis, in which the first replica is a peer's copy of height
+/// 1 without a log epoch. It appears after `second_count` seconds.
+fn return_copy_after_recovery(standings: [VotingStatus; 3], second_count: u64) -> Fixture {
+    let mut fixture = Fixture::new(standings);
+    for status in fixture.statuses.values_mut() {
+        status.log_epoch += RECOVERY_EPOCH_STEP;
+        status.promised_epoch = status.log_epoch;
+    }
+    fixture.run_seconds(second_count);
+    *fixture.statuses.values_mut().next().unwrap() = ReplicaStatus {
+        incarnation: u64::MAX,
+        voting_status: VotingStatus::Unverified,
+        log_epoch: 0,
+        headers: create_headers(b"block", 1),
+        ..create_status(None)
+    };
+    fixture.run_seconds(2);
+    fixture
+}
+
+#[test]
+fn copy_of_given_up_blocks_does_not_stop_the_voters_of_a_recovery() {
+    for second_count in [0, 1] {
+        let fixture = return_copy_after_recovery(VOTERS, second_count);
+        assert!(fixture.election.is_active());
+        assert_eq!(fixture.election.election_count(), 1);
+        assert_eq!(fixture.commits.history().committed_height(), 0);
+    }
+}
+
+#[test]
+fn watermark_of_a_copy_binds_restarted_replicas_until_they_hold_it() {
+    let mut fixture = return_copy_after_recovery(RESTARTED, 0);
+    fixture.assert_stale_refusal();
+    (fixture.statuses.values_mut().skip(1)).for_each(|it| it.versions.push(create_report(&[1])));
+    fixture.complete_election();
+    assert_eq!(fixture.commits.history().committed_height(), 1);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "StalePartition")]
+fn copy_of_given_up_blocks_does_not_stop_a_restart_of_every_replica() {
+    let fixture = return_copy_after_recovery(RESTARTED, 0);
+    assert_eq!(fixture.election.get_refusal(), None);
 }

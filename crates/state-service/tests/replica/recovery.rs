@@ -106,6 +106,7 @@ fn copy_of_given_up_blocks_takes_no_epoch_and_does_not_vote() {
         cluster.run_heartbeats(1000);
         cluster.leader.is_admitting = true;
     });
+    cluster.leader.is_admitting = false;
     assert_eq!(cluster.get_metric(0, "committed_height"), 8);
     connect_leader(&mut cluster);
     let status = cluster.probe_status(0);
@@ -113,8 +114,9 @@ fn copy_of_given_up_blocks_takes_no_epoch_and_does_not_vote() {
         (status.log_epoch, status.voting_status),
         (0, VotingStatus::Unverified)
     );
-    commit_rival_blocks(&mut cluster, 1);
-    cluster.assert_stopped(0, "another history");
+    cluster.leader.is_admitting = true;
+    cluster.run_heartbeats(500);
+    cluster.assert_stopped(0, "recovered without it");
 }
 
 #[test]
