@@ -524,6 +524,25 @@ fn older_copy_with_a_current_configuration_creates_no_second_authority() {
 }
 
 #[test]
+fn previous_keys_of_a_client_are_revoked_without_its_bundle() {
+    let (directory, _) = create_cluster();
+    let changes: [Change; 2] = [
+        |it| it.add_client("indexer", ClientRole::Query),
+        |it| it.rotate_credentials("indexer"),
+    ];
+    let [_, cluster] = changes.map(|it| apply_change(directory.path(), it).unwrap());
+    fs::remove_dir_all(cluster.get_client_bundle("indexer")).unwrap();
+    let revoke_keys: Change = |it| it.revoke_previous_credentials("indexer");
+    let cluster = apply_change(directory.path(), revoke_keys).unwrap();
+    let record = cluster.config.get_credential_record("indexer");
+    assert_eq!((record.min_generation, record.generation), (1, 1));
+    let revoke_authority: Change = |it| it.revoke_previous_credentials("ca");
+    let error = apply_change(directory.path(), revoke_authority).unwrap_err();
+    let expected = "the authority of indexer is unknown";
+    assert!(error.to_string().contains(expected), "{error}");
+}
+
+#[test]
 fn revocation_of_previous_keys_fails_if_the_directory_lacks_the_latest_certificate() {
     let (directory, cluster) = create_cluster();
     let paths = ["admin.crt", "admin.key"].map(|it| cluster.get_credentials_directory().join(it));

@@ -51,6 +51,12 @@ impl ClusterEditor {
         read_pem(&self.get_file_path(holder, "crt"))
     }
 
+    /// Returns whether `holder` is an added client whose certificate has left with its bundle.
+    fn is_bundle_absent(&self, holder: &Holder) -> bool {
+        self.get_record(&holder.name).role.is_some()
+            && matches!(self.get_file_path(holder, "crt").try_exists(), Ok(false))
+    }
+
     fn read_authority_file(&self, name: &str) -> Result<(PathBuf, String), ConfigError> {
         let path = self.cluster.get_credentials_directory().join(name);
         if let Some((_, text, _)) = self.new_files.iter().rfind(|file| file.0 == path) {
@@ -218,13 +224,15 @@ impl ClusterEditor {
         Ok(())
     }
 
-    /// Revokes every certificate of `name` but the latest. Fails if the cluster directory lacks that one.
+    /// Revokes every certificate of `name` but the latest. Fails if the cluster directory lacks that
+    /// one, unless `name` is an added client whose bundle is absent.
     pub fn revoke_previous_credentials(&mut self, name: &str) -> Result<(), ConfigError> {
         let mut record = self.get_record(name);
         let generation = match name {
             AUTHORITY_NAME => self
                 .remove_previous_authorities()
                 .map(|()| record.generation)?,
+            _ if self.is_bundle_absent(&self.find_holder(name)?) => record.generation,
             _ => {
                 let certificate = self.read_certificate(&self.find_holder(name)?)?;
                 Holder::from_certificate(&certificate).map_or(0, |holder| holder.generation)
@@ -248,7 +256,15 @@ impl ClusterEditor {
         let (path, authorities) = self.read_authority_file(AUTHORITY_FILE)?;
         let latest = &authorities[authorities.rfind(PEM_HEADER).unwrap_or(0)..];
         for name in self.list_active_names() {
-            if !verify_issuer(latest, &self.read_certificate(&self.find_holder(&name)?)?) {
+            let holder = self.find_holder(&name)?;
+            if self.is_bundle_absent(&holder) {
+                return reject(format!(
+                    "nothing was revoked: {} is absent, so the authority of {name} is unknown; copy \
+                     that certificate back from the client, or rotate or revoke {name}",
+                    self.get_file_path(&holder, "crt").display()
+                ));
+            }
+            if !verify_issuer(latest, &self.read_certificate(&holder)?) {
                 return reject(format!(
                     "the certificate of {name} is from an earlier authority; rotate it first"
                 ));
