@@ -271,6 +271,8 @@ fn create_channel(
     // A ping queues behind the blocks of its connection, so a short delay indicates no failure. The
     // operation must still have time for another connection if this one has stalled at a proxy.
     let ping_timeout = match is_warm {
+        // A snapshot piece may take the whole timeout, and another replica can supply it.
+        true if matches!(node, NodeId::State { .. }) => shared.options.timeout.max(PING_TIMEOUT),
         true => (shared.options.timeout / 4).max(PING_TIMEOUT),
         false => PING_TIMEOUT,
     };

@@ -168,7 +168,7 @@ impl Client {
         node: NodeId,
         payload: bytes::Bytes,
     ) -> Result<bytes::Bytes, ClientError> {
-        let mut service = StateClient::new(self.get_channel(node)?)
+        let mut service = StateClient::new(self.connect_node(node, Connection::Bulk(0))?)
             .max_decoding_message_size(kiroa_types::limits::MAX_OUTPUT_BYTES);
         let call = service.get_snapshot_piece(proto::GetSnapshotPieceRequest { payload });
         let response = call_node(node, self.shared.options.timeout, call).await?;
