@@ -30,12 +30,22 @@
 - **Fix.** An overlap must have a transaction, or cover every block from height 1. Files are compared at every height for which
   the cluster has no header.
 - **Tests.** `replay_takes_no_overlap_of_only_empty_blocks_as_evidence`, `replay_compares_the_files_with_each_other_below_the_snapshot`.
-- **Cost.** A correct file needs `--trusted-lineage` too if the snapshot's block is empty. The last case of
-  `replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overlaps` had an empty overlap, and now starts one block lower.
-- **Open, without a fix.** Let the cluster have B1, X2 and the file X2, A3, where X2 has transactions. The file of the chain
-  A1, X2, A3 has the same bytes as that of the chain B1, X2, A3, which must be accepted. The same holds for a file that forks
-  above the committed height. No check of these inputs separates them; only `--trusted-lineage` adds the missing fact.
-  `test_replay_refuses_a_file_that_forks_below_its_overlap` is expected to fail.
-- **Rejected.** Requiring the flag always ends every replay without a second validator. A genesis root in the snapshot would
-  check only files that start at height 1, and a lineage in the block file only those whose writer knows it. Released
-  snapshots and files have neither.
+- **Cost.** A correct file needs `--trusted-lineage` too if its overlap is empty. The exception is a snapshot that still has the
+  genesis root, from which a file that starts at height 1 derives the snapshot's lineage:
+  `replay_derives_the_lineage_of_a_snapshot_that_has_the_genesis_state`. The two inputs that the first test used to accept
+  are now in `replay_commits_files_without_evidence_with_the_lineage_that_its_refusal_prints`, with the same check of the final root.
+
+## What no check can decide
+
+Let the cluster have B1, X2 and the file X2, A3, where X2 has transactions. The file of the chain A1, X2, A3 has the same
+bytes as that of the chain B1, X2, A3, which must be accepted. Every block is valid on every state, so both chains exist.
+The command's only inputs are the file and the cluster, so it gives both the same verdict. The same holds for a file that forks
+above the committed height. Only `--trusted-lineage` adds the missing fact, and
+`test_replay_refuses_a_file_that_forks_below_its_overlap` is expected to fail.
+
+| considered | why it is no fix |
+|---|---|
+| Always require the flag | It ends every replay without a second validator, or operators pass the printed value, which checks nothing. |
+| Compare the nonces of the file's transactions with the state | Forks of one mempool have the same transactions. The tests' chains differ only in the fee recipient, and a correct block may have any nonce. |
+| A genesis root in the snapshot | It checks only files that start at height 1, and released snapshots have none. |
+| A parent lineage in the block file | Released files have none, and neither `kiroa pack` nor a consensus engine's writer knows it. |

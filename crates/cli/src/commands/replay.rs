@@ -93,11 +93,11 @@ async fn check_chain(
     for source in &sources {
         check_skipped_blocks(client, source, committed.height).await?;
     }
-    let base_height = client.cluster().config.base.version.height;
+    let base = client.cluster().config.base;
     run_blocking(move || {
-        check_new_blocks(&sources, base_height, committed.height)?;
+        check_new_blocks(&sources, base.version.height, committed.height)?;
         let Some(trusted) = trusted_lineage else {
-            check_overlaps(&sources, base_height, committed)?;
+            check_overlaps(&sources, &base, committed)?;
             return Ok((sources, committed.height + 1..=u64::MAX));
         };
         let StateVersion { height, lineage } = derive_version(&sources, committed, Some(trusted))?;

@@ -345,13 +345,68 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
     fixture.assert_height(blocks.len());
 }
 
+/// Block 3 is empty. The second file starts with it or after it, so no block shows its chain.
+#[test]
+fn replay_commits_files_without_evidence_with_the_lineage_that_its_refusal_prints() {
+    for first_index in [2, 3] {
+        let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+        fixture.submit_prefix(3);
+        let blocks = &fixture.vector.blocks;
+        let base = fixture.cluster.config.base.version;
+        let expected =
+            (blocks.iter()).fold(base, |it, block| it.derive_child(&block.compute_hash()));
+        let [first, second] = [&blocks[..2], &blocks[first_index..]].map(encode_block_file);
+        assert_refused(
+            &mut create_replay(&fixture, "", &[&first, &second]),
+            &format!("lineage {} at height {}", expected.lineage, expected.height),
+        );
+        fixture.assert_height(3);
+        let flag = format!("--trusted-lineage {}", expected.lineage);
+        run_successfully(&mut create_replay(&fixture, &flag, &[&first, &second]));
+        fixture.assert_height(blocks.len());
+    }
+}
+
+/// Starts a cluster from a snapshot of the genesis of `dense` after `blocks`.
+fn start_imported_cluster(blocks: &[Block]) -> Fixture {
+    let mut original = Fixture::start("dense", "--shards 1 --partitions 1");
+    let lines = run_successfully(&mut original.create_submit(&encode_block_file(blocks)));
+    original.vector.expected.splice(1.., parse_lines(&lines));
+    let import = ExportedFile::export_from(&original).create_command("import");
+    let mut fixture =
+        Fixture::create_with_command(Vector::load("dense"), import, "--shards 1 --partitions 1");
+    drop(original);
+    fixture.start_all_nodes();
+    fixture
+}
+
+fn remove_transactions(block: &Block) -> Block {
+    Block::from_batches(*block.context(), &[] as &[&[u8]]).unwrap()
+}
+
+#[test]
+fn replay_derives_the_lineage_of_a_snapshot_that_has_the_genesis_state() {
+    let mut blocks = Vector::load("dense").blocks[..4].to_vec();
+    for block in &mut blocks[..2] {
+        *block = remove_transactions(block);
+    }
+    let fixture = start_imported_cluster(&blocks[..2]);
+    let early_fork = [&derive_other_chain(&blocks)[..1], &blocks[1..]].concat();
+    let mut replay = create_replay(&fixture, "", &[&encode_block_file(&early_fork)]);
+    assert_refused(&mut replay, "may belong to another chain");
+    assert_eq!(fixture.get_status()["committed_height"], 2);
+    let mut replay = create_replay(&fixture, "", &[&encode_block_file(&blocks)]);
+    run_successfully(&mut replay);
+    assert_eq!(fixture.get_status()["committed_height"], 4);
+}
+
 #[test]
 fn replay_takes_no_overlap_of_only_empty_blocks_as_evidence() {
     let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
     let mut blocks = fixture.vector.blocks[..5].to_vec();
     let mut other_blocks = derive_other_chain(&blocks);
     for index in [1, 3] {
-        blocks[index] = Block::from_batches(*blocks[index].context(), &[] as &[&[u8]]).unwrap();
+        blocks[index] = remove_transactions(&blocks[index]);
         other_blocks[index] = blocks[index].clone();
     }
     run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks[..2])));
@@ -374,13 +429,7 @@ fn replay_takes_no_overlap_of_only_empty_blocks_as_evidence() {
 
 #[test]
 fn replay_compares_the_files_with_each_other_below_the_snapshot() {
-    let original = Fixture::start("dense", "--shards 1 --partitions 1");
-    original.submit_prefix(4);
-    let snapshot = ExportedFile::export_from(&original);
-    let (vector, import) = (Vector::load("dense"), snapshot.create_command("import"));
-    let mut fixture = Fixture::create_with_command(vector, import, "--shards 1 --partitions 1");
-    drop(original);
-    fixture.start_all_nodes();
+    let fixture = start_imported_cluster(&Vector::load("dense").blocks[..4]);
     let blocks = &fixture.vector.blocks;
     let mut other_blocks = derive_other_chain(blocks);
     other_blocks[3] = blocks[3].clone();

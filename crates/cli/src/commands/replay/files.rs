@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use kiroa_harness::create_progress_bar;
-use kiroa_types::{Block, BlockReader, Hash, StateVersion};
+use kiroa_types::{Block, BlockReader, Hash, Header, StateVersion};
 
 /// A block file that is not empty.
 #[derive(Clone)]
@@ -133,20 +133,27 @@ fn has_transaction(source: &Source, heights: RangeInclusive<u64>) -> Result<bool
     Ok(is_found.get())
 }
 
+/// Returns whether the blocks of `source` lead from the genesis to `base`. An imported cluster knows
+/// the genesis root only if no block up to `base` has changed it.
+fn has_base_ancestors(source: &Source, base: &Header) -> Result<bool> {
+    let genesis = Header::from_genesis_root(base.state_root).version;
+    Ok(source.first_height <= 1
+        && derive_skipped_version(source, genesis, base.version.height)? == base.version)
+}
+
 /// Fails if a file adds blocks to a chain with which it shares neither every block nor one with a
-/// transaction at or above `base_height`. A block does not name its parent, and the same empty block
+/// transaction at or above `base`. A block does not name its parent, and the same empty block
 /// occurs in unrelated chains.
 pub(super) fn check_overlaps(
     sources: &[Source],
-    base_height: u64,
+    base: &Header,
     committed: StateVersion,
 ) -> Result<()> {
     let mut last_height = committed.height;
     for source in sources {
-        let is_fully_compared = base_height == 0 && source.first_height <= 1;
         if source.last_height > last_height
-            && !is_fully_compared
-            && !has_transaction(source, base_height..=last_height)?
+            && !has_transaction(source, base.version.height..=last_height)?
+            && !has_base_ancestors(source, base)?
         {
             let StateVersion { height, lineage } = derive_version(sources, committed, None)?;
             bail!(
