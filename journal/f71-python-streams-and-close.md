@@ -15,3 +15,12 @@
   `test_block_that_arrives_after_a_generator_is_closed_goes_to_the_next_one`, and those of F36.
 - **Cost.** One more connection. If all replicas are silent, a feed with a short timeout fails after one
   timeout for each replica.
+
+## A generator's late block (open)
+
+Pipelining must call `next` for block N + 1 before block N has its result, and the caller can end the call at that result.
+So a `next` can be pending at the end, and only interrupting it would leave the block in its source. Both ways that Python has
+were tried. `close` raises "generator already executing". An asynchronous exception (`PyThreadState_SetAsyncExc`) is raised only
+once the wait returns: over a `queue.Queue` it left the block but finished the caller's generator, and over a
+`queue.SimpleQueue` it dropped the block, which the current code keeps. Reading only while no result is pending would end
+pipelining. `test_ended_submitter_takes_no_block_from_a_generator` is expected to fail.

@@ -160,6 +160,23 @@ def test_next_block_does_not_follow_a_rival_of_the_clients_last_commit(tmp_path,
         assert len(list(submitter.submit_blocks([rival, dense.blocks[1]]))) == 2
 
 
+def test_result_stream_does_not_continue_on_another_chain(tmp_path, dense):
+    with ExitStack() as resources:
+        flags = "--shards 1 --partitions 1"
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
+        unused_copy = shutil.copytree(cluster.directory, tmp_path / "copy")
+        cluster.start_all_nodes()
+        results = cluster.open_client().stream_results(1)
+        assert cluster.open_client().submit_block(dense.blocks[0]) == next(results)
+        for node in cluster.nodes:
+            cluster.kill_node(node)
+        cluster.directory = unused_copy
+        cluster.start_all_nodes()
+        other_chain = [kiroa.Block(1, FEE_RECIPIENT, []), dense.blocks[1]]
+        assert len(list(cluster.open_client().submit_blocks(other_chain))) == 2
+        assert_refused("unknown_version", next, results)
+
+
 def test_block_at_the_size_limit_commits(start_cluster):
     block = kiroa.Block.from_transactions(1, FEE_RECIPIENT, [bytes((64 << 20) - 56)])
     assert len(block.encode()) == 64 << 20
@@ -299,6 +316,25 @@ def test_proposal_whose_parent_lost_has_a_final_rival(start_cluster, dense):
         with pytest.raises(kiroa.ApiError) as failure:
             client.finalize_proposal(header)
         assert failure.value.fields["has_final_rival"] is expected
+
+
+def test_proposal_has_a_final_rival_if_another_chain_passes_it_after_the_refusal(
+    start_cluster, dense, monkeypatch
+):
+    cluster = start_cluster()
+    client, other_client = cluster.open_client(), cluster.open_client()
+    parent = client.speculate_block(dense.blocks[0]).header
+    child = client.speculate_block(dense.blocks[1], parent).header
+    other_client.submit_block(dataclasses.replace(dense.blocks[0], fee_recipient=FEE_RECIPIENT))
+
+    def commit_and_get_status():
+        other_client.submit_block(dense.blocks[1])
+        return other_client.get_status()
+
+    monkeypatch.setattr(client, "get_status", commit_and_get_status)
+    with pytest.raises(kiroa.ApiError) as failure:
+        client.finalize_proposal(child)
+    assert failure.value.fields["has_final_rival"]
 
 
 def test_stream_times_out_only_while_its_coordinator_is_silent(start_cluster, dense, monkeypatch):

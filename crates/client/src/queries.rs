@@ -3,7 +3,7 @@
 use futures::{Stream, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult, Record};
-use kiroa_types::{Hash, Header, Key, Value};
+use kiroa_types::{Hash, Header, Key, StateVersion, Value};
 
 use crate::{Client, ClientError, client::Connection, error::parse_response};
 
@@ -81,26 +81,39 @@ impl Client {
     /// Yields every committed result from `start_height` on, across failovers. An error, such as a
     /// timeout while no block commits, skips no height: poll again to keep waiting. A height whose
     /// receipts are gone is [`ApiError::NotRetained`]; [`Self::wait_for_result`] returns its header.
+    /// If a rival has replaced a yielded block after a data loss, the error is
+    /// [`ApiError::UnknownVersion`], with the last yielded version.
     pub fn stream_results(
         &self,
         start_height: u64,
     ) -> impl Stream<Item = Result<BlockResult, ClientError>> + use<> {
         stream::unfold(
-            (self.clone(), start_height),
-            |(client, height)| async move {
+            (self.clone(), start_height, None::<StateVersion>),
+            |(client, height, parent)| async move {
                 let request = proto::GetResultRequest {
                     height,
                     is_waiting: true,
                     is_every_replica_required: true,
                 };
                 let result = match client.request_result(request).await {
+                    Ok(BlockResult { header, .. })
+                        if let Some(version) = parent
+                            && version.derive_child(&header.block_hash) != header.version =>
+                    {
+                        Err(ApiError::UnknownVersion {
+                            version,
+                            has_final_rival: true,
+                        }
+                        .into())
+                    }
                     Ok(result) if height > 0 && result.receipts.is_none() => {
                         Err(ApiError::NotRetained { height }.into())
                     }
                     result => result,
                 };
                 let next_height = height.saturating_add(result.is_ok().into());
-                Some((result, (client, next_height)))
+                let parent = result.as_ref().map_or(parent, |it| Some(it.header.version));
+                Some((result, (client, next_height, parent)))
             },
         )
     }

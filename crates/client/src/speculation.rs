@@ -109,12 +109,13 @@ impl Client {
             let reason = format!("the block has height {height}, but its version is {version}");
             return Err(ApiError::InvalidRequest(reason).into());
         }
+        let parent_height = height.saturating_sub(1);
         let mut committed = self.wait_for_leader().await?.committed.version;
         // The status of a deposed leader may lag, but its refusal of a query needs a quorum.
-        if committed.height + 1 < height {
+        if committed.height != parent_height {
             let parent = match is_parent_due {
-                true => self.wait_for_result(height - 1).await,
-                false => self.get_result(height - 1).await,
+                true => self.wait_for_result(parent_height).await,
+                false => self.get_result(parent_height).await,
             };
             if let Err(ClientError::Api(ApiError::NotCommitted {
                 committed_height, ..
@@ -128,9 +129,6 @@ impl Client {
                 .into());
             }
             committed = parent?.header.version;
-        }
-        if height <= committed.height {
-            return Ok(());
         }
         if committed.derive_child(&block.compute_hash()) != version {
             return Err(ApiError::UnknownVersion {

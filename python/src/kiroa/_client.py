@@ -46,6 +46,17 @@ def _report_missing_receipts(height: int) -> ApiError:
     return ApiError("not_retained", message, False, {"height": height})
 
 
+def _is_child(header: Header, parent: Header) -> bool:
+    return compute_digest(parent.lineage + header.block_hash) == header.lineage
+
+
+def _report_replaced_block(header: Header) -> ApiError:
+    message = f"the cluster no longer has the result of height {header.height} that was yielded"
+    version = {"height": header.height, "lineage": header.lineage.hex()}
+    fields = {"version": version, "has_final_rival": True}
+    return ApiError("unknown_version", message, False, fields)
+
+
 class Client:
     """A thread-safe client that follows the active coordinator.
 
@@ -192,16 +203,17 @@ class Client:
             _, response = self._tracker.call_leader(lambda stub: stub.Finalize.future(request))
         except ApiError as error:
             # The coordinator does not know the block, so it cannot tell that its parent has lost.
-            if error.kind == "unknown_version" and self._has_lost_parent(header):
-                error.fields["has_final_rival"] = True
+            if error.kind == "unknown_version" and not error.fields.get("has_final_rival"):
+                error.fields["has_final_rival"] = self._has_lost_parent(header)
             raise
         self._tracker.expected_parent = header
         return self._acknowledge_result(response, header.height)
 
     def _has_lost_parent(self, header: Header) -> bool:
         committed = self.get_status().committed
-        lineage = compute_digest(committed.lineage + header.block_hash)
-        return committed.height == header.height - 1 and lineage != header.lineage
+        if committed.height >= header.height:
+            return self.get_result(header.height).header.lineage != header.lineage
+        return committed.height == header.height - 1 and not _is_child(header, committed)
 
     def abandon_proposals(self, height: int) -> int:
         """Drops every proposal at or above `height`, and returns their number."""
@@ -237,7 +249,9 @@ class Client:
         It resumes by itself after a failure. It waits for the next block without a limit, but
         raises `ClusterTimeoutError` if no coordinator is active for `timeout`. At a height whose
         receipts are gone it raises the `ApiError` "not_retained", unless `require_receipts` is off.
+        If a rival has replaced a yielded block after a data loss, it raises "unknown_version".
         """
+        parent: Header | None = None
         height, deadline = start_height, self._tracker.compute_deadline()
         while True:
             leader = self._tracker.find_leader(self._tracker.extend_deadline(deadline))
@@ -256,8 +270,11 @@ class Client:
                         raise InvalidResponseError(f"the stream ended before height {height}")
                     if require_receipts and height > 0 and not response.HasField("receipts"):
                         response = self._request_receipts(height)
-                    yield self._acknowledge_result(response, height)
-                    height += 1
+                    result = self._acknowledge_result(response, height)
+                    if parent and not _is_child(result.header, parent):
+                        raise _report_replaced_block(parent)
+                    yield result
+                    height, parent = height + 1, result.header
 
     def stream_changes(self, start_height: int) -> Generator[BlockChanges, None, None]:
         """Yields every committed block from `start_height` on, with its receipts and changes.

@@ -327,3 +327,29 @@ async fn finalizing_a_block_whose_parent_lost_commits_nothing() {
     let finalized = client.finalize_block(successor.expected.header.version, successor.block);
     assert_eq!(finalized.await.unwrap().result, successor.expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finalizing_a_block_that_another_chain_has_committed_gets_unknown_version() {
+    let (fixture, client, genesis) = start_cluster(CLUSTER);
+    let chain = speculate_chain(&fixture, &genesis, 1, 3).await;
+    let rival = Proposal::build(&fixture, &genesis, 2);
+    let other_client = fixture.open_client();
+    for block in [&rival.block, &chain[1].block, &chain[2].block] {
+        other_client.commit_block(block.clone()).await.unwrap();
+    }
+    for proposal in &chain[1..] {
+        let version = proposal.expected.header.version;
+        let result = client.finalize_block(version, proposal.block.clone()).await;
+        let expected = ApiError::UnknownVersion {
+            version,
+            has_final_rival: true,
+        };
+        assert_eq!(get_refusal(result), expected);
+    }
+    // The parent of this block is committed, so the cause is the rival itself.
+    let result = client.finalize_block(chain[0].expected.header.version, chain[0].block.clone());
+    assert!(matches!(
+        get_refusal(result.await),
+        ApiError::ConflictingBlock { height: 1, .. }
+    ));
+}
