@@ -17,6 +17,8 @@ pub(crate) struct NodeReport {
     /// The labels of `kiroa_build_info`.
     pub(crate) versions: BTreeMap<String, String>,
     pub(crate) revision: u64,
+    /// The value of `kiroa_config_digest`; `None` for a build without it.
+    pub(crate) config_digest: Option<u64>,
     pub(crate) has_reload_failure: bool,
     /// The label of `kiroa_tuning_info`; `None` for a build without it.
     pub(crate) tuning: Option<String>,
@@ -72,6 +74,9 @@ pub(crate) fn parse_report(diagnostics: &NodeDiagnostics) -> NodeReport {
     NodeReport {
         versions: labels.collect(),
         revision: diagnostics.sum_values("config_revision"),
+        config_digest: (diagnostics.samples.iter())
+            .find(|sample| sample.name == "config_digest")
+            .map(|sample| sample.value),
         has_reload_failure: diagnostics.sum_values("config_reload_failure") > 0,
         tuning: (diagnostics.samples.iter())
             .find(|sample| sample.name == "tuning_info")

@@ -10,9 +10,8 @@ use crate::{ClusterConfig, Identity};
 const PREFIX: &str = "# checksum of revision and credentials: ";
 
 impl ClusterConfig {
-    /// Returns the first line of a `cluster.toml` that has a revision.
-    pub(crate) fn format_checksum_line(&self) -> String {
-        let mut values = self.revision.to_string();
+    fn format_credential_records(&self) -> String {
+        let mut values = String::new();
         for (name, record) in &self.credentials {
             let role = record.role.map(|role| Identity::Client(role).to_string());
             values += &format!(
@@ -23,6 +22,19 @@ impl ClusterConfig {
                 record.move_count
             );
         }
+        values
+    }
+
+    /// Returns a digest of the node names and the credential records, which are equal on all hosts
+    /// that have one revision. It has 48 bits, which a metric represents exactly.
+    pub fn compute_digest(&self) -> u64 {
+        let names = String::from_iter(self.nodes.keys().map(|node| format!("{node} ")));
+        Hash::digest((names + &self.format_credential_records()).as_bytes()).get_metric_value()
+    }
+
+    /// Returns the first line of a `cluster.toml` that has a revision.
+    pub(crate) fn format_checksum_line(&self) -> String {
+        let values = self.revision.to_string() + &self.format_credential_records();
         format!("{PREFIX}{:.16}", Hash::digest(values.as_bytes()))
     }
 

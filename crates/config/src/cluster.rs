@@ -357,8 +357,17 @@ impl Cluster {
         let credentials = Credentials::load(&self.get_credentials_directory(), identity)?
             .apply_revocations(&self.config);
         let path = (self.get_credentials_directory()).join(format!("{identity}.crt"));
-        (credentials.check_holder(credentials.holder()))
-            .map_err(|error| ConfigError::reject_file(&path, error))?;
+        let holder = credentials.holder();
+        credentials.check_holder(holder).map_err(|error| {
+            let (record, detail) = (
+                self.config.get_credential_record(&holder.name),
+                error.to_string(),
+            );
+            match holder.generation < record.generation && !record.is_revoked() {
+                true => ConfigError::IncompleteCredentials { path, detail },
+                false => ConfigError::InvalidFile { path, detail },
+            }
+        })?;
         Ok(credentials)
     }
 

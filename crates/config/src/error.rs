@@ -21,6 +21,8 @@ pub enum ConfigError {
     AlreadyExists(PathBuf),
     #[error("{} is invalid: {detail}", path.display())]
     InvalidFile { path: PathBuf, detail: String },
+    #[error("{} is invalid: {detail}; a copy of the credentials may be incomplete", path.display())]
+    IncompleteCredentials { path: PathBuf, detail: String },
     #[error("{0}")]
     InvalidParameter(String),
     #[error("cannot issue a certificate: {0}")]

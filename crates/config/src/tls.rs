@@ -191,7 +191,13 @@ fn load_certified_key(
     check_key_mode(&key_path)?;
     CertifiedKey::from_der(vec![certificate], key, provider)
         .map(|key| (holder, key))
-        .map_err(|error| ConfigError::reject_file(&key_path, error))
+        .map_err(|error| match error {
+            rustls::Error::InconsistentKeys(_) => ConfigError::IncompleteCredentials {
+                path: key_path,
+                detail: error.to_string(),
+            },
+            _ => ConfigError::reject_file(&key_path, error),
+        })
 }
 
 /// Fails if the group or others may access the private key at `path`.

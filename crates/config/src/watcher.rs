@@ -15,6 +15,8 @@ pub const RELOAD_INTERVAL: Duration = Duration::from_millis(250);
 pub struct DirectoryChange {
     /// The new content.
     pub cluster: Cluster,
+    /// [`ClusterConfig::compute_digest`] of the file, without the records that `cluster` retains.
+    pub digest: u64,
     /// An error is usual while files are being copied, and for a node that was removed or moved.
     /// The revocations of `cluster` apply in either case.
     pub credentials: Result<Credentials, ConfigError>,
@@ -59,7 +61,9 @@ impl DirectoryWatcher {
             return Ok(None);
         }
         self.forget_files();
-        let cluster = self.loaded.open_successor()?;
+        let next = Cluster::open(&self.loaded.directory)?;
+        let digest = next.config.compute_digest();
+        let cluster = self.loaded.accept_successor(next)?;
         let credentials = cluster.load_credentials(identity);
         self.loaded = cluster.clone();
         if credentials.is_ok() {
@@ -67,6 +71,7 @@ impl DirectoryWatcher {
         }
         Ok(Some(DirectoryChange {
             cluster,
+            digest,
             credentials,
         }))
     }
@@ -75,7 +80,10 @@ impl DirectoryWatcher {
 impl Cluster {
     /// Reads `cluster.toml` again, and fails if it undoes a change that `self` has.
     pub fn open_successor(&self) -> Result<Self, ConfigError> {
-        let mut next = Self::open(&self.directory)?;
+        self.accept_successor(Self::open(&self.directory)?)
+    }
+
+    fn accept_successor(&self, mut next: Self) -> Result<Self, ConfigError> {
         // An earlier build's `cluster remove` deletes the node's record. To refuse that file would
         // also refuse every later revocation.
         for node in next.config.topology.list_nodes() {

@@ -111,7 +111,9 @@ impl NodeError {
             {
                 return UNAVAILABLE_EXIT_CODE;
             }
-            Self::Resource(_) => return UNAVAILABLE_EXIT_CODE,
+            Self::Resource(_) | Self::Config(ConfigError::IncompleteCredentials { .. }) => {
+                return UNAVAILABLE_EXIT_CODE;
+            }
             _ => return STARTUP_EXIT_CODE,
         };
         if let Some(Departure::Removed | Departure::MovedToOtherHost(_)) = cause.downcast_ref() {

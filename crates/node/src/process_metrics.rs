@@ -77,6 +77,7 @@ pub(crate) struct ProcessMetrics {
     directory_sampler: Arc<Sampler<DirectorySample>>,
     versions: Vec<(&'static str, String)>,
     revision: AtomicU64,
+    config_digest: AtomicU64,
     /// The settings that the node started with.
     tuning: String,
     has_reload_failure: AtomicBool,
@@ -94,6 +95,7 @@ impl ProcessMetrics {
             data_directory,
             versions,
             revision: revision.into(),
+            config_digest: 0.into(),
             tuning,
             has_reload_failure: false.into(),
         }
@@ -102,6 +104,10 @@ impl ProcessMetrics {
     /// Records the loaded revision of `cluster.toml`, and returns the previous one.
     pub(crate) fn replace_revision(&self, revision: u64) -> u64 {
         self.revision.swap(revision, Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_config_digest(&self, digest: u64) {
+        self.config_digest.store(digest, Ordering::Relaxed);
     }
 
     pub(crate) fn set_reload_failure(&self, has_failure: bool) {
@@ -120,6 +126,11 @@ impl ProcessMetrics {
             "config_revision",
             "The revision of cluster.toml that the node has loaded.",
             self.revision.load(Ordering::Relaxed),
+        );
+        metrics.add_gauge(
+            "config_digest",
+            "A digest of the node names and the credentials in the loaded cluster.toml.",
+            self.config_digest.load(Ordering::Relaxed),
         );
         metrics.add_gauge(
             "config_reload_failure",

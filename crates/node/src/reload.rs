@@ -67,6 +67,7 @@ impl<M: Machine> Reloader<M> {
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
         driver.resources.process.set_reload_failure(!is_complete);
+        (driver.resources.process).set_config_digest(cluster.config.compute_digest());
         let (guard, stop) = mpsc::channel();
         thread::Builder::new()
             .name("reload".into())
@@ -176,8 +177,12 @@ impl<M: Machine> Reloader<M> {
         }
         crate::node::sync_node_files(&cluster, self.node);
         let (result, revision) = (storage.and(result), config.revision);
-        if result.is_ok() && driver.resources.process.replace_revision(revision) != revision {
-            tracing::info!(revision, "reloaded the cluster directory");
+        if result.is_ok() {
+            let process = &driver.resources.process;
+            process.set_config_digest(change.digest);
+            if process.replace_revision(revision) != revision {
+                tracing::info!(revision, "reloaded the cluster directory");
+            }
         }
         Ok(result)
     }

@@ -28,6 +28,11 @@ pub struct Hash(pub [u8; 32]);
 pub type Key = Hash;
 
 impl Hash {
+    /// Returns the first 48 bits, which a metric represents exactly.
+    pub fn get_metric_value(&self) -> u64 {
+        (self.0[..6].iter()).fold(0, |prefix, &byte| prefix << 8 | u64::from(byte))
+    }
+
     /// The all-zero digest, which is the root of an empty trie.
     pub const ZERO: Self = Self([0; 32]);
 

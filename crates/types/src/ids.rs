@@ -20,7 +20,7 @@ pub struct StateVersion {
 impl StateVersion {
     /// Returns the first 48 bits of the lineage, which a metric represents exactly.
     pub fn get_lineage_prefix(&self) -> u64 {
-        (self.lineage.0[..6].iter()).fold(0, |prefix, &byte| prefix << 8 | u64::from(byte))
+        self.lineage.get_metric_value()
     }
 
     /// Returns the version that results from executing `block_hash` on this one.

@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kiroa_client::ClientOptions;
 use kiroa_config::{
-    Cluster, ClusterConfig, ClusterEditor, RELOAD_INTERVAL, StatelessRole, format_release_name,
-    is_local_host,
+    ClientRole, Cluster, ClusterConfig, ClusterEditor, Identity, RELOAD_INTERVAL, StatelessRole,
+    format_release_name, is_local_host,
 };
 use kiroa_storage::{FileDisk, complete_inventory, has_manifest};
 use kiroa_types::NodeId;
@@ -137,6 +137,17 @@ async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
         Ok(report) if report.revision < revision => {
             Some(format!("{node} has revision {}", report.revision))
         }
+        // Another copy of the directory counts its own revisions. This one may have changed again.
+        Ok(report)
+            if (report.config_digest)
+                .is_some_and(|it| it != client.get_config().compute_digest()) =>
+        {
+            Some(format!(
+                "{node} has revision {}, with other nodes or credentials than this directory, which \
+                 may be an older copy (see \"Rotate or revoke credentials\" in docs/operations.md)",
+                report.revision
+            ))
+        }
         Ok(report) => describe_tuning(*node, report).filter(|_| {
             report.tuning.as_deref().and_then(find_halt_height)
                 != find_halt_height(&expected_tuning)
@@ -231,10 +242,14 @@ pub(super) fn write_release_inventory(disk: FileDisk, move_count: u32) -> Result
 /// Releases the data directory of the stopped sole replica `node`, whose move `cluster` already has.
 fn release_moved_replica(cluster: &Cluster, node: NodeId) -> Result<()> {
     let (directory, address) = (cluster.get_data_directory(node), cluster.get_address(node)?);
+    // Behind NAT, only the node's current key in a host's bundle identifies the new host.
+    let is_new_host = is_local_host(&address.host).unwrap_or(false)
+        || (cluster.load_credentials(Identity::Node(node)).is_ok()
+            && !cluster.has_credentials(Identity::Client(ClientRole::Admin)));
     // The inventory of a partial copy would pass that copy. Loopback hosts share one machine.
     ensure!(
-        address.get_loopback_ip().is_some() || !is_local_host(&address.host).unwrap_or(false),
-        "this machine is {}, the current host of {node}; run this command on its old host",
+        address.get_loopback_ip().is_some() || !is_new_host,
+        "this is the machine or the bundle of {}, the current host of {node}; run this command on its old host",
         address.host
     );
     ensure!(

@@ -135,6 +135,7 @@ fn write_versions(output: &mut impl Write, reports: &Reports) -> io::Result<()> 
     for (node, report) in reports {
         let report = report.as_ref().ok().map(|report| NodeReport {
             is_disk_full: false,
+            config_digest: None,
             ..report.clone()
         });
         let nodes = groups.entry(report).or_default();

@@ -80,7 +80,9 @@ impl Arrivals {
         let move_count = cluster.config.get_move_count(node);
         let has_moved = (self.move_counts.get(&node)).is_some_and(|&count| count != move_count)
             || cluster.has_unrecorded_move(node)?;
-        if has_moved && !self.renamed_nodes.contains(&node) {
+        // Behind NAT, recovery removes the inventory before the node records its move.
+        let is_verified = cluster.is_copy_verified(node).unwrap_or(false);
+        if has_moved && !is_verified && !self.renamed_nodes.contains(&node) {
             let directory = cluster.get_data_directory(node);
             ensure!(
                 has_manifest(&directory)

@@ -9,12 +9,12 @@ use std::{
 };
 
 use kiroa_config::{Cluster, ClusterEditor};
-use kiroa_node::STARTUP_EXIT_CODE;
+use kiroa_node::{STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE};
 use kiroa_types::NodeId;
 
 use crate::fixture::{
-    Fixture, PROGRAM, Process, assert_refused, create_command, get_diagnostics, run_successfully,
-    wait_until,
+    Fixture, PROGRAM, Process, assert_refused, create_command, get_diagnostics, list_children,
+    run_successfully, wait_until,
 };
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
@@ -349,9 +349,9 @@ fn node_does_not_start_on_another_host_than_its_own() {
     assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
 }
 
-/// Starts `node` as on a host behind NAT: its own `cluster.toml` names an address that this machine
-/// lacks, and its peers reach it all the same. The address is reserved, and no node dials its own.
-fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
+/// Returns a bundle of `node` as on a host behind NAT: it names an address that this machine lacks,
+/// and the peers reach the node all the same. The address is reserved, and no node dials its own.
+fn create_nat_bundle(fixture: &Fixture, node: NodeId) -> PathBuf {
     let directory = fixture.directory.path().join(node.to_string());
     let mut config = Cluster::open(&fixture.cluster.directory).unwrap().config;
     config.nodes.get_mut(&node).unwrap().host = "192.0.2.1".into();
@@ -369,14 +369,108 @@ fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
         let source = fixture.cluster.directory.join(&path);
         run_successfully((Command::new("cp").arg("-a").arg(source)).arg(directory.join(path)));
     }
+    directory
+}
+
+fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
     let mut command = create_command(&format!("node --name {node} --dir"));
-    Process(
-        command
-            .arg(directory)
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap(),
-    )
+    command.arg(create_nat_bundle(fixture, node));
+    Process(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// Returns a stopped cluster at height 1, and the bundle of its sole replica's new host.
+fn move_sole_replica_behind_nat() -> (Fixture, PathBuf) {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    fixture.submit_prefix(1);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let node = "state-0-0".parse().unwrap();
+    let port = fixture.cluster.config.nodes[&node].port;
+    fixture.run_change(&format!(
+        "cluster move {node} --host 127.0.0.2 --port {port}"
+    ));
+    let bundle = create_nat_bundle(&fixture, node);
+    (fixture, bundle)
+}
+
+#[test]
+fn up_restarts_a_moved_replica_behind_nat_that_no_peer_has_dialed() {
+    let (mut fixture, bundle) = move_sole_replica_behind_nat();
+    let inventory_path = bundle.join("data/state-0-0/inventory");
+    assert!(inventory_path.exists());
+    let up = Process(create_command("up --dir").arg(bundle).spawn().unwrap());
+    wait_until("recovery removes the inventory", || {
+        !inventory_path.exists()
+    });
+    run_successfully((Command::new("kill").arg("-KILL")).args(list_children(up.0.id())));
+    let peers = [COORDINATOR, NodeId::Shard(0)];
+    fixture.supervisor.start_nodes(peers).unwrap();
+    fixture.submit_prefix(2);
+}
+
+/// The release would give a partial copy an inventory that it passes.
+#[test]
+fn release_is_refused_on_the_new_host_behind_nat() {
+    let (_fixture, bundle) = move_sole_replica_behind_nat();
+    let inventory_path = bundle.join("data/state-0-0/inventory");
+    fs::remove_file(&inventory_path).unwrap();
+    let mut release = create_command("cluster --dir");
+    release.arg(bundle).args(["release", "state-0-0"]);
+    assert_refused(&mut release, "run this command on its old host");
+    assert!(!inventory_path.exists());
+}
+
+/// A unit restarts the node at its new port while the files of the move are still arriving.
+#[test]
+fn node_asks_for_a_restart_while_its_new_credentials_are_being_copied() {
+    let fixture = Fixture::create("tiny", LAYOUT);
+    let paths = ["shard-0.crt", "shard-0.key"]
+        .map(|name| fixture.cluster.get_credentials_directory().join(name));
+    let read_files = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    let [old_certificate, old_key] = read_files();
+    fixture.run_change("cluster move shard-0");
+    let [new_certificate, new_key] = read_files();
+    let start_with_files = |certificate: &[u8], key: &[u8]| {
+        fs::write(&paths[0], certificate).unwrap();
+        fs::write(&paths[1], key).unwrap();
+        let mut start = fixture.create_command("node --name shard-0");
+        (assert_refused(&mut start, "credentials/shard-0.").status).code()
+    };
+    for (certificate, key) in [
+        (&old_certificate, &old_key),
+        (&new_certificate, &old_key),
+        (&old_certificate, &new_key),
+    ] {
+        let exit_code = start_with_files(certificate, key);
+        assert_eq!(exit_code, Some(UNAVAILABLE_EXIT_CODE.into()));
+    }
+    fixture.run_change("credentials revoke shard-0");
+    for (certificate, key) in [(&old_certificate, &old_key), (&new_certificate, &new_key)] {
+        let exit_code = start_with_files(certificate, key);
+        assert_eq!(exit_code, Some(STARTUP_EXIT_CODE.into()));
+    }
+}
+
+#[test]
+fn wait_fails_if_the_nodes_have_an_equal_or_higher_revision_without_the_revocation() {
+    let mut fixture = Fixture::create("tiny", LAYOUT);
+    let copy = fixture.directory.path().join("copy");
+    run_successfully((Command::new("cp").arg("-a")).args([&fixture.cluster.directory, &copy]));
+    run_successfully((create_command("credentials --dir").arg(&copy)).args(["revoke", "query"]));
+    fixture.start_all_nodes();
+    let mut wait = create_command("cluster --dir");
+    wait.arg(&copy).args(["wait", "--timeout", "1ms"]);
+    for revision in [1, 2] {
+        fixture.run_change("cluster update");
+        fixture.run_change("cluster wait --timeout 120s");
+        let expected = format!("coordinator-0 has revision {revision}, with other nodes or");
+        wait_until("`cluster wait` names the difference", || {
+            let output = wait.output().unwrap();
+            assert!(!output.status.success());
+            String::from_utf8_lossy(&output.stderr).contains(&expected)
+        });
+    }
+    fixture.run_change("credentials revoke query");
+    run_successfully((create_command("cluster --dir").arg(copy)).args(["wait", "--timeout=120s"]));
 }
 
 #[test]
