@@ -6,10 +6,10 @@
 
 **Cause.** `h2` counts each buffered frame as at least 256 bytes, and allows half of the connection's window for that overhead. A stream's window of 32 MiB admitted twice as many frames.
 
-**Fix.** A request's window is 12 MiB. `hyper` does not expose the budget itself.
+**Failed attempt.** A window of 12 MiB covered one stream, but not two. A window of empty blocks has an overhead of over three times its size, so no useful size covers every number of streams.
 
-**Test.** `flow_control_holds_back_a_stream_of_empty_blocks`.
+**Fix.** Nodes serve HTTP/2 with `h2` directly. They take each frame at once, merge small ones, and return their flow control credit only when the service reads them. `hyper` cannot separate those two steps.
 
-**Cost.** One stream carries at most 12 MiB in a round trip, 4 GB/s at 3 ms. Two such streams on one connection, or a client that splits each empty block into several frames, still reach the budget and get a retryable error.
+**Tests.** `flow_control_holds_back_a_stream_of_empty_blocks`, `flow_control_holds_back_two_streams_of_empty_blocks_on_one_connection` and `unread_small_frames_keep_their_credit_and_the_connection`.
 
-**Still open.** `flow_control_holds_back_two_streams_of_empty_blocks_on_one_connection` is marked `should_panic`. A connection's window of empty blocks has an overhead of over three times its size, and the budget is half of it, so no size of that window covers every number of streams. A window of 512 MiB passes this test, but quadruples the bytes that a connection can buffer.
+**Cost.** Frames below 4 KiB are copied, and Kiroa has its own loop for a connection's requests. HTTP/2 responses have no `date` header.

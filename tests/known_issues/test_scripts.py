@@ -16,7 +16,6 @@ SETUP_ERROR_STATUS = 2
 COMMANDS = [
     "clients/rust_client_repeats_runs_on_slow_link.py",
     "history/clean_stop_without_coordinator_needs_operator.py",
-    "history/interleaved_streams_fill_connection_window.py",
 ]
 
 

@@ -24,11 +24,10 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 
 /// Maximum size of one gRPC message: the largest block with its envelope.
 pub const MAX_MESSAGE_BYTES: usize = kiroa_types::limits::MAX_BLOCK_BYTES + (1 << 20);
-/// HTTP/2 window of a client, and a quarter of that of an admin's connection at a node. It is large
-/// enough that a usual block never waits for credit.
+/// HTTP/2 window of a client. It is large enough that a usual response never waits for credit.
 pub const HTTP2_WINDOW_BYTES: u32 = 32 << 20;
-/// A node's window for one request. `h2` counts a buffered frame as at least 256 bytes, and closes the
-/// connection when that overhead reaches 64 MiB, which a window of empty blocks must not.
-pub const HTTP2_REQUEST_WINDOW_BYTES: u32 = 12 << 20;
+/// A node's window for one request. Those of a connection's 256 streams together stay below 2 GiB,
+/// the largest window that HTTP/2 permits.
+pub const HTTP2_REQUEST_WINDOW_BYTES: u32 = (8 << 20) - 1;
 /// Maximum HTTP/2 frame size. A coordinator sees an arriving block in steps of this size.
 pub const HTTP2_FRAME_BYTES: u32 = 128 << 10;

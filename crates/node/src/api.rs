@@ -6,6 +6,7 @@ mod body_limits;
 mod commit_watch;
 mod coordinator;
 mod diagnostics;
+mod http2;
 mod message_budget;
 mod request_body;
 mod sequencer;

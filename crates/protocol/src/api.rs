@@ -26,7 +26,9 @@ pub enum Request {
         /// stream. The driver chooses the identifier.
         stream: Option<u64>,
     },
-    /// No further block of `stream` follows. Answered at once by [`Response::Accepted`].
+    /// No further block of `stream` follows, and its responses are no longer read. Its pending
+    /// submissions get [`ApiError::Timeout`], but accepted blocks stay final. Answered at once by
+    /// [`Response::Accepted`].
     CloseStream {
         /// The identifier in [`Request::Submit`].
         stream: u64,

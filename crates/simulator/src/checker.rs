@@ -81,6 +81,8 @@ pub(crate) struct Checker {
     pub(crate) query_refusals: QueryRefusals,
     /// The hashes of the blocks that the client has declared final.
     final_blocks: BTreeSet<Hash>,
+    /// The streams whose responses the client no longer reads.
+    closed_streams: BTreeSet<u64>,
     /// The proposals that the client has not declared final, by block hash.
     speculative_versions: BTreeMap<Hash, StateVersion>,
     /// The keys of every read request, by shard and replica.
@@ -147,6 +149,7 @@ impl Checker {
             query_refusals: QueryRefusals::default(),
             oracle,
             final_blocks: BTreeSet::new(),
+            closed_streams: BTreeSet::new(),
             speculative_versions: BTreeMap::new(),
             read_keys: HashMap::default(),
             replicas: topology

@@ -184,6 +184,15 @@ impl Requests {
         }
     }
 
+    /// Ends the pending submissions of `stream`, because each holds the node's flow control permits
+    /// until its response.
+    fn close_stream(&mut self, stream: u64) {
+        self.streams.close_stream(stream);
+        for waiter in (self.waiters.iter_mut()).filter(|it| it.stream == Some(stream)) {
+            waiter.condition = Condition::Answered(Err(ApiError::Timeout).into());
+        }
+    }
+
     /// Registers `request`. [`Self::resolve_waiters`] answers it.
     pub(crate) fn handle_request(
         &mut self,
@@ -204,7 +213,7 @@ impl Requests {
         let peers = self.waiters.iter().filter(|it| it.is_query == is_query);
         let result = match stream.and_then(|stream| self.streams.get_refusal(stream)) {
             _ if let Request::CloseStream { stream } = request => {
-                self.streams.close_stream(stream);
+                self.close_stream(stream);
                 Ok(Condition::Answered(Ok(Response::Accepted).into()))
             }
             Some(refusal) => Ok(Condition::Answered(Err(refusal.clone()).into())),

@@ -1,6 +1,6 @@
 //! The service of a coordinator.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::middleware;
 use futures::{
@@ -36,6 +36,19 @@ type Answer = Result<api::Response, ApiError>;
 type ResultStream = BoxStream<'static, Result<proto::BlockResult, Status>>;
 pub(super) type PendingResult =
     Result<BoxFuture<'static, Result<proto::BlockResult, Status>>, Status>;
+
+/// Closes a block stream in the machine once both its reader and its response have ended.
+struct StreamGuard {
+    service: Service<Coordinator>,
+    id: u64,
+}
+
+impl Drop for StreamGuard {
+    fn drop(&mut self) {
+        let request = api::Request::CloseStream { stream: self.id };
+        drop(self.service.driver.send_request(request, None));
+    }
+}
 
 impl Role for Coordinator {
     fn add_service(routes: Routes, service: Service<Self>, max_request_bytes: usize) -> Routes {
@@ -109,34 +122,42 @@ impl Service<Coordinator> {
         Ok(async { convert_answer(answer.await.map_err(report_stop)?) }.boxed())
     }
 
+    /// Passes the next block of `reader` to the machine, or returns `None` at the end of the request.
+    async fn submit_next_block(
+        &self,
+        reader: &mut MessageReader,
+        stream: u64,
+    ) -> Option<PendingResult> {
+        let received = self.receive_block::<proto::SubmitRequest>(reader).await;
+        Some(match received.transpose()? {
+            Ok(received) if received.message.is_interleaved => {
+                self.submit_interleaved(received, stream).await
+            }
+            Ok(received) => self.submit_block(received, stream).await,
+            Err(status) => Err(status),
+        })
+    }
+
     /// Reads a block only when `pending` has room, so HTTP/2 flow control slows the client.
     async fn read_submissions(
         self,
         mut reader: MessageReader,
         pending: mpsc::Sender<PendingResult>,
+        stream: Arc<StreamGuard>,
     ) {
-        let stream = rand::random();
         while let Ok(slot) = pending.reserve().await {
-            let received = tokio::select! {
+            let result = tokio::select! {
                 biased;
-                () = pending.closed() => break,
-                received = self.receive_block::<proto::SubmitRequest>(&mut reader) => received,
+                () = pending.closed() => None,
+                result = self.submit_next_block(&mut reader, stream.id) => result,
             };
-            let result = match received {
-                Ok(None) => break,
-                Ok(Some(received)) if received.message.is_interleaved => {
-                    self.submit_interleaved(received, stream).await
-                }
-                Ok(Some(received)) => self.submit_block(received, stream).await,
-                Err(status) => Err(status),
-            };
+            let Some(result) = result else { break };
             let is_failure = result.is_err();
             slot.send(result);
             if is_failure {
                 break;
             }
         }
-        drop((self.driver).send_request(api::Request::CloseStream { stream }, None));
     }
 
     /// Returns the first placement whose revision is not `known_revision`.
@@ -189,15 +210,19 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         // One more block is outside the channel while its result is awaited.
         let (sender, receiver) = mpsc::channel(MAX_STREAM_BLOCKS - 1);
         let reader = MessageReader::from_request(request)?;
-        (self.driver.resources.upload_runtime).spawn(self.clone().read_submissions(reader, sender));
-        let results =
-            stream::try_unfold((self.clone(), receiver), async |(service, mut receiver)| {
-                let Some(pending) = receiver.recv().await else {
-                    return Ok(None);
-                };
-                let result = service.record_commit(pending?.await?).await;
-                Ok(Some((result, (service, receiver))))
-            });
+        let guard = Arc::new(StreamGuard {
+            service: self.clone(),
+            id: rand::random(),
+        });
+        let submissions = self.clone().read_submissions(reader, sender, guard.clone());
+        self.driver.resources.upload_runtime.spawn(submissions);
+        let results = stream::try_unfold((guard, receiver), async |(guard, mut receiver)| {
+            let Some(pending) = receiver.recv().await else {
+                return Ok(None);
+            };
+            let result = guard.service.record_commit(pending?.await?).await;
+            Ok(Some((result, (guard, receiver))))
+        });
         Ok(results.boxed().into())
     }
 

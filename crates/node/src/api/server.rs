@@ -9,11 +9,10 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use kiroa_api::{
-    FILE_DESCRIPTOR_SET, HTTP2_FRAME_BYTES, HTTP2_REQUEST_WINDOW_BYTES, HTTP2_WINDOW_BYTES,
-    MAX_MESSAGE_BYTES,
+    FILE_DESCRIPTOR_SET, HTTP2_FRAME_BYTES, HTTP2_REQUEST_WINDOW_BYTES, MAX_MESSAGE_BYTES,
     proto::{admin_server::AdminServer, diagnostics_server::DiagnosticsServer},
 };
-use kiroa_config::{CertificateError, ClientRole, Identity};
+use kiroa_config::{CertificateError, ClientRole, HTTP2_ALPN, Identity};
 use kiroa_protocol::Frame;
 use kiroa_transport::{
     ApiConnection, ConnectionBudget, Handler, ServerStream, scale_connection_limit,
@@ -28,17 +27,41 @@ use super::{
     access::{self, ClientAccess, ConnectionAccess, METRICS_PATH, RoleBudgets},
     body_limits::MAX_SMALL_REQUEST_BYTES,
     diagnostics::AdminService,
+    http2,
 };
 use crate::driver::Driver;
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
-/// Bounds on the cancelled calls that one read of a connection may find; more close it. A cancelled
-/// call frees its stream at the client, so a pause accumulates more than the limit on streams.
-const MAX_ADMIN_CANCELLED_CALLS: usize = 65_536;
-const MAX_QUERY_CANCELLED_CALLS: usize = 2_048;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// A block stream is not read while it waits, possibly for another stream of its connection. So the
+/// connection's window covers those of all streams.
+const ADMIN_LIMITS: ConnectionLimits = ConnectionLimits {
+    stream_window_bytes: HTTP2_REQUEST_WINDOW_BYTES,
+    connection_window_bytes: HTTP2_REQUEST_WINDOW_BYTES * MAX_STREAMS_PER_CONNECTION,
+    max_cancelled_count: 65_536,
+};
+const QUERY_LIMITS: ConnectionLimits = ConnectionLimits {
+    stream_window_bytes: MAX_SMALL_REQUEST_BYTES as u32,
+    connection_window_bytes: 4 * MAX_SMALL_REQUEST_BYTES as u32,
+    max_cancelled_count: 2_048,
+};
+const REVOKED_LIMITS: ConnectionLimits = ConnectionLimits {
+    max_cancelled_count: MAX_STREAMS_PER_CONNECTION as usize,
+    ..QUERY_LIMITS
+};
 /// Bound on the connections that stay open only to tell clients that they are revoked.
 const MAX_REVOKED_CONNECTIONS: usize = 64;
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The HTTP/2 settings that depend on the client's role.
+#[derive(Clone, Copy)]
+struct ConnectionLimits {
+    stream_window_bytes: u32,
+    connection_window_bytes: u32,
+    /// Bound on the cancelled calls that one read of a connection may find; more close it. A cancelled
+    /// call frees its stream at the client, so a pause accumulates more than the limit on streams.
+    max_cancelled_count: usize,
+}
 
 /// The parameters of an [`ApiServer`].
 pub(crate) struct ApiOptions {
@@ -58,7 +81,7 @@ struct RoleServer<M: Role> {
     runtime: Handle,
     service: Service<M>,
     max_request_bytes: usize,
-    window_bytes: u32,
+    limits: ConnectionLimits,
     budgets: RoleBudgets,
     /// By name. Only the cluster's authority can add one.
     clients: Mutex<BTreeMap<String, (Router, Arc<ClientAccess>)>>,
@@ -92,18 +115,14 @@ impl<M: Role> RoleServer<M> {
         let (router, client) = (self.clients.lock().entry(name.clone()))
             .or_insert_with(create_client)
             .clone();
-        let (access, window_bytes) = (ConnectionAccess::new(client), self.window_bytes);
-        let max_cancelled_count = match self.role {
-            ClientRole::Admin => MAX_ADMIN_CANCELLED_CALLS,
-            ClientRole::Query => MAX_QUERY_CANCELLED_CALLS,
-        };
+        let (access, limits) = (ConnectionAccess::new(client), self.limits);
         self.runtime.spawn(async move {
             let eviction = access.eviction.clone();
             let router = router.layer(middleware::from_fn_with_state(access, access::guard_request));
             let serve = async {
                 connection.register_socket()?;
                 tokio::select! {
-                    result = serve_stream(connection.stream, router, window_bytes, max_cancelled_count) => result,
+                    result = serve_stream(connection.stream, router, limits) => result,
                     () = eviction.notified() => Err(io::Error::other("too many connections")),
                     error = connection.certificate.wait_for_revocation() => Err(io::Error::other(error)),
                 }
@@ -134,12 +153,12 @@ impl<M: Role> ApiServer<M> {
         M::spawn_watchers(service.clone(), reporter);
         let transport =
             (options.is_fault_control_enabled).then(|| driver.resources.transport.clone());
-        let build_server = |role, runtime, max_request_bytes, window_bytes| RoleServer {
+        let build_server = |role, runtime, max_request_bytes, limits| RoleServer {
             role,
             runtime,
             service: service.derive_role(),
             max_request_bytes,
-            window_bytes,
+            limits,
             budgets: RoleBudgets::new(role),
             clients: Mutex::default(),
         };
@@ -151,13 +170,13 @@ impl<M: Role> ApiServer<M> {
                 ClientRole::Admin,
                 options.admin_runtime,
                 MAX_MESSAGE_BYTES,
-                HTTP2_WINDOW_BYTES,
+                ADMIN_LIMITS,
             ),
             query: build_server(
                 ClientRole::Query,
                 options.query_runtime,
                 MAX_SMALL_REQUEST_BYTES,
-                MAX_SMALL_REQUEST_BYTES as u32,
+                QUERY_LIMITS,
             ),
             revoked_connections: ConnectionBudget::new(scale_connection_limit(
                 MAX_REVOKED_CONNECTIONS,
@@ -177,7 +196,7 @@ impl<M: Role> ApiServer<M> {
         });
         tokio::spawn(async move {
             tokio::select! {
-                _ = serve_stream(connection.stream, router, MAX_SMALL_REQUEST_BYTES as u32, MAX_STREAMS_PER_CONNECTION as usize) => {}
+                _ = serve_stream(connection.stream, router, REVOKED_LIMITS) => {}
                 () = eviction.notified() => {}
             }
             drop(admission);
@@ -231,24 +250,22 @@ impl<M: Role> Handler for ApiServer<M> {
 async fn serve_stream(
     stream: ServerStream,
     router: Router,
-    window_bytes: u32,
-    max_cancelled_count: usize,
+    limits: ConnectionLimits,
 ) -> io::Result<()> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+    let router = router.with_state(());
+    if stream.get_ref().1.alpn_protocol() != Some(HTTP2_ALPN) {
+        return auto::Builder::new(TokioExecutor::new())
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+            .await
+            .map_err(io::Error::other);
+    }
+    let mut builder = h2::server::Builder::new();
     builder
-        .http2()
-        .initial_stream_window_size(window_bytes.min(HTTP2_REQUEST_WINDOW_BYTES))
-        .initial_connection_window_size(window_bytes * 4)
+        .initial_window_size(limits.stream_window_bytes)
+        .initial_connection_window_size(limits.connection_window_bytes)
         .max_frame_size(HTTP2_FRAME_BYTES)
-        // After a pause the server finds every call that its client has cancelled meanwhile. At
-        // the default of 20 it would close the connection, with the calls that are still open.
-        .max_pending_accept_reset_streams(max_cancelled_count)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_pending_accept_reset_streams(limits.max_cancelled_count)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-    builder
-        .serve_connection(
-            TokioIo::new(stream),
-            TowerToHyperService::new(router.with_state(())),
-        )
-        .await
-        .map_err(io::Error::other)
+    (http2::serve_connection(&builder, stream, router).await).map_err(io::Error::other)
 }

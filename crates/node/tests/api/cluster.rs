@@ -186,14 +186,19 @@ impl TestCluster {
 
     /// Opens a connection to the coordinator that has no timeout and never reconnects. A slow host
     /// cannot break it, so its calls need no retry that would hide a lockout.
-    pub(crate) async fn open_connection(&self, role: ClientRole) -> CoordinatorClient<Channel> {
+    pub(crate) async fn open_channel(&self, role: ClientRole) -> Channel {
         let identity = Identity::Client(role);
         let stream = self.connect_tls(COORDINATOR, &self.cluster, identity, HTTP2_ALPN);
         let mut stream = Some(TokioIo::new(stream.await));
         let connect = move |_| ready(stream.take().ok_or("the connection was closed"));
         let endpoint = Endpoint::from_static("http://node.kiroa");
         let channel = endpoint.connect_with_connector(tower::service_fn(connect));
-        CoordinatorClient::new(channel.await.unwrap())
+        channel.await.unwrap()
+    }
+
+    /// Returns a client on the connection of [`Self::open_channel`].
+    pub(crate) async fn open_connection(&self, role: ClientRole) -> CoordinatorClient<Channel> {
+        CoordinatorClient::new(self.open_channel(role).await)
     }
 
     /// Returns the HTTP/1.1 response to `GET /metrics`, or an empty string if the node refuses.

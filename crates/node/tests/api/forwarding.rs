@@ -6,13 +6,13 @@ use std::sync::{
 };
 
 use futures::{StreamExt, stream};
-use kiroa_api::HTTP2_REQUEST_WINDOW_BYTES;
 use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
-use kiroa_config::Tuning;
+use kiroa_api::{HTTP2_REQUEST_WINDOW_BYTES, decode_status};
+use kiroa_config::{ClientRole, Tuning};
 use kiroa_node::NodeOptions;
 use kiroa_protocol::api::BlockContent;
 use kiroa_types::{Block, BlockContext, NodeId, encode_batch};
-use tonic::Status;
+use tonic::{Status, transport::Channel};
 use tower::ServiceExt;
 
 use crate::{
@@ -231,19 +231,37 @@ async fn links_that_deliver_nothing_hold_at_most_two_of_four_large_blocks() {
 
 #[tokio::test]
 async fn flow_control_holds_back_a_stream_of_empty_blocks() {
-    fill_windows_with_empty_blocks(1).await;
+    fill_windows(1, &[]).await;
 }
 
-/// See Known issues in README.md.
 #[tokio::test]
-#[should_panic(expected = "the connection closed")]
 async fn flow_control_holds_back_two_streams_of_empty_blocks_on_one_connection() {
-    fill_windows_with_empty_blocks(2).await;
+    fill_windows(2, &[]).await;
 }
 
-/// Each message has its own HTTP/2 frame, as with most gRPC libraries.
-async fn fill_windows_with_empty_blocks(stream_count: usize) {
+#[tokio::test]
+async fn waiting_streams_block_no_other_call_on_their_connection() {
+    fill_windows(20, &[encode_batch(&[[7; 16 << 10]])]).await;
+}
+
+/// Sends blocks of `batches` until the window of each stream is full. Each message has its own
+/// HTTP/2 frame, as with most gRPC libraries.
+async fn fill_windows(stream_count: usize, batches: &[Vec<u8>]) {
     let cluster = start_with_silent_shards().await;
+    // On a slow host an election may end the streams. A closed connection fails the test.
+    let send_streams = async || {
+        let channel = cluster.open_channel(ClientRole::Admin).await;
+        let result = send_unpaced_streams(channel, stream_count, batches.to_vec()).await;
+        result.inspect_err(|it| assert!(decode_status(it).is_some(), "the connection closed: {it}"))
+    };
+    retry_call(send_streams).await.unwrap();
+}
+
+async fn send_unpaced_streams(
+    channel: Channel,
+    stream_count: usize,
+    batches: Vec<Vec<u8>>,
+) -> Result<(), Status> {
     let sent_bytes = Arc::new(AtomicUsize::new(0));
     let counter = sent_bytes.clone();
     let create_frame = move |height| {
@@ -251,7 +269,7 @@ async fn fill_windows_with_empty_blocks(stream_count: usize) {
             height,
             fee_recipient: [0; 32],
         };
-        let block = Block::from_batches(context, &[] as &[Vec<u8>]).unwrap();
+        let block = Block::from_batches(context, &batches).unwrap();
         let frame = frame_request(&[block.as_bytes()]);
         counter.fetch_add(frame.len(), Ordering::Relaxed);
         Ok::<_, Status>(frame)
@@ -260,12 +278,11 @@ async fn fill_windows_with_empty_blocks(stream_count: usize) {
         let frames = stream::iter((1..).map(create_frame.clone()));
         request.map(|_| tonic::body::Body::new(axum::body::Body::from_stream(frames)))
     };
-    let channel = cluster.admin.get_channel(COORDINATOR).unwrap();
-    let mut coordinator = CoordinatorClient::new(channel.map_request(replace_body));
+    let mut coordinator = CoordinatorClient::new(channel.clone().map_request(replace_body));
     let mut results = stream::SelectAll::new();
     for _ in 0..stream_count {
-        let response = coordinator.submit_blocks(stream::empty()).await;
-        results.push(response.expect("the connection closed").into_inner());
+        let response = coordinator.submit_blocks(stream::empty()).await?;
+        results.push(response.into_inner());
     }
     let fill_window = async {
         let is_full = async || {
@@ -274,15 +291,12 @@ async fn fill_windows_with_empty_blocks(stream_count: usize) {
         wait_until("the window is full", is_full).await;
         // This call follows the frames on their connection.
         let request = proto::GetStatusRequest {};
-        connect_coordinator(&cluster.admin)
-            .get_status(request)
-            .await
-            .expect("the connection closed");
+        CoordinatorClient::new(channel).get_status(request).await
     };
     tokio::select! {
         biased;
-        result = results.next() => panic!("{:?}", result.unwrap().expect("the connection closed")),
-        () = fill_window => {}
+        result = results.next() => panic!("{:?}", result.unwrap()?),
+        result = fill_window => result.map(drop),
     }
 }
 
@@ -295,17 +309,35 @@ async fn resubmitted_whole_block_is_not_forwarded_again() {
     for last_height in [2, 3] {
         let others = (2..=last_height).map(|height| encode_block(height, &[]));
         let blocks = [block.clone()].into_iter().chain(others).collect();
-        let is_accepted = async || {
-            get_diagnostics(&cluster.query)
-                .await
-                .sum_values("pending_blocks")
-                == last_height
-        };
-        tokio::select! {
-            result = submit_blocks(&cluster.admin, blocks) => panic!("{result:?}"),
-            () = wait_until("the last block is pending", is_accepted) => {}
-        }
+        submit_until_pending(&cluster, blocks, last_height).await;
         slice_counts.push(cluster.count_forwarded_slices().await);
     }
     assert_eq!(slice_counts[0], slice_counts[1]);
+}
+
+/// Together the streams have more blocks than the coordinator keeps without a result.
+#[tokio::test]
+async fn cancelled_streams_do_not_delay_a_resubmission() {
+    let cluster = start_with_silent_shards().await;
+    for height in 1..=42 {
+        let mut blocks = vec![encode_block(1, &[]); 110 - height as usize];
+        blocks.extend((1..=height).map(|height| encode_block(height, &[])));
+        submit_until_pending(&cluster, blocks, height).await;
+    }
+}
+
+/// Cancels the stream of `blocks` once the coordinator has `pending_count` blocks.
+async fn submit_until_pending(
+    cluster: &TestCluster,
+    blocks: Vec<proto::Block>,
+    pending_count: u64,
+) {
+    let is_accepted = async || {
+        let diagnostics = get_diagnostics(&cluster.query).await;
+        diagnostics.sum_values("pending_blocks") == pending_count
+    };
+    tokio::select! {
+        result = submit_blocks(&cluster.admin, blocks) => panic!("{result:?}"),
+        () = wait_until("the last block is pending", is_accepted) => {}
+    }
 }

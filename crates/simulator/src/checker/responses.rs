@@ -54,7 +54,14 @@ impl QueryRefusals {
 }
 
 impl Checker {
-    pub(crate) fn record_request(&self, coordinator: usize, request: Request) -> ReceivedRequest {
+    pub(crate) fn record_request(
+        &mut self,
+        coordinator: usize,
+        request: Request,
+    ) -> ReceivedRequest {
+        if let Request::CloseStream { stream } = request {
+            self.closed_streams.insert(stream);
+        }
         let (height, epoch) = self.acknowledged;
         let is_current = self.led_epochs[coordinator] >= epoch;
         ReceivedRequest {
@@ -207,7 +214,13 @@ impl Checker {
             ApiError::Busy { .. } => ("error.busy", true),
             ApiError::Stalled { .. } => ("error.stalled", true),
             ApiError::RulesUnavailable { .. } => ("error.rules_unavailable", false),
-            ApiError::Timeout => ("error.timeout", true),
+            ApiError::Timeout => match request {
+                Request::Submit {
+                    stream: Some(stream),
+                    ..
+                } if self.closed_streams.contains(stream) => ("client.cancelled_submission", true),
+                _ => ("error.timeout", true),
+            },
             ApiError::StalePartition { .. } => ("error.stale_partition", self.is_beyond_tolerance),
             ApiError::BehindClient { .. } => ("error.behind_client", self.is_beyond_tolerance),
             ApiError::HeightGap { height, .. } => {
