@@ -1,4 +1,4 @@
-# K16, K19: six seeds that missed the cadence
+# K16, K19: seeds that missed the cadence
 
 - **Found by** the simulator. The causes are model-labelled, and each case is a scenario in `slow_paths/cadence.rs`.
 
@@ -9,6 +9,7 @@
 | 50004920 at `37e8d8c` | A needed replica's statuses queue on a link of 100 kbit/s. Each comparison tries two relays, few of which work, and comparisons back off. | Open; the fix lowered its failures from 84 to 50 of 301 timings. |
 | 7024802 at `d1c0908` | The leader's only route to the only usable shard has 500 kbit/s. Each block takes up to 160 ms, and they do not overlap. | Open; 8 of 400 timings fail. |
 | 7036583 at `d1c0908` | The leader has 2 Mbit/s, and forwards the runs of a burst of proposals. | Open; 25 of 400 timings fail. |
+| 63040889 at `fc40054` | The leader has 2 Mbit/s. After an evicted batch, four blocks arrive at once. Each change of the live attempts goes to every replica, and the 90 heartbeats of those 300 ms delay assignments and programs by up to 50 ms each. | Open; 7 of the first 112 timings fail. |
 
 A further open case is in the same file. If four shards all drop each other's data but pass probes, blocks find the pairs one
 retry at a time.
@@ -16,12 +17,12 @@ retry at a time.
 - **Fix.** The return probe of the control channel has the size of the largest control message, as that of the bulk
   channel already had padding. With the faults of 52000717, failures fell from 86 of 301 timings to none.
 - **Tests.** `small_messages_do_not_return_to_a_link_with_a_low_rate` and `statuses_bypass_a_link_with_a_low_rate` fail
-  without it. The open cases are expected to fail. In the last two the leader keeps its role, and a stricter rule for replacing it
+  without it. The open cases are expected to fail. In the last three the leader keeps its role, and a stricter rule for replacing it
   has deposed healthy leaders before.
 - **Cost.** Each return probe of a relayed link has 4 KiB, once a second for a lasting fault.
 - **Failed attempts.** Ignoring the peer's lag when a relay answers on time only halved the failures of 52000717, and was
   dropped. Returning after a late probe only if the relay takes twice as long left 52009250 at 4 of 1,200 timings, against 3.
 
-A sweep of 30,000 further seeds at `49d2103` had two failures, both of the cadence. They have no scenario, and their timings
-have changed since. In 61015906 a shard whose only relay adds 100 ms kept its work. In 61008776, with 85 nodes and over a thousand link faults,
+A sweep of 30,000 further seeds at `49d2103` had two failures, both of the cadence. They have no scenario, and
+pass at `fc40054`, whose timings differ. In 61015906 a shard whose only relay adds 100 ms kept its work. In 61008776, with 85 nodes and over a thousand link faults,
 a block executed in 22 ms and its commit was late; the cause is not established.

@@ -176,6 +176,23 @@ fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
     assert_seeds_pass(scenario, 2000);
 }
 
+/// A known issue; see README.md. Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
+/// heartbeats to the replicas fill its link, and assignments and programs queue behind them.
+#[test]
+#[should_panic(expected = "cadence")]
+fn leader_that_is_slow_only_under_its_heartbeats_is_replaced_in_time() {
+    let mut scenario = build_scenario(build_topology(3, 2, 2, 3), &[]);
+    let kind = FaultKind::LimitRate(2_000_000);
+    let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, LEADER, kind);
+    scenario.phases[2].faults.push(fault);
+    scenario.options.coordinator.pipeline_depth = 2;
+    scenario.options.shard.max_preloaded_bytes = 8192;
+    (scenario.client.interval, scenario.client.window) = (millis(100), 40);
+    scenario.client.preload_probability = 0.2;
+    scenario.client.upload_probability = 1.0;
+    assert_seeds_pass(scenario, 2000);
+}
+
 /// A known issue; see README.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
 /// link with a low rate, and few of its relays work.
 #[test]
