@@ -34,4 +34,4 @@ C is down, A keeps running, and B restarts. If another partition has a majority 
 | A restarted while B was down. | Both disks may be old copies, and no process remembers anything. |
 | B stopped cleanly before the leader had noticed the failure of C. | A token that no leader named would have to be erased at every peer before any admission. That halts a cluster which recovers today: B crashes, and C fails before B has reached it, although B is admitted. So one of the two cases needs the operator. |
 
-`degraded_cluster_continues_after_clean_restarts_but_not_after_a_crash` shows the first case, and `holder_restarts_cleanly_while_its_peer_is_stopped` the second. `sole_partition_restarts_cleanly_without_a_coordinator` and `two_partitions_restart_cleanly_without_a_coordinator` show the last, which [no longer occurs while a coordinator runs](n-stop-before-failure-is-noticed.md).
+`degraded_cluster_continues_after_clean_restarts_but_not_after_a_crash` shows the first case, and `holder_restarts_cleanly_while_its_peer_is_stopped` the second. `sole_partition_restarts_cleanly_without_a_coordinator` and `two_partitions_restart_cleanly_without_a_coordinator` show the last, which [no longer occurs while a leader is active](n-stop-before-failure-is-noticed.md).

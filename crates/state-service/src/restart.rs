@@ -13,7 +13,7 @@ use crate::{
     tokens::{HeldTokens, Redemption, TokenRequest, VoterSurvey},
 };
 
-/// A voter that is asked to stop waits at most this long for its holders and their tokens.
+/// A replica that is asked to stop waits at most this long for its holders and their tokens.
 const MAX_STOP_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) enum RestartAction {
@@ -275,7 +275,14 @@ impl Restart {
                 answer.inspect(|&answer| self.send_message(peer, answer));
             }
             (ShutdownStep::VoteQuery, _) => {
-                if voting_epoch.is_some() && !self.is_stopping {
+                // Of two replicas that are asked to stop, the one with the lower index goes first.
+                let is_peer_first = self.get_peer_node(peer) < self.node;
+                let may_confirm =
+                    |stop: &mut PendingStop| is_peer_first && stop.survey.confirm_vote(peer);
+                if voting_epoch.is_some()
+                    && !self.is_stopping
+                    && self.stop.as_mut().is_none_or(may_confirm)
+                {
                     let step = ShutdownStep::Voting;
                     self.send_message(peer, ShutdownMessage { step, ..message });
                 }
@@ -371,6 +378,21 @@ impl Restart {
         let Some(mut stop) = self.stop.take() else {
             return;
         };
+        // The holders confirm the stored tokens to no later process, so this one must vote and
+        // replace them.
+        if voting_epoch.is_none()
+            && self.origin == Origin::InitialDisk
+            && storage.is_some()
+            && self.redemption.can_be_confirmed()
+            && !deadlines.poll_deadline(stop.deadline)
+        {
+            if self.redemption.is_confirmed() {
+                // The vote resumes later in this pass, and the next one continues the stop.
+                deadlines.poll_deadline(deadlines.now() + Duration::from_millis(1));
+            }
+            self.stop = Some(stop);
+            return;
+        }
         // A token would let an assumed vote return as a verified one.
         let voting_epoch = voting_epoch
             .filter(|_| self.peers.len() > self.min_holder_count && !self.is_vote_assumed());

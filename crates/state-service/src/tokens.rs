@@ -145,6 +145,12 @@ impl Redemption {
                 .all(|holder| self.answers.get(holder) == Some(&true))
     }
 
+    /// Returns whether the disk has tokens, and no holder has denied its own.
+    pub(crate) fn can_be_confirmed(&self) -> bool {
+        let is_denied = |holder| self.answers.get(holder) == Some(&false);
+        !self.stored.is_empty() && !self.stored.keys().any(is_denied)
+    }
+
     pub(crate) fn are_erased(&self, holders: &[u16]) -> bool {
         holders
             .iter()
@@ -192,12 +198,23 @@ fn select_due_requests(
 #[derive(Default)]
 pub(crate) struct VoterSurvey {
     voters: BTreeSet<u16>,
+    /// The stopping peers to which this replica has confirmed its own vote.
+    confirmed_peers: BTreeSet<u16>,
     retry_at: Timestamp,
 }
 
 impl VoterSurvey {
     pub(crate) fn record_voter(&mut self, peer: u16) {
-        self.voters.insert(peer);
+        if !self.confirmed_peers.contains(&peer) {
+            self.voters.insert(peer);
+        }
+    }
+
+    /// Returns whether this replica may confirm its vote to the stopping `peer`. Two stopping
+    /// replicas must not count each other, or neither would wait for a token.
+    pub(crate) fn confirm_vote(&mut self, peer: u16) -> bool {
+        self.confirmed_peers.insert(peer);
+        !self.voters.contains(&peer)
     }
 
     pub(crate) fn count_voters(&self) -> usize {

@@ -283,6 +283,101 @@ fn replica_restarts_cleanly_before_the_leader_notices_a_failed_peer() {
     assert_scenario_passes(build_restart_after_peer_failure(10), &["fault.clean_stop"]);
 }
 
+/// The replica with the lower index stops first, so the other one gets a token.
+#[test]
+fn second_of_two_replicas_that_stop_together_restarts_cleanly() {
+    let create_stop = |index, duration| {
+        Fault::new(
+            millis(500),
+            duration,
+            name_replica(0, index),
+            FaultKind::Stop,
+        )
+    };
+    let faults = vec![
+        create_stop(1, Fault::WHOLE_PHASE),
+        create_stop(2, millis(200)),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(3000), faults);
+    scenario.phases[1].required_block_count = 4;
+    assert_scenario_passes(
+        scenario,
+        &["fault.clean_stop", "check.progress_under_faults"],
+    );
+}
+
+/// Replica 2 is down, and replica 1 restarts cleanly at 1.5 s and 2.5 s. From the first restart until
+/// `answer_delay_ms` after the second signal, the frames of its token holder are lost.
+fn build_stop_before_confirmation(answer_delay_ms: u64) -> Scenario {
+    let create_fault = |start, duration, index, kind| {
+        Fault::new(millis(start), duration, name_replica(0, index), kind)
+    };
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let frame_loss = FaultKind::Link {
+        peers: NodeSet::All,
+        is_inbound: false,
+        is_outbound: true,
+        filter: FrameFilter::All,
+        action: FrameAction::Drop,
+    };
+    let faults = vec![
+        create_fault(0, Fault::WHOLE_PHASE, 2, crash),
+        create_fault(1500, millis(200), 1, FaultKind::Stop),
+        create_fault(1600, millis(900 + answer_delay_ms), 0, frame_loss),
+        create_fault(2500, millis(2500), 1, FaultKind::Stop),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(6000), faults);
+    scenario.phases[1].required_block_count = 4;
+    scenario
+}
+
+#[test]
+fn repeated_stop_waits_for_the_confirmation_of_its_token() {
+    let counters = ["fault.clean_stop", "check.progress_under_faults"];
+    assert_scenario_passes(build_stop_before_confirmation(500), &counters);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn repeated_stop_that_gets_no_answer_from_its_holder_needs_no_operator() {
+    assert_scenario_passes(build_stop_before_confirmation(2200), &[]);
+}
+
+/// The first partition has no quorum from 1.5 s to 7 s. Meanwhile `failed_nodes` crash, and a replica
+/// of the second partition restarts cleanly.
+fn build_restart_without_quorum(failed_nodes: &[NodeSet]) -> Scenario {
+    let crash = |start, nodes: NodeSet| {
+        let kind = FaultKind::Crash(DiskOutcome::Intact);
+        Fault::new(millis(start), Fault::WHOLE_PHASE, nodes, kind)
+    };
+    let stop = |start, node| Fault::new(millis(start), millis(7000 - start), node, FaultKind::Stop);
+    let mut faults = vec![
+        crash(0, name_replica(0, 2).into()),
+        stop(1500, name_replica(0, 0)),
+        stop(4000, name_replica(1, 0)),
+    ];
+    faults.extend(failed_nodes.iter().map(|nodes| crash(2000, nodes.clone())));
+    let mut scenario = build_scenario(build_topology(2, 2, 2, 3), millis(8000), faults);
+    scenario.phases[1].required_block_count = 4;
+    scenario
+}
+
+#[test]
+fn leader_names_holders_while_another_partition_has_no_quorum() {
+    let scenario = build_restart_without_quorum(&[name_replica(1, 2).into()]);
+    let counters = ["fault.clean_stop", "check.progress_under_faults"];
+    assert_scenario_passes(scenario, &counters);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn replica_restarts_cleanly_while_another_partition_prevents_an_election() {
+    let failed_nodes = [name_replica(1, 2).into(), NodeSet::ActiveCoordinator];
+    assert_scenario_passes(build_restart_without_quorum(&failed_nodes), &[]);
+}
+
 /// Replica 2 is down, and replica 1 is stopped from 1.5 s to 4.5 s. Its token holder, replica 0,
 /// restarts cleanly at `holder_stop_ms`.
 fn build_holder_restart(holder_stop_ms: u64) -> Scenario {
