@@ -7,4 +7,11 @@
 - **Test.** `interleaved_block_does_not_follow_a_rival_of_its_waiting_parent`.
 - **Cost.** Up to 65,536 hashes in memory.
 
-**Open.** A model-run test of this fix found that an interleaved rival replaces the parent's hash, because the sequencer keeps one for each height. The child then commits on that rival in a race (3 of 10 runs). No fix has been tried; the sequencer could refuse a block without `parent_lineage` after two hashes at the previous height. `test_interleaved_block_does_not_follow_an_interleaved_rival_of_its_parent` is expected to fail.
+## An interleaved rival
+
+- **Found by** a model-run test of that fix.
+- **Symptom.** The child committed on an interleaved rival that arrived after its parent.
+- **Cause.** The sequencer kept only the last hash of each height.
+- **Fix.** It keeps the first hash and one rival, and the final block must match both.
+- **Test.** `interleaved_block_does_not_follow_an_interleaved_rival_of_its_parent`.
+- **Cost.** Resubmitting the final block no longer lets a child without `parent_lineage` pass a height that had a rival.

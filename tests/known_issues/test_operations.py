@@ -1,7 +1,6 @@
 """The issues that show on a small cluster."""
 
 import queue
-import random
 import re
 import shutil
 import subprocess
@@ -69,34 +68,6 @@ def test_interleaved_block_without_a_parent_does_not_precede_a_refused_one(creat
     for block in reversed(vector.blocks[:2]):
         with pytest.raises(grpc.RpcError):
             submit_on_new_stream(block)
-
-
-def test_interleaved_block_does_not_follow_an_interleaved_rival_of_its_parent(create_cluster):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    client = cluster.open_client()
-
-    def start_stream(channel, height, chain):
-        content = kiroa_pb2.Block(encoded=kiroa.Block(height, bytes([chain]) * 32, []).encode())
-        request = kiroa_pb2.SubmitRequest(block=content, is_interleaved=True)
-        call = kiroa_pb2_grpc.CoordinatorStub(channel).SubmitBlocks(iter([request]), timeout=8)
-        time.sleep(random.uniform(0.005, 0.025))
-        return call
-
-    def is_committed(call):
-        try:
-            return bool(list(call))
-        except grpc.RpcError:
-            return False
-
-    with client.open_channel("coordinator-0") as channel:
-        for _ in range(40):
-            height = client.get_status().committed.height
-            # The parent, its child, the parent's rival, and the block for which they wait.
-            blocks = [(height + 2, 1), (height + 3, 1), (height + 2, 2), (height + 1, 1)]
-            calls = [start_stream(channel, *block) for block in blocks]
-            has_parent, has_child, _, _ = map(is_committed, calls)
-            assert has_parent or not has_child
 
 
 def test_every_height_that_the_first_release_logged_can_be_exported(create_cluster, tmp_path):

@@ -30,8 +30,8 @@ pub struct SubmitOptions {
     /// Maximum number of blocks that are sent and not yet acknowledged.
     pub max_pending_blocks: usize,
     /// Whether other submitters send the heights that this one skips. The coordinator then holds
-    /// each block until its predecessor arrives. All submitters must have the same chain, which
-    /// [`Client::start_chain_submitter`] enforces.
+    /// each block until its predecessor arrives. It needs [`Client::start_chain_submitter`]:
+    /// a block without a `parent_lineage` gets `ApiError::InvalidRequest`.
     pub is_interleaved: bool,
 }
 
@@ -51,7 +51,8 @@ pub struct ChainSubmission {
     pub submission: Submission,
     /// The lineage of the previous height. On another chain, the block gets
     /// `ApiError::UnknownVersion`. `None` follows the last block that this client committed if that
-    /// has the previous height, and otherwise whichever block is final.
+    /// has the previous height, and otherwise whichever block is final. It is required with
+    /// [`SubmitOptions::is_interleaved`].
     pub parent_lineage: Option<Hash>,
 }
 
@@ -240,8 +241,13 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             mut parent_lineage,
         } = input.into();
         submission.check_references()?;
+        let height = submission.get_height();
+        if self.options.is_interleaved && parent_lineage.is_none() {
+            return Err(ApiError::InvalidRequest(format!(
+                "block {height} has `is_interleaved` but no `parent_lineage`, so it could follow a rival of its parent; set it with `Client::start_chain_submitter`"
+            )));
+        }
         if self.pending.is_empty() {
-            let height = submission.get_height();
             parent_lineage = parent_lineage.or(self.client.find_parent_lineage(height));
             self.restart_timeout();
         }

@@ -13,10 +13,11 @@ use futures::{
 };
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{
-    ApiError, Client, ClientError, ClientOptions, Commit, Submission, SubmitOptions,
+    ApiError, ChainSubmission, Client, ClientError, ClientOptions, Commit, Submission,
+    SubmitOptions,
 };
 use kiroa_ledger::RecordId;
-use kiroa_protocol::api::BlockContent;
+use kiroa_protocol::{api::BlockContent, get_epoch_owner};
 use kiroa_types::{Block, BlockContext, Hash, NodeId, encode_batch};
 use serde_json::json;
 use tokio::{
@@ -298,14 +299,17 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
     standby.set_nonblocking(true).unwrap();
     let standby = TcpListener::from_std(standby).unwrap();
     // The block waits for its predecessor, so the submitter polls for a successor.
-    let (blocks, mut commits) = client.start_submitter(SubmitOptions {
+    let (blocks, mut commits) = client.start_chain_submitter(SubmitOptions {
         is_interleaved: true,
         ..SubmitOptions::default()
     });
-    blocks
-        .send(fixture.vector.blocks[1].clone().into())
-        .await
-        .unwrap();
+    let genesis = fixture.cluster.config.base.version;
+    let parent = genesis.derive_child(&fixture.vector.blocks[0].compute_hash());
+    let submission = ChainSubmission {
+        submission: fixture.vector.blocks[1].clone().into(),
+        parent_lineage: Some(parent.lineage),
+    };
+    blocks.send(submission).await.unwrap();
     tokio::select! {
         result = commits.recv() => panic!("no poll before {result:?}"),
         () = wait_for_polls(&standby) => {}
@@ -320,22 +324,38 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
 }
 
 /// Submits a block that no vector has, on an interleaved stream of its own and without a parent.
-async fn submit_interleaved_rival(client: Client, height: u64) -> Result<Commit, ClientError> {
+async fn submit_interleaved_rival(client: Client, height: u64) -> Result<(), ClientError> {
     let context = BlockContext {
         height,
         fee_recipient: [7; 32],
     };
     let block = Block::from_batches(context, &[encode_batch(&[[1]])]).unwrap();
-    let (blocks, mut commits) = client.start_submitter(SubmitOptions {
+    let request = SubmitRequest {
+        block: Some(BlockContent::Full(block).into()),
         is_interleaved: true,
-        ..SubmitOptions::default()
-    });
-    blocks.send(block.into()).await.unwrap();
-    commits.recv().await.unwrap()
+        ..Default::default()
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let leader = get_epoch_owner(client.wait_for_leader().await?.epoch);
+        let mut coordinator = CoordinatorClient::new(client.get_channel(leader)?);
+        let requests = futures::stream::iter([request.clone()]);
+        let result = match coordinator.submit_blocks(requests).await {
+            Ok(response) => response.into_inner().message().await,
+            Err(status) => Err(status),
+        };
+        let Err(status) = result else { return Ok(()) };
+        let error = ClientError::from_status(leader, &status);
+        let is_gap = matches!(error, ClientError::Api(ApiError::HeightGap { .. }));
+        if !(is_gap || error.is_retryable()) || Instant::now() >= deadline {
+            return Err(error);
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }
 
 #[track_caller]
-fn assert_conflict(result: Result<Commit, ClientError>) {
+fn assert_conflict(result: Result<impl std::fmt::Debug, ClientError>) {
     let error = result.unwrap_err();
     assert!(
         matches!(error, ClientError::Api(ApiError::ConflictingBlock { .. })),

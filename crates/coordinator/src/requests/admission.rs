@@ -60,11 +60,15 @@ fn check_parent(
             version: StateVersion { height, lineage },
             has_final_rival: true,
         },
-        Some(Parent::Block(submitted)) if submitted != existing => ApiError::ConflictingBlock {
-            height,
-            existing,
-            submitted,
-        },
+        Some(Parent::Candidates(hashes))
+            if let Some(submitted) = hashes.into_iter().find(|&hash| hash != existing) =>
+        {
+            ApiError::ConflictingBlock {
+                height,
+                existing,
+                submitted,
+            }
+        }
         _ => return Ok(()),
     };
     Err(match session {

@@ -34,14 +34,21 @@ struct Progress {
     /// The bytes of each uncommitted block that went to the machine. They are at most
     /// `MAX_STREAM_BLOCKS` above `committed_height`.
     byte_counts: BTreeMap<u64, usize>,
-    /// The last block that arrived or went to the machine at each height from `committed_height` on,
-    /// whatever its answer. It is the parent of a block that names none.
-    block_hashes: BTreeMap<u64, Hash>,
+    /// The first block that arrived at each height from `committed_height` on, whatever its answer,
+    /// and its last rival; both are the first if it has none. Either may be the parent of a block
+    /// that names none.
+    block_hashes: BTreeMap<u64, [Hash; 2]>,
 }
 
 impl Progress {
     fn record_hash(&mut self, height: u64, hash: Hash) {
-        (self.block_hashes).extend((height >= self.committed_height).then_some((height, hash)));
+        if height < self.committed_height {
+            return;
+        }
+        let [first, rival] = self.block_hashes.entry(height).or_insert([hash; 2]);
+        if hash != *first {
+            *rival = hash;
+        }
         if self.block_hashes.len() > MAX_BLOCK_HASHES {
             self.block_hashes.pop_last();
         }
@@ -88,8 +95,8 @@ impl Sequencer {
 
     fn find_parent(&self, height: u64) -> Option<Parent> {
         let progress = self.0.borrow();
-        let hash = progress.block_hashes.get(&height.checked_sub(1)?);
-        hash.copied().map(Parent::Block)
+        let hashes = progress.block_hashes.get(&height.checked_sub(1)?);
+        hashes.copied().map(Parent::Candidates)
     }
 
     /// Makes the blocks above `height` wait until it is submitted again.

@@ -5,6 +5,7 @@ use kiroa_api::{
     decode_status,
     proto::{self, shard_client::ShardClient},
 };
+use kiroa_client::{ClientError, SubmitOptions};
 use kiroa_config::{ClientRole, Tuning};
 use kiroa_node::NodeOptions;
 use kiroa_protocol::api::{ApiError, BatchReference, BlockContent, ManifestRun};
@@ -248,9 +249,41 @@ async fn interleaved_block_does_not_follow_a_refusal_on_another_stream() {
             "{result:?}"
         );
     }
-    for block in [first, second] {
-        submit_interleaved(&cluster, &block, None).await.unwrap();
+    let genesis = cluster.cluster.config.base.version;
+    let parent = genesis.derive_child(&first.compute_hash());
+    (submit_interleaved(&cluster, &second, Some(parent)).await).unwrap();
+    commit_block(&cluster, encode_whole(&create_block(3, 1, 1))).await;
+    (submit_interleaved(&cluster, &create_block(4, 1, 1), None).await).unwrap();
+}
+
+/// The committed block is both the first and the last one that arrives at height 1.
+#[tokio::test]
+async fn interleaved_block_does_not_follow_an_interleaved_rival_of_its_parent() {
+    let cluster = start_cluster().await;
+    for (height, name) in [(1, 1), (1, 2), (1, 1), (2, 2)] {
+        let result = submit_interleaved(&cluster, &create_block(height, name, 1), None).await;
+        match (name, result) {
+            (1, Ok(())) | (2, Err(ApiError::ConflictingBlock { height: 1, .. })) => {}
+            (_, result) => panic!("block {height} of chain {name} got {result:?}"),
+        }
     }
+}
+
+#[tokio::test]
+async fn submitter_refuses_an_interleaved_block_without_a_parent() {
+    let cluster = start_cluster().await;
+    commit_block(&cluster, encode_whole(&create_block(1, 1, 1))).await;
+    let (blocks, mut commits) = cluster.admin.start_submitter(SubmitOptions {
+        is_interleaved: true,
+        ..SubmitOptions::default()
+    });
+    blocks.send(create_block(2, 2, 1).into()).await.unwrap();
+    let result = commits.recv().await.unwrap();
+    assert!(
+        matches!(result, Err(ClientError::Api(ApiError::InvalidRequest(_)))),
+        "{result:?}"
+    );
+    assert_eq!(cluster.get_committed_height().await, 1);
 }
 
 /// The two chains first differ at height 1, which the other chain's feeder never sends.

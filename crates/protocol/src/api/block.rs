@@ -111,8 +111,9 @@ pub struct SubmittedBlock {
 pub enum Parent {
     /// The version with this lineage, and thus every earlier block.
     Lineage(Hash),
-    /// The block with this hash, on any ancestors.
-    Block(Hash),
+    /// A block with one of these hashes, on any ancestors. The sender's choice is unknown, so the
+    /// final block must match both.
+    Candidates([Hash; 2]),
 }
 
 impl From<BlockError> for ApiError {
