@@ -156,6 +156,15 @@ impl Client {
         (self.shared.directory.get_revision().cluster.config).list_coordinators()
     }
 
+    /// Lists the sole replicas that were moved, each with its current `move_count`.
+    pub(crate) fn list_move_counts(&self) -> Vec<(NodeId, u32)> {
+        let config = &self.shared.directory.get_revision().cluster.config;
+        (config.credentials.iter())
+            .filter(|(_, record)| record.move_count > 0)
+            .filter_map(|(name, record)| Some((name.parse().ok()?, record.move_count)))
+            .collect()
+    }
+
     pub(crate) fn is_remote(&self, node: NodeId) -> bool {
         (self.shared.directory.get_revision().get_address(node))
             .is_ok_and(|address| address.get_loopback_ip().is_none())

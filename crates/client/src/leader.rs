@@ -53,6 +53,8 @@ async fn sleep_punctually(duration: Duration) {
 pub(crate) struct Leader {
     pub(crate) index: u16,
     epoch: u64,
+    /// [`Client::count_moves`] before the poll that found this leader.
+    move_count: u64,
 }
 
 impl Leader {
@@ -94,11 +96,11 @@ impl Client {
             if !self.shared.is_submitting.load(Ordering::Relaxed) {
                 return None;
             }
-            self.request_status(index, Connection::Bulk(1)).await.ok()
+            self.poll_status(index, Connection::Bulk(1)).await.ok()
         };
         let result = tokio::select! {
             biased;
-            result = self.get_coordinator_status(index) => result,
+            result = self.poll_status(index, Connection::Control) => result,
             Some(status) = repeat_poll => Ok(status),
             result = detect_silence => result,
         };
@@ -134,12 +136,18 @@ impl Client {
         lost: &LostCoordinators,
     ) -> Result<Leader, ClientError> {
         loop {
+            let move_count = self.count_moves();
+            let create_leader = |epoch| Leader {
+                index,
+                epoch,
+                move_count,
+            };
             let cause = match self.ping_coordinator(index, lost).await {
                 Ok(status @ ClusterStatus { epoch, .. })
                     if status.is_accepting_submissions()
-                        && (Leader { index, epoch }).is_successor(predecessor) =>
+                        && create_leader(epoch).is_successor(predecessor) =>
                 {
-                    let leader = Leader { index, epoch };
+                    let leader = create_leader(epoch);
                     (self.shared.leader).send_if_modified(|it| it.replace(leader) != Some(leader));
                     return Ok(leader);
                 }
@@ -194,8 +202,23 @@ impl Client {
         run_in_task(async move { client.poll_coordinators(predecessor).await }).await
     }
 
+    fn count_moves(&self) -> u64 {
+        (self
+            .list_move_counts()
+            .iter()
+            .map(|&(_, count)| u64::from(count)))
+        .sum()
+    }
+
+    /// Returns whether the directory has a move of a sole replica that `leader` may lack.
+    pub(crate) fn is_outdated(&self, leader: Leader) -> bool {
+        leader.move_count < self.count_moves()
+    }
+
     /// Returns the cached leader, or waits for a coordinator to become active.
     pub(crate) async fn find_leader(&self) -> Result<Leader, ClientError> {
+        (self.shared.leader)
+            .send_if_modified(|it| it.take_if(|it| self.is_outdated(*it)).is_some());
         if let Some(leader) = *self.shared.leader.borrow() {
             return Ok(leader);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiroa_api::{
-    MAX_MESSAGE_BYTES,
+    MAX_MESSAGE_BYTES, encode_move_counts,
     proto::{
         self, admin_client::AdminClient, diagnostics_client::DiagnosticsClient,
         state_client::StateClient,
@@ -12,7 +12,7 @@ use kiroa_api::{
 };
 use kiroa_protocol::api::{ApiError, ClusterStatus};
 use kiroa_types::{NodeId, StateVersion, SubtreeRoot};
-use tonic::{Response, Status};
+use tonic::{Request, Response, Status, metadata::MetadataMap};
 
 use crate::{Client, ClientError, client::Connection, error::parse_response};
 
@@ -36,17 +36,32 @@ pub(crate) async fn call_node<T>(
 impl Client {
     /// Returns the status that coordinator `index` reports, whether or not it is active.
     pub async fn get_coordinator_status(&self, index: u16) -> Result<ClusterStatus, ClientError> {
-        self.request_status(index, Connection::Control).await
+        self.request_status(index, Connection::Control, MetadataMap::new())
+            .await
     }
 
-    pub(crate) async fn request_status(
+    /// Like [`Self::get_coordinator_status`], but a coordinator refuses if it lacks a move of a sole
+    /// replica that the client's directory has. It could commit on a copy that the move abandoned.
+    pub(crate) async fn poll_status(
         &self,
         index: u16,
         connection: Connection,
     ) -> Result<ClusterStatus, ClientError> {
+        let metadata = encode_move_counts(&self.list_move_counts());
+        self.request_status(index, connection, metadata).await
+    }
+
+    async fn request_status(
+        &self,
+        index: u16,
+        connection: Connection,
+        metadata: MetadataMap,
+    ) -> Result<ClusterStatus, ClientError> {
         self.wait_for_lookup(NodeId::Coordinator(index)).await;
         let mut coordinator = self.connect_coordinator(index, connection)?;
-        let call = coordinator.get_status(proto::GetStatusRequest {});
+        let mut request = Request::new(proto::GetStatusRequest {});
+        *request.metadata_mut() = metadata;
+        let call = coordinator.get_status(request);
         parse_response(call_node(NodeId::Coordinator(index), CALL_TIMEOUT, call).await?)
     }
 

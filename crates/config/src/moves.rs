@@ -173,7 +173,7 @@ impl Cluster {
             return Err(ConfigError::InvalidParameter(format!(
                 "{} has move_count {stored_count}, but cluster.toml has {move_count}, so it may lack \
                  committed blocks; replace that directory with the one from the host where {node} ran \
-                 last, or, if it is that one, {}",
+                 last, or, if it is that one and no copy of it on another host can ever start, {}",
                 self.get_data_directory(node).display(),
                 self.describe_move_confirmation(node)
             )));

@@ -8,6 +8,7 @@ mod coordinator;
 mod diagnostics;
 mod http2;
 mod message_budget;
+mod moves;
 mod request_body;
 mod sequencer;
 mod server;

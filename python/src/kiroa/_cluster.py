@@ -60,6 +60,8 @@ class _Revision:
     """That of each holder's latest certificate."""
     min_generations: dict[str, int]
     """Certificates below the highest value of any loaded revision are revoked."""
+    move_counts: dict[str, int]
+    """For each sole replica that was moved, the number of its moves."""
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     """The authorities, the private key and the certificate."""
 
@@ -127,7 +129,10 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
         ]
         number = int(config.get("revision", 0))
         generations, min_generations = {}, dict(loaded.min_generations if loaded else {})
+        move_counts = {}
         for name, record in config.get("credentials", {}).items():
+            if "move_count" in record:
+                move_counts[name] = int(record["move_count"])
             generations[name] = int(record["generation"])
             min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
         authorities, key_pem, certificate_pem = _read_pem_files(directory, role, loaded)
@@ -144,6 +149,7 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             replicas,
             generations,
             min_generations,
+            move_counts,
             pem_files,
         )
     except ssl.SSLError as error:
@@ -207,6 +213,11 @@ class ClusterDirectory:
 
     def list_coordinators(self) -> list[str]:
         return [node for node in self._get_revision().addresses if node.startswith("coordinator-")]
+
+    def format_move_counts(self) -> str:
+        """Returns the value of the request header `kiroa-move-counts`."""
+        move_counts = self._get_revision().move_counts
+        return ",".join(f"{node}={count}" for node, count in move_counts.items())
 
     def find_route(self, node: str) -> Route:
         revision = self._get_revision()

@@ -57,6 +57,8 @@ class Leader:
     stub: CoordinatorStub
     control_stub: CoordinatorStub
     """For calls that must not wait behind a block."""
+    move_counts: str
+    """The moves of sole replicas that the coordinator is known to have loaded."""
 
 
 @dataclass(frozen=True)
@@ -117,6 +119,11 @@ class LeaderTracker:
         self._is_closed = False
         self._acknowledged_height = 0
 
+    def _is_outdated(self, leader: Leader) -> bool:
+        """Returns whether `leader` may be revoked, or may lack a move that the directory has."""
+        has_new_move = leader.move_counts != self._cluster.format_move_counts()
+        return has_new_move or self._cluster.is_revoked(leader.route)
+
     def _follow_directory(self) -> None:
         """Watches added coordinators, and forgets a leader whose channel was replaced."""
         for node in self._cluster.list_coordinators():
@@ -129,7 +136,7 @@ class LeaderTracker:
         leader = self._leader
         if leader and (
             leader.channel is not self._channels[leader.node][0].get_channel()
-            or self._cluster.is_revoked(leader.route)
+            or self._is_outdated(leader)
         ):
             self._leader = None
 
@@ -166,7 +173,7 @@ class LeaderTracker:
             leader, deadline = pending.leader, pending.deadline
             if pending.is_awaiting_commit:
                 deadline = self.extend_deadline(deadline)
-            if leader.epoch < epoch or now > deadline or self._cluster.is_revoked(leader.route):
+            if leader.epoch < epoch or now > deadline or self._is_outdated(leader):
                 call.cancel()
         if self._background_call and self._background_call[0] is not self._leader:
             self._background_call[1].cancel()
@@ -231,8 +238,12 @@ class LeaderTracker:
     def _poll_node(self, route: Route, stub: CoordinatorStub) -> proto.ClusterStatus | None:
         node, status, started_at = route.node, None, time.monotonic()
         self._silent_since.setdefault(node, started_at)
+        move_counts = self._cluster.format_move_counts()
+        metadata = (("kiroa-move-counts", move_counts),) if move_counts else None
         try:
-            status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
+            status = stub.GetStatus(
+                proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS, metadata=metadata
+            )
             cause: KiroaError = ApiError.from_message(status.problem)
         except grpc.RpcError as error:
             cause = self._cluster.handle_failure(route, error)
@@ -258,7 +269,9 @@ class LeaderTracker:
             ):
                 channel, route = self._channels[node][0].get_channel_with_route()
                 request_stub = CoordinatorStub(channel)
-                self._leader = Leader(node, status.epoch, route, channel, request_stub, stub)
+                self._leader = Leader(
+                    node, status.epoch, route, channel, request_stub, stub, move_counts
+                )
                 self._causes.pop(node, None)
                 self._cancel_calls()
             elif self._leader is None:
@@ -326,7 +339,7 @@ class LeaderTracker:
             self._calls[call] = _PendingCall(leader, deadline, is_awaiting_commit)
         try:
             yield
-            if self._cluster.is_revoked(leader.route):
+            if self._is_outdated(leader):
                 raise RetryableError
         except grpc.FutureCancelledError:
             raise RetryableError from None

@@ -209,9 +209,8 @@ async fn check_earlier_moves(
         ensure!(
             are_old_processes_stopped,
             "{peer} has a revoked generation, as after a move, and does not report that it votes; \
-             wait until it does, or move the data directories too and pass --old-processes-stopped \
-             if no old process of {peer} or {node} can run again (see \"Move a node\" in \
-             docs/operations.md)"
+             wait until it does, or pass --old-processes-stopped if no old process of {peer} or \
+             {node} can run again (see \"Move a node\" in docs/operations.md)"
         );
         return Ok(Some(peer));
     }
@@ -295,9 +294,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             if let Some(peer) = peer {
                 writeln!(
                     io::stderr(),
-                    "before {peer} and {name} start on other hosts, move their directories in data \
-                     there and delete the originals; a partition in which half of the replicas or \
-                     more are empty commits no block"
+                    "{name} may start empty only beside replicas that have their data; if {peer} \
+                     moves too, copy their directories in data to the new hosts, run `sync` there, \
+                     and only then delete the originals and run `sync` on the old hosts"
                 )?;
             }
             Ok(())

@@ -5,6 +5,7 @@ mod deployment;
 mod errors;
 mod logging;
 mod membership;
+mod moves;
 mod procedures;
 mod reloading;
 mod resources;

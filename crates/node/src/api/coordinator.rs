@@ -242,6 +242,7 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::ClusterStatus>, Status> {
+        super::moves::check_move_counts(&self.driver.resources.transport, request.metadata())?;
         convert_answer(self.run_inspection(convert_request(request)?).await?).map(Response::new)
     }
 

@@ -270,7 +270,7 @@ fn two_stopped_replicas_move_together_with_their_data() {
         errors = String::from_utf8(output.stderr).unwrap();
         assert!(output.status.success(), "{errors}");
     }
-    assert!(errors.contains("move their directories"), "{errors}");
+    assert!(errors.contains("copy their directories"), "{errors}");
     for node in nodes {
         fixture.supervisor.start_node(node).unwrap();
     }
