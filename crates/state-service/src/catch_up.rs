@@ -326,9 +326,10 @@ impl CatchUp {
             }
             Err(refusal) => {
                 // The peer has the committed `target`, but this watermark is not among its ancestors.
+                // A target is on the leader's chain, so any header at or above it shows its commit.
                 if let Some(chain) = state.map(|state| state.chain())
                     && refusal == Refusal::NoCommonVersion
-                    && chain.headers().is_committed(target)
+                    && target.height <= chain.headers().get_highest_height()
                     && chain.get_watermark().height < target.height
                 {
                     let (own, other) = (chain.get_watermark(), target);

@@ -70,6 +70,12 @@ impl Headers {
         self.last_known_height
     }
 
+    /// Returns the height of the highest known header, which may follow a gap.
+    pub(crate) fn get_highest_height(&self) -> u64 {
+        let last_pending = self.pending.keys().next_back().copied();
+        last_pending.unwrap_or(self.get_watermark().height)
+    }
+
     /// Iterates over at most `max_count` consecutive headers that end at the watermark.
     pub(crate) fn iter_recent(&self, max_count: usize) -> impl Iterator<Item = CommittedHeader> {
         let first_index = self.committed.len().saturating_sub(max_count);

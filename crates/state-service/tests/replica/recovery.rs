@@ -132,3 +132,26 @@ fn prefix_of_the_recovered_chain_catches_up() {
         assert!(cluster.send_request(0, GET_ROOT).is_ok());
     }
 }
+
+/// The replica collects every output but the first, and no heartbeat has the header of that block.
+#[test]
+fn log_with_given_up_blocks_stops_the_node_although_the_header_of_its_target_is_unknown() {
+    let mut cluster = create_recovered_cluster(|cluster| cluster.commit_blocks(5));
+    commit_rival_blocks(&mut cluster, 30);
+    connect_leader(&mut cluster);
+    let mut attempts = vec![cluster.announce_block(cluster.leader.get_committed(), 1, true)];
+    for index in [1, 2] {
+        cluster.send_output(index, &attempts[0]);
+    }
+    for index in 0..10 {
+        let base = attempts[index].live.session.derive_version();
+        attempts.push(cluster.execute_block(base, 1, true));
+    }
+    for attempt in &attempts {
+        cluster.leader.commit_attempt(attempt);
+    }
+    cluster.run_heartbeats(3000);
+    connect_peers(&mut cluster);
+    cluster.run_heartbeats(20_000);
+    cluster.assert_stopped(0, "another history");
+}
