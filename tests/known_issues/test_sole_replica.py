@@ -15,7 +15,7 @@ ELECTION_SECONDS = 15
 def cluster(tmp_path, resources):
     """A cluster at `ACKNOWLEDGED_HEIGHT`.
 
-    `tmp_path` has the replica's first files in `unused`, and its log at height 0 in `log_prefix`.
+    `tmp_path` has the replica's first files in `unused`, and those at height 0 in `earlier`.
     """
     vector = Vector("tiny")
     flags = "--shards 1 --partitions 1 --replicas 1 --coordinators 1"
@@ -23,7 +23,9 @@ def cluster(tmp_path, resources):
     shutil.copytree(cluster.directory / "data" / REPLICA, tmp_path / "unused")
     cluster.start_all_nodes()
     cluster.open_client().wait_until_ready()
-    shutil.copy(min((cluster.directory / "data" / REPLICA).glob("log-*")), tmp_path / "log_prefix")
+    cluster.kill_node(REPLICA)
+    shutil.copytree(cluster.directory / "data" / REPLICA, tmp_path / "earlier")
+    cluster.start_node(REPLICA)
     list(cluster.open_client().submit_blocks(vector.blocks[:ACKNOWLEDGED_HEIGHT]))
     return cluster
 
@@ -40,10 +42,13 @@ def assert_restart_loses_no_block(cluster):
     assert height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}"
 
 
-def test_partial_copy_of_a_killed_replica_is_refused_without_a_move(cluster, tmp_path):
+def test_partial_copy_over_an_earlier_copy_is_refused_without_a_move(cluster, tmp_path):
     cluster.kill_node(REPLICA)
     directory = cluster.directory / "data" / REPLICA
-    shutil.copy(tmp_path / "log_prefix", min(directory.glob("log-*")))
+    original = directory.rename(tmp_path / "original")
+    (tmp_path / "earlier").rename(directory)
+    ignore = shutil.ignore_patterns("extent", "log-*")
+    shutil.copytree(original, directory, ignore=ignore, dirs_exist_ok=True)
     assert_restart_loses_no_block(cluster)
 
 

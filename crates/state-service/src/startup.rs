@@ -75,7 +75,10 @@ impl Loader {
         Self {
             disk: disk.disk.clone(),
             identity: disk.identity,
-            options,
+            options: kiroa_storage::Options {
+                is_sole_replica: !has_peers,
+                ..options
+            },
             has_peers,
             quarantine_count: Arc::default(),
         }

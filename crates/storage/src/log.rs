@@ -3,6 +3,7 @@
 //! A *position* is a byte offset in the stream. A segment is named after its first position.
 
 mod entry;
+mod extent;
 mod frame;
 mod index;
 mod salvage;
@@ -11,6 +12,7 @@ mod scrub;
 mod writer;
 
 pub use entry::{BlockRecord, LogEntry};
+pub(crate) use extent::LogExtent;
 pub(crate) use index::{BlockLocation, LogIndex};
 pub(crate) use salvage::{Salvage, parse_restored_name};
 pub(crate) use scan::{read_logged_headers, scan_log};

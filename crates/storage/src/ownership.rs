@@ -9,7 +9,7 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::{HEADER_FILE_NAME, HeaderFile, SLOT_BYTES},
-    log::parse_segment_name,
+    log::{LogExtent, parse_segment_name},
     manifest::Manifest,
     replacement::{has_replacement, read_replacement_manifest},
     sealed::SealedFile,
@@ -96,6 +96,8 @@ fn is_unused(directory: &Directory, manifest: Option<&Manifest>) -> Result<bool>
     {
         let length = directory.open_file(name)?.get_length()?;
         let is_of_first_load = name == CHECKPOINT_FILE_NAMES[0]
+            || (name == LogExtent::NAME
+                && LogExtent::read_if_valid(directory)? == Some(LogExtent::default()))
             || (name == HEADER_FILE_NAME && length <= SLOT_BYTES as u64)
             || (parse_segment_name(name) == Some(0) && length == 0);
         if !is_of_first_load {

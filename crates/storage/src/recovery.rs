@@ -12,7 +12,7 @@ use crate::{
     error::Result,
     headers::HeaderFile,
     inventory::Inventory,
-    log::{self, LogIndex, Salvage, scan_log},
+    log::{self, LogExtent, LogIndex, Salvage, scan_log},
     manifest::Manifest,
     replacement::has_replacement,
     sealed::SealedFile,
@@ -63,11 +63,13 @@ pub struct UncommittedBlock {
 }
 
 /// Recovers the state that the complete `manifest` describes. `loaded_store` saves loading a
-/// checkpoint that was just written. Nothing is changed until everything is verified.
+/// checkpoint that was just written. A log below `min_extent` is damage. Nothing is changed until
+/// everything is verified.
 pub(crate) fn recover(
     context: &Context,
     manifest: Manifest,
     loaded_store: Option<Store>,
+    min_extent: Option<LogExtent>,
 ) -> Result<Recovered> {
     let Context {
         directory, options, ..
@@ -80,6 +82,9 @@ pub(crate) fn recover(
     let header_file = HeaderFile::new(directory, base_height);
     let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
     let (index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+    if let Some(min_extent) = min_extent {
+        tail.check_extent(directory, min_extent)?;
+    }
     let committed = index.get_committed();
     let first_height = (committed.get_height())
         .saturating_sub(REQUIRED_HEADER_COUNT - 1)

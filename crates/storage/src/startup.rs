@@ -13,7 +13,7 @@ use crate::{
     error::Result,
     headers::{HEADER_FILE_NAME, HeaderFile},
     inventory::Inventory,
-    log::{LogWriter, Salvage, parse_restored_name, parse_segment_name},
+    log::{LogExtent, LogWriter, Salvage, parse_restored_name, parse_segment_name},
     manifest::Manifest,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
@@ -43,6 +43,7 @@ pub(crate) fn is_data_file(name: &str) -> bool {
         || name == ShutdownRecord::NAME
         || name == Salvage::NAME
         || name == Inventory::NAME
+        || name == LogExtent::NAME
         || CHECKPOINT_FILE_NAMES.contains(&name)
         || parse_segment_name(name).is_some()
         || parse_restored_name(name).is_some()
@@ -213,12 +214,16 @@ pub fn open(
         None => (Manifest::default(), None),
     };
     let is_owner_missing = manifest.owner.replace(*identity).is_none();
-    // A manifest without an owner is from an earlier release, which appends beside an inventory.
+    // A manifest without an owner is from an earlier release, which updates neither file.
+    let mut min_extent = None;
     if manifest.is_complete && !is_owner_missing {
         Inventory::check_last_segment(directory)?;
+        if options.is_sole_replica {
+            min_extent = LogExtent::load_from(directory)?;
+        }
     }
     let recovered = (manifest.is_complete)
-        .then(|| recover(&context, manifest.clone(), store))
+        .then(|| recover(&context, manifest.clone(), store, min_extent))
         .transpose()
         .map_err(|error| match is_owner_missing {
             true => convert_error(error),

@@ -3,7 +3,9 @@
 use rayon::prelude::*;
 
 use super::{
-    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage, format_segment_name,
+    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage,
+    extent::{ExtentFile, LogExtent},
+    format_segment_name,
     frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
     index::IndexEntry,
     list_segments, parse_segment_name,
@@ -162,6 +164,20 @@ fn check_torn_tail(bytes: &[u8], end: u64) -> Result<(), String> {
 }
 
 impl LogTail {
+    fn compute_extent(&self, file_length: u64) -> LogExtent {
+        LogExtent {
+            segment: self.segment,
+            file_length,
+            end: self.end,
+        }
+    }
+
+    /// Reports damage if the log is shorter than `min_extent`.
+    pub(crate) fn check_extent(&self, directory: &Directory, min_extent: LogExtent) -> Result<()> {
+        let file = directory.open_file(&format_segment_name(self.segment))?;
+        min_extent.check_log(directory, &self.compute_extent(file.get_length()?))
+    }
+
     /// Removes torn frames and unused segments, makes the rest durable and returns its writer.
     pub(crate) fn repair(
         self,
@@ -177,7 +193,13 @@ impl LogTail {
             offset,
             &file.read_range(offset, self.end - self.synced_end)?,
         )?;
-        file.set_length(self.end - self.segment)?;
+        // The extent must hold before it is stored, and must be lowered before the file is cut.
+        if options.is_sole_replica {
+            file.sync_data()?;
+        }
+        let extent = self.compute_extent(self.end - self.segment);
+        let extent_file = ExtentFile::create(directory, options, extent)?;
+        file.set_length(extent.file_length)?;
         file.sync_data()?;
         let log_start = *self.sealed_segments.first().unwrap_or(&self.segment);
         directory.remove_files(|name| {
@@ -191,6 +213,7 @@ impl LogTail {
             self.sealed_segments,
             self.segment,
             self.end,
+            extent_file,
         )
     }
 }

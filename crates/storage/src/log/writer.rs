@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::{
+    extent::{ExtentFile, LogExtent},
     format_segment_name,
     frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame},
     index::IndexEntry,
@@ -54,6 +55,9 @@ pub(crate) struct LogWriter {
     synced_end: u64,
     /// The current segment's file has been written up to this position.
     written_end: u64,
+    /// Length of the current segment's file.
+    file_length: u64,
+    extent_file: Option<ExtentFile>,
 }
 
 impl LogWriter {
@@ -63,16 +67,18 @@ impl LogWriter {
             .create_file(&format_segment_name(0))?
             .sync_data()?;
         directory.sync_entries()?;
-        Self::open(directory, options, Vec::new(), 0, 0)
+        let extent_file = ExtentFile::create(directory, options, LogExtent::default())?;
+        Self::open(directory, options, Vec::new(), 0, 0, extent_file)
     }
 
-    /// Continues `segment`, which is durable up to position `end`.
+    /// Continues `segment`, whose file is durable and ends at position `end`.
     pub(super) fn open(
         directory: &Directory,
         options: &Options,
         sealed_segments: Vec<u64>,
         segment: u64,
         end: u64,
+        extent_file: Option<ExtentFile>,
     ) -> Result<Self> {
         Ok(Self {
             directory: directory.clone(),
@@ -84,6 +90,8 @@ impl LogWriter {
             end,
             synced_end: end,
             written_end: end,
+            file_length: end - segment,
+            extent_file,
         })
     }
 
@@ -122,7 +130,23 @@ impl LogWriter {
         self.file.write_at(self.end - self.segment, &frame)?;
         self.written_end = self.written_end.max(self.end + frame.len() as u64);
         self.end = frame_end;
+        self.update_file_length()?;
         Ok(index_entries)
+    }
+
+    /// Each new length costs a sync of the extent, so a file with one grows in powers of two.
+    fn update_file_length(&mut self) -> Result<()> {
+        let written_length = self.written_end - self.segment;
+        if written_length <= self.file_length {
+            return Ok(());
+        }
+        self.file_length = written_length;
+        let length = (written_length.next_power_of_two()).min(self.options.log_segment_bytes);
+        if self.extent_file.is_some() && length > written_length {
+            self.file.set_length(length)?;
+            self.file_length = length;
+        }
+        Ok(())
     }
 
     /// Returns the number of zeros to write after the next frame, which has `frame_bytes`.
@@ -140,6 +164,21 @@ impl LogWriter {
         if self.synced_end < self.end {
             self.file.sync_data()?;
             self.synced_end = self.end;
+            if let Some(extent_file) = &mut self.extent_file {
+                extent_file.record_extent(LogExtent {
+                    segment: self.segment,
+                    file_length: self.file_length,
+                    end: self.end,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the file of the log's extent, if it has one.
+    pub(crate) fn rewrite_extent(&mut self) -> Result<()> {
+        if let Some(extent) = self.extent_file.as_ref().map(ExtentFile::get_extent) {
+            self.extent_file = ExtentFile::create(&self.directory, &self.options, extent)?;
         }
         Ok(())
     }
@@ -159,6 +198,7 @@ impl LogWriter {
             self.file.allocate_space(self.options.log_segment_bytes)?;
             self.written_end = self.end;
         }
+        self.file_length = self.file.get_length()?;
         self.directory.sync_entries()?;
         self.sealed_segments.push(self.segment);
         self.segment = self.end;
@@ -234,7 +274,7 @@ mod tests {
         let (options, segment) = (Options::for_tests(), end - FRAME_BYTES);
         (directory.create_file(&format_segment_name(segment))).unwrap();
         let mut writer =
-            LogWriter::open(directory, &options, Vec::new(), segment, segment).unwrap();
+            LogWriter::open(directory, &options, Vec::new(), segment, segment, None).unwrap();
         writer.write_frame(&[LogEntry::LogEpoch(1)]).unwrap();
         let spare = Spare::prepare_file(directory, &options, positions).unwrap();
         writer.add_spares(Vec::from_iter(spare));

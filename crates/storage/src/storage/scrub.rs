@@ -14,7 +14,10 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::{HEADER_FILE_NAME, SLOT_BYTES},
-    log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name, read_logged_headers},
+    log::{
+        LogCheck, LogExtent, check_sectors, check_spare_sectors, format_segment_name,
+        read_logged_headers,
+    },
     manifest::Manifest,
     sealed::SealedFile,
 };
@@ -124,6 +127,7 @@ impl Storage {
                 if !salvage.is_empty() {
                     self.scrub_sealed_file(&*salvage)?;
                 }
+                self.scrub_extent()?;
                 self.scrub_required_headers(required_headers)?;
                 Some(self.scrub_salvage(0)?)
             }
@@ -154,6 +158,21 @@ impl Storage {
             _ => self.damage.lock().found_count += 1,
         }
         self.guard_write(|| expected.write_to(directory))
+    }
+
+    fn scrub_extent(&self) -> Result<()> {
+        let directory = &self.context.directory;
+        let is_valid = || LogExtent::read_if_valid(directory).map(|it| it.is_some());
+        if !self.context.options.is_sole_replica || is_valid()? {
+            return Ok(());
+        }
+        // The first read may have overlapped a write.
+        let mut writer = self.writer.lock();
+        if is_valid()? {
+            return Ok(());
+        }
+        self.damage.lock().found_count += 1;
+        self.guard_write(|| writer.rewrite_extent())
     }
 
     fn scrub_salvage(&self, height: u64) -> Result<Stage> {

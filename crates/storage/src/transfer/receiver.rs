@@ -218,7 +218,7 @@ impl TransferReceiver {
             log_synced_end: phase.writer.get_end(),
             ..self.manifest.clone()
         };
-        match recover(&self.context, manifest.clone(), None) {
+        match recover(&self.context, manifest.clone(), None, None) {
             Ok(recovered) => manifest
                 .write_to(&self.context.directory)
                 .map(|()| recovered),

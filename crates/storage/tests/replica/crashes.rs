@@ -32,8 +32,12 @@ fn check_recovery(replica: &Replica, confirmed: Confirmed) {
 }
 
 /// Opens `disk` and continues to `LAST_HEIGHT`, with rival blocks, epochs and checkpoints.
-fn run_workload(disk: &MemoryDisk, confirmed: &mut Confirmed) -> Result<Replica> {
-    let replica = Replica::open(disk)?;
+fn run_workload(
+    disk: &MemoryDisk,
+    options: &Options,
+    confirmed: &mut Confirmed,
+) -> Result<Replica> {
+    let replica = Replica::open_with(share_disk(disk), options)?;
     check_recovery(&replica, *confirmed);
     // A replica reports its recovered state as durable.
     confirmed.committed_height = replica.get_height();
@@ -72,35 +76,43 @@ fn run_workload(disk: &MemoryDisk, confirmed: &mut Confirmed) -> Result<Replica>
     Ok(replica)
 }
 
-fn count_workload_operations() -> u64 {
+fn count_workload_operations(options: &Options) -> u64 {
     let disk = create_marked_disk();
     let initial_count = disk.get_operation_count();
-    let replica = run_workload(&disk, &mut Confirmed::default()).unwrap();
+    let replica = run_workload(&disk, options, &mut Confirmed::default()).unwrap();
     assert!(replica.0.storage.count_completed_checkpoints() >= 3);
     disk.get_operation_count() - initial_count
 }
 
-fn run_until_failure(disk: &MemoryDisk, confirmed: &mut Confirmed, operation_count: u64) {
+fn run_until_failure(
+    disk: &MemoryDisk,
+    options: &Options,
+    confirmed: &mut Confirmed,
+    operation_count: u64,
+) {
     disk.fail_after(operation_count);
-    if let Err(error) = run_workload(disk, confirmed) {
+    if let Err(error) = run_workload(disk, options, confirmed) {
         assert!(matches!(error, StorageError::Io { .. }), "{error}");
     }
 }
 
-fn finish_workload(disk: &MemoryDisk, mut confirmed: Confirmed) {
-    run_workload(disk, &mut confirmed).unwrap();
+fn finish_workload(disk: &MemoryDisk, options: &Options, mut confirmed: Confirmed) {
+    run_workload(disk, options, &mut confirmed).unwrap();
     disk.crash_process();
-    assert_eq!(Replica::open(disk).unwrap().get_height(), LAST_HEIGHT);
+    let replica = Replica::open_with(share_disk(disk), options).unwrap();
+    assert_eq!(replica.get_height(), LAST_HEIGHT);
 }
 
 #[test]
 fn power_loss_at_every_operation_loses_nothing_confirmed() {
-    for operation_index in 0..count_workload_operations() {
-        for seed in 0..6 {
-            let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
-            run_until_failure(&disk, &mut confirmed, operation_index);
-            disk.lose_power(operation_index * 6 + seed);
-            finish_workload(&disk, confirmed);
+    for options in &[false, true].map(create_options) {
+        for operation_index in 0..count_workload_operations(options) {
+            for seed in 0..6 {
+                let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
+                run_until_failure(&disk, options, &mut confirmed, operation_index);
+                disk.lose_power(operation_index * 6 + seed);
+                finish_workload(&disk, options, confirmed);
+            }
         }
     }
 }
@@ -138,18 +150,20 @@ fn power_loss_in_a_log_that_is_filled_with_zeros_loses_nothing_confirmed() {
 
 #[test]
 fn second_crash_during_or_after_recovery_loses_nothing_confirmed() {
-    for operation_index in 0..count_workload_operations() {
-        for second_index in 0..10 {
-            let seed = operation_index * 10 + second_index;
-            let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
-            run_until_failure(&disk, &mut confirmed, operation_index);
-            match (operation_index + second_index) % 2 {
-                0 => disk.crash_process(),
-                _ => disk.lose_power(!seed),
+    for options in &[false, true].map(create_options) {
+        for operation_index in 0..count_workload_operations(options) {
+            for second_index in 0..10 {
+                let seed = operation_index * 10 + second_index;
+                let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
+                run_until_failure(&disk, options, &mut confirmed, operation_index);
+                match (operation_index + second_index) % 2 {
+                    0 => disk.crash_process(),
+                    _ => disk.lose_power(!seed),
+                }
+                run_until_failure(&disk, options, &mut confirmed, second_index);
+                disk.lose_power(seed);
+                finish_workload(&disk, options, confirmed);
             }
-            run_until_failure(&disk, &mut confirmed, second_index);
-            disk.lose_power(seed);
-            finish_workload(&disk, confirmed);
         }
     }
 }
@@ -181,54 +195,87 @@ fn failed_fsync_closes_the_handle_and_restart_makes_cached_data_durable() {
 
 #[test]
 fn full_disk_at_any_size_stops_the_replica_and_loses_nothing_confirmed() {
-    let mut failure_count = 0;
-    for capacity_bytes in (0..120_000).step_by(700) {
-        let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
-        disk.set_capacity(Some(capacity_bytes));
-        if let Err(error) = run_workload(&disk, &mut confirmed) {
-            assert!(error.to_string().contains("no storage space"), "{error}");
-            failure_count += 1;
+    for options in &[false, true].map(create_options) {
+        let mut failure_count = 0;
+        for capacity_bytes in (0..120_000).step_by(700) {
+            let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
+            disk.set_capacity(Some(capacity_bytes));
+            if let Err(error) = run_workload(&disk, options, &mut confirmed) {
+                assert!(error.to_string().contains("no storage space"), "{error}");
+                failure_count += 1;
+            }
+            disk.crash_process();
+            disk.set_capacity(None);
+            finish_workload(&disk, options, confirmed);
         }
-        disk.crash_process();
-        disk.set_capacity(None);
-        finish_workload(&disk, confirmed);
+        assert!(failure_count > 50, "{failure_count}");
     }
-    assert!(failure_count > 50, "{failure_count}");
 }
 
 #[test]
 fn equal_seeds_give_equal_disks_after_a_power_loss() {
-    let run = |seed| {
-        let disk = create_marked_disk();
-        run_until_failure(&disk, &mut Confirmed::default(), 50 + seed);
-        disk.lose_power(seed);
-        disk.export_files()
-    };
-    (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
+    for options in &[false, true].map(create_options) {
+        let run = |seed| {
+            let disk = create_marked_disk();
+            run_until_failure(&disk, options, &mut Confirmed::default(), 50 + seed);
+            disk.lose_power(seed);
+            disk.export_files()
+        };
+        (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
+    }
 }
 
 /// Without appends, no log rotation syncs the directory on behalf of a bootstrap or checkpoint.
 #[test]
 fn kill_then_power_loss_during_bootstrap_or_an_idle_checkpoint_keeps_the_base_state() {
-    let run_checkpoint = |disk: &MemoryDisk| -> Result<()> {
-        let Recovered { storage, store, .. } = Replica::open(disk)?.0;
-        while storage.step_checkpoint(&store)? != CheckpointProgress::Completed {}
-        Ok(())
-    };
-    let mut completed_count = 0;
-    for operation_index in 0..50 {
-        for seed in 0..200 {
-            let disk = create_marked_disk();
-            disk.fail_after(operation_index);
-            completed_count += u64::from(run_checkpoint(&disk).is_ok());
-            if seed % 4 != 0 {
-                disk.crash_process();
-                disk.fail_after(seed % 4);
-                run_checkpoint(&disk).unwrap_err();
+    for options in &[false, true].map(create_options) {
+        let run_checkpoint = |disk: &MemoryDisk| -> Result<()> {
+            let Recovered { storage, store, .. } = Replica::open_with(share_disk(disk), options)?.0;
+            while storage.step_checkpoint(&store)? != CheckpointProgress::Completed {}
+            Ok(())
+        };
+        let mut completed_count = 0;
+        for operation_index in 0..70 {
+            for seed in 0..200 {
+                let disk = create_marked_disk();
+                disk.fail_after(operation_index);
+                completed_count += u64::from(run_checkpoint(&disk).is_ok());
+                if seed % 4 != 0 {
+                    disk.crash_process();
+                    disk.fail_after(seed % 4);
+                    run_checkpoint(&disk).unwrap_err();
+                }
+                disk.lose_power(seed);
+                assert_eq!(
+                    Replica::open_with(share_disk(&disk), options)
+                        .unwrap()
+                        .get_height(),
+                    0
+                );
             }
-            disk.lose_power(seed);
-            assert_eq!(Replica::open(&disk).unwrap().get_height(), 0);
+        }
+        assert!(completed_count > 0, "the crashes cover every operation");
+    }
+}
+
+#[test]
+fn failed_fsync_of_a_sole_replica_and_a_crash_in_its_restart_lose_nothing_confirmed() {
+    let options = &create_options(true);
+    for height in 1..LAST_HEIGHT {
+        for operation_index in 0..30 {
+            let disk = create_marked_disk();
+            let replica = Replica::open_with(share_disk(&disk), options).unwrap();
+            replica.commit_through(height).unwrap();
+            disk.fail_next_sync();
+            replica.commit_through(height + 1).unwrap_err();
+            disk.crash_process();
+            let mut confirmed = Confirmed {
+                block_height: height,
+                ..Confirmed::default()
+            };
+            run_until_failure(&disk, options, &mut confirmed, operation_index);
+            disk.lose_power(height * 30 + operation_index);
+            finish_workload(&disk, options, confirmed);
         }
     }
-    assert!(completed_count > 0, "the crashes cover every operation");
 }

@@ -158,6 +158,13 @@ pub(crate) fn create_marked_disk() -> MemoryDisk {
     disk
 }
 
+pub(crate) fn create_options(is_sole_replica: bool) -> Options {
+    Options {
+        is_sole_replica,
+        ..Options::for_tests()
+    }
+}
+
 pub(crate) fn open_disk(disk: &MemoryDisk) -> Result<Opened> {
     open(
         share_disk(disk),

@@ -1,6 +1,7 @@
 //! Tests of one replica's storage through the public API.
 
 mod checkpoints;
+mod copies;
 mod crashes;
 mod damage;
 mod formats;

@@ -104,3 +104,18 @@ fn damage_in_the_middle_of_the_log_is_not_taken_for_a_torn_tail() {
     }
     fixture.wait_for_refusal("state-1-0 does not answer");
 }
+
+#[test]
+fn copy_of_a_killed_replica_is_refused_until_its_log_has_arrived() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    fixture.submit_prefix(8);
+    let complete_files = fixture.stop_and_read_files(NODE);
+    let mut files = complete_files.clone();
+    let length = count_written_bytes(&files[FIRST_SEGMENT]) / 2;
+    files.get_mut(FIRST_SEGMENT).unwrap().truncate(length);
+    fixture.stop_and_replace_files(NODE, &files);
+    fixture.assert_start_refused(NODE, "the copy is incomplete");
+    fixture.restart_with_files(NODE, &complete_files);
+    fixture.wait_until_healthy();
+    fixture.submit_prefix(fixture.vector.blocks.len());
+}
