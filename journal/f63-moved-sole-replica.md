@@ -58,11 +58,4 @@ log segment with an existing inventory.
 
 **Cost.** If the old disk is full or read-only, the operator must confirm the copy.
 
-**What remains.** A directory that is copied without a move to another host name, as to a new disk, or whose copy the operator
-confirms, is not checked until an inventory arrives, and a killed process leaves none. No format closes this for every copy. Let A be
-the directory after a crash at height 3, and B the same directory at height 8, with the same manifest. A copy of B that has written
-the log up to height 3, into a preallocated file or over an earlier copy, has the bytes of A, and A must open. A counter in another
-file has an earlier value in the earlier copy too. Only the special case of a file that is too short could be detected, by recording
-the log's length at each extension, with two more syncs on the commit path; that was not tried. The result is an old disk, which
-running nodes and a client's acknowledged height detect. `test_partial_copy_of_a_killed_replica_is_refused_without_a_move` is
-expected to fail.
+For a copy without a move, see [the incomplete copy](n-partial-copy-without-a-move.md).

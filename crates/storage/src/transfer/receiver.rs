@@ -31,7 +31,7 @@ pub enum AcceptOutcome {
     /// Repeat the request after a delay, or to another replica.
     Ignored,
     /// The source no longer retains a needed block, or the received segments are damaged. The
-    /// segments are requested again.
+    /// segments are requested again, and the headers too if the source has other ones.
     Restarted,
 }
 
@@ -223,8 +223,7 @@ impl TransferReceiver {
                 .write_to(&self.context.directory)
                 .map(|()| recovered),
             Err(error) if error.is_unreadable() => {
-                (self.manifest.header_count, self.last_header) = (0, None);
-                self.restart_segments()?;
+                self.restart_headers()?;
                 Err(StorageError::InvalidTransfer(error.to_string()))
             }
             Err(error) => Err(error),
@@ -243,6 +242,12 @@ impl TransferReceiver {
     ) -> Result<AcceptOutcome> {
         let directory = &self.context.directory;
         let is_continuation = match (&self.last_header, headers.first()) {
+            // A recovery has given up the stored header.
+            (Some(last), Some(first))
+                if first.get_height() == self.get_header_end() && !first.is_child_of(last) =>
+            {
+                return self.restart_headers();
+            }
             (Some(last), Some(first)) => first.is_child_of(last),
             (None, Some(first)) => first.header == self.context.identity.base,
             (Some(last), None) => committed_height <= last.get_height(),
@@ -402,6 +407,13 @@ impl TransferReceiver {
         phase.writer.write_frame(&entries)?;
         phase.writer.sync_frames()?;
         Ok(AcceptOutcome::Accepted)
+    }
+
+    fn restart_headers(&mut self) -> Result<AcceptOutcome> {
+        (self.manifest.header_count, self.last_header) = (0, None);
+        let outcome = self.restart_segments()?;
+        self.context.directory.remove_files(is_data_file)?;
+        Ok(outcome)
     }
 
     fn restart_segments(&mut self) -> Result<AcceptOutcome> {

@@ -398,3 +398,22 @@ fn unreadable_base_snapshot_is_a_read_error_and_not_an_invalid_file() {
     disk.set_unreadable(BASE_SNAPSHOT_NAME, 0, true);
     assert!(open_disk(&disk).is_err_and(|error| error.is_unreadable() && !error.is_damage()));
 }
+
+#[test]
+fn transfer_restarts_if_a_recovery_has_given_up_a_stored_header() {
+    let (_, source) = create_replica(100);
+    let mut headers = CHAIN.headers[..=5].to_vec();
+    let rival = &CHAIN.rivals[5];
+    (headers[5].header.version, headers[5].header.block_hash) = (rival.version, rival.block_hash);
+    let piece = TransferPiece::Headers {
+        first_height: 0,
+        committed_height: 5,
+        headers,
+    };
+    let disk = MemoryDisk::new();
+    let outcome = open_receiver(&disk).unwrap().accept(piece);
+    assert_eq!(outcome.unwrap(), AcceptOutcome::Accepted);
+    disk.crash_process();
+    let replica = run_transfer(open_receiver(&disk).unwrap(), &source).unwrap();
+    assert_eq!(replica.get_height(), source.get_height());
+}
