@@ -15,9 +15,11 @@ Otherwise both logs must have the exported version, or it needs `--accept-data-l
 and fetch the older headers for it, and `--height` waits for starting replicas too. With one, the export leaves out each replica that
 a recovery separates from the leader's epoch.
 
-**What remains.** With [equal epochs](n-feed-of-two-recovered-histories.md) and no block since the recovery, the current replicas look
-like lagging ones: `export_leaves_out_a_given_up_continuation_with_an_equal_epoch` is expected to fail. With an active coordinator, no
-lineages are compared. A replica that first answers after the export's inspection is not checked.
+**Equal epochs and late replicas.** With an active coordinator, the export compared no lineages, and did not check a replica that first
+answered after 1 s. It now reads a replica only once the leader, a majority or a confirmed replica has its committed version. Without a
+coordinator, the voting replicas must have one lineage, and no majority may lack a committed block. Those disks are either a given-up
+continuation or two old copies beside a current one, so the operator must stop one side. The tests are
+`export_reads_nothing_from_a_rival_that_answers_only_after_the_survey` and `feed_and_export_leave_out_a_given_up_continuation_with_an_equal_epoch`.
 
 **Tests.** `export_of_one_of_two_recovered_histories_needs_a_majority_or_a_common_height`,
 `export_compares_the_lineages_of_replicas_with_equal_epochs`, `export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks`,
@@ -25,5 +27,5 @@ lineages are compared. A replica that first answers after the export's inspectio
 
 **Cost.** Without a majority, a disk that only lags from between two recoveries causes the refusal too, as a model-run test of the
 operator's tools showed: `export_without_a_majority_passes_over_a_disk_that_lags_since_an_earlier_recovery` is expected to fail. After a wrong
-clock, the same two disks are the current log and its given-up continuation, so an export that accepts them can be wrong. A silent replica delays an export
-by 1 s more with a coordinator. Without one, `--height` waits for missing and loading replicas as the other path does.
+clock, the same two disks are the current log and its given-up continuation, so an export that accepts them can be wrong. The epochs of common blocks
+could order some such pairs, but repeat after two wrong clocks, so the refusal stays. With a coordinator, each replica's confirmation takes a few requests. Without one, `--height` waits for missing and loading replicas as the other path does.

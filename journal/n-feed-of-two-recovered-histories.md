@@ -17,10 +17,12 @@ answer was not checked, and restarted the timeout. The check used the call's tim
 that order: without a majority, they use neither of two logs that follow different recoveries. After a failed call they check an
 empty answer too, so the feed ends with a timeout. The check has its own timeout.
 
-**What remains.** Two histories can still have equal epochs, if the clock was behind the logs' epoch in both recoveries, or if every
-disk was restored without a recovery and a newer one returns. `feed_passes_over_a_given_up_history_with_an_equal_epoch` is expected
-to fail. A comparison of lineages would detect that only once the current history has a block of its own; before that, its replicas
-look like lagging ones. It needs new fields in `GetChanges`, and was not attempted.
+**Equal epochs.** If every disk was restored and a newer one returns, no recovery separates the two histories, and the feed returned
+given-up blocks. The check now names the answer's last version, and a peer counts only if it has logged it. A committed block is
+logged on a majority, so this also refuses a given-up continuation, before the current history has a block of its own. Without a
+majority, a peer's version that the replica lacks shows a rival. One shorter peer proves nothing: with the third replica down, the same
+two logs are those of a current replica and a lagging one. That case waits up to 5 s for the third. The tests are
+`feed_passes_over_a_given_up_history_with_an_equal_epoch` and `feed_and_export_leave_out_a_given_up_continuation_with_an_equal_epoch`.
 
 **Tests.** `feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one` in Rust and Python,
 `test_earlier_failures_do_not_extend_the_timeout_of_the_epoch_check`.

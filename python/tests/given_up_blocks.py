@@ -27,20 +27,7 @@ def wait_for_changes(client: kiroa.Client, node: str, height: int) -> None:
     wait_until(f"{node} serves height {height}", has_changes)
 
 
-def accept_data_loss(cluster: Cluster, quorum: list[str]) -> None:
-    client = cluster.open_client()
-
-    def is_loaded(node: str) -> bool:
-        request = kiroa_pb2.GetDiskEvidenceRequest()
-        with client.open_channel(node) as channel:
-            try:
-                stub = kiroa_pb2_grpc.StateStub(channel)
-                return bool(stub.GetDiskEvidence(request, TIMEOUT_SECONDS).versions)
-            except grpc.RpcError:
-                return False
-
-    # With a minority, `recover` succeeds too, but only prepares an export.
-    wait_until(f"{quorum} have loaded", lambda: all(map(is_loaded, quorum)))
+def accept_data_loss(cluster: Cluster) -> None:
     command = [PROGRAM, "recover", "--yes", "--accept-data-loss", "--dir", cluster.directory]
     wait_until(
         "the disks are trusted", lambda: subprocess.run(command, check=False).returncode == 0
@@ -71,7 +58,7 @@ def give_up_blocks(cluster: Cluster, vector: Vector) -> kiroa.Header:
         (data_directory / f"{node}.copy").rename(data_directory / node)
     for node in [*STATELESS_NODES, *RECOVERED_REPLICAS]:
         cluster.start_node(node)
-    accept_data_loss(cluster, RECOVERED_REPLICAS)
+    accept_data_loss(cluster)
     client = cluster.open_client()
     list(client.submit_blocks(vector.blocks[:OLD_HEIGHT]))
     header = client.submit_block(kiroa.Block(OLD_HEIGHT + 1, bytes(32), [])).header
@@ -83,11 +70,14 @@ def give_up_blocks(cluster: Cluster, vector: Vector) -> kiroa.Header:
     return header
 
 
-def start_with_two_histories(cluster: Cluster, vector: Vector, is_rival_later: bool) -> None:
+def start_with_two_histories(
+    cluster: Cluster, vector: Vector, is_rival_later: bool, has_recoveries: bool = True
+) -> None:
     """Recovers two histories from the same disks, and starts only the replicas, as trusted.
 
     `PAUSED` has one empty block above `OLD_HEIGHT`, and `RECOVERED_REPLICAS` have two of `vector`.
-    `is_rival_later` gives `PAUSED` the later epoch, as after a recovery with a wrong clock.
+    `is_rival_later` gives `PAUSED` the later epoch, as after a recovery with a wrong clock. Without
+    `has_recoveries`, every disk is restored instead, so no recovery separates the epochs.
     """
     replicas, data_directory = [*RECOVERED_REPLICAS, PAUSED], cluster.directory / "data"
 
@@ -114,9 +104,10 @@ def start_with_two_histories(cluster: Cluster, vector: Vector, is_rival_later: b
     ]
     for quorum, kept_nodes, blocks in reversed(histories) if is_rival_later else histories:
         restore_disks("common")
-        for node in [*STATELESS_NODES, *quorum]:
+        for node in [*STATELESS_NODES, *(quorum if has_recoveries else replicas)]:
             cluster.start_node(node)
-        accept_data_loss(cluster, quorum)
+        if has_recoveries:
+            accept_data_loss(cluster)
         commit_and_copy(blocks, kept_nodes, "diverged")
     restore_disks("diverged")
     for node in replicas:

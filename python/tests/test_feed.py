@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from itertools import islice
 
@@ -14,13 +14,15 @@ import pytest
 from given_up_blocks import (
     FLAGS,
     OLD_HEIGHT,
+    RECOVERED_REPLICAS,
     give_up_blocks,
     start_with_two_histories,
     wait_for_changes,
 )
-from support import REPOSITORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until
+from support import PROGRAM, REPOSITORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until
 
 import kiroa
+from kiroa.v1.kiroa_pb2 import GetChangesRequest
 from kiroa.v1.kiroa_pb2_grpc import StateStub
 
 FEED = "--set storage.is_feed_enabled=true"
@@ -101,14 +103,16 @@ def test_feed_passes_a_resumed_replica_with_given_up_blocks(dense, tmp_path):
             assert next(client.stream_changes(OLD_HEIGHT + 1)).header == header
 
 
-@pytest.mark.parametrize("is_rival_later", [True, False])
+@pytest.mark.parametrize(
+    ("is_rival_later", "has_recoveries"), [(True, True), (False, True), (False, False)]
+)
 def test_feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one(
-    dense, tmp_path, is_rival_later
+    dense, tmp_path, is_rival_later, has_recoveries
 ):
     with ExitStack() as resources:
         executor = resources.enter_context(ThreadPoolExecutor(20))
         cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
-        start_with_two_histories(cluster, dense, is_rival_later)
+        start_with_two_histories(cluster, dense, is_rival_later, has_recoveries)
         client, height = cluster.open_client(), OLD_HEIGHT + 1
         # Each feed starts at a random replica.
         for _ in range(30):
@@ -116,9 +120,8 @@ def test_feed_follows_the_majority_of_two_recovered_histories_and_fails_without_
         cluster.kill_node("state-0-1")
         client = cluster.open_client(timeout=5)
         # The rival answers without blocks at `height + 1`.
-        calls = [
-            executor.submit(next, client.stream_changes(it)) for it in [height, height + 1] * 5
-        ]
+        heights = [height, height + 1] if has_recoveries else [height]
+        calls = [executor.submit(next, client.stream_changes(it)) for it in heights * 5]
         for call in calls:
             with pytest.raises(kiroa.ClusterTimeoutError):
                 call.result(TIMEOUT_SECONDS)
@@ -152,6 +155,39 @@ def test_earlier_failures_do_not_extend_the_timeout_of_the_epoch_check(
     assert check_timeouts == {5}
 
 
+def test_peers_that_were_silent_are_asked_about_the_next_answer(dense, tmp_path, monkeypatch):
+    with ExitStack() as resources:
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
+        start_with_two_histories(cluster, dense, is_rival_later=False)
+        # The feed starts at the rival, and each answer has at most one block.
+        monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes, reverse=True))
+        monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 200)
+        monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
+        monkeypatch.setattr("kiroa._feed._SHORT_CHECK_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+        feed = cluster.open_client().stream_changes(OLD_HEIGHT)
+        with monkeypatch.context() as silence:
+            silence.setattr("kiroa._feed._CHECK_TIMEOUT_SECONDS", 0)
+            silence.setattr("kiroa._feed._CHECK_DELAY_FACTOR", 10**9)
+            blocks = [next(feed)]
+        blocks.append(next(feed))
+        dense.assert_results(blocks, range(OLD_HEIGHT, OLD_HEIGHT + 2))
+
+
+def test_receipts_command_takes_the_silence_of_a_replica_for_no_refusal(start_cluster, dense):
+    cluster = start_cluster(f"--replicas 3 {SHORT_LOG}")
+    client = cluster.open_client()
+    empty_blocks = [kiroa.Block(height, bytes(32), []) for height in range(2, 400)]
+    list(client.submit_blocks([dense.blocks[0], *empty_blocks]))
+
+    def read_error() -> str:
+        command = [PROGRAM, "receipts", "--dir", cluster.directory, "--height", "1"]
+        return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+    wait_until("the receipts are gone", lambda: "no longer retained" in read_error())
+    cluster.kill_node("state-0-2")
+    assert "no answer from the cluster" in read_error()
+
+
 def test_empty_answers_of_a_lagging_replica_do_not_hide_a_refusal(dense, tmp_path):
     with ThreadPoolExecutor(1) as executor, ExitStack() as resources:
         flags = "--shards 1 --partitions 1 --replicas 3"
@@ -166,6 +202,49 @@ def test_empty_answers_of_a_lagging_replica_do_not_hide_a_refusal(dense, tmp_pat
         call = executor.submit(next, cluster.open_client(timeout=5).stream_changes(1))
         with pytest.raises(kiroa.ClusterTimeoutError):
             call.result(40)
+
+
+def test_refusal_of_a_given_up_height_does_not_end_the_wait_for_it(dense, tmp_path):
+    with ThreadPoolExecutor(1) as executor, ExitStack() as resources:
+        flags = "--shards 1 --partitions 1 --replicas 3"
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
+        data_directory = cluster.directory / "data"
+        shutil.copytree(data_directory, tmp_path / "unused")
+        cluster.start_all_nodes()
+        client = cluster.open_client()
+        client.submit_block(dense.blocks[0])
+
+        def wait_for_code(node: str, code: grpc.StatusCode) -> None:
+            def has_code() -> bool:
+                with client.open_channel(node) as channel:
+                    request = GetChangesRequest(start_height=1)
+                    call = StateStub(channel).GetChanges.future(request, TIMEOUT_SECONDS)
+                    return call.code() == code
+
+            wait_until(f"{node} answers {code}", has_code)
+
+        # It refuses height 1, because the feed is disabled.
+        wait_for_code("state-0-2", grpc.StatusCode.INVALID_ARGUMENT)
+        cluster.kill_node("coordinator-0")
+        for node in RECOVERED_REPLICAS:
+            cluster.kill_node(node)
+            shutil.rmtree(data_directory / node)
+            (tmp_path / "unused" / node).rename(data_directory / node)
+            cluster.start_node(node, "--trust-disk")
+            wait_for_code(node, grpc.StatusCode.OK)
+        call = executor.submit(next, cluster.open_client(timeout=5).stream_changes(1))
+        assert wait([call], 12).not_done, call.exception()
+
+
+def test_replica_at_its_query_limit_answers_every_check_of_a_feed(start_cluster, dense):
+    client = start_cluster(FEED).open_client()
+    header = client.submit_block(dense.blocks[0]).header
+    wait_for_changes(client, "state-0-0", 1)
+    with client.open_channel("state-0-0") as channel:
+        request = GetChangesRequest(start_height=2**64 - 1)
+        # The limit on a client's queries is 64 calls for blocks.
+        calls = [StateStub(channel).GetChanges.future(request, TIMEOUT_SECONDS) for _ in range(500)]
+        assert {call.result().version.lineage for call in calls} == {header.lineage}
 
 
 def test_feed_reads_the_only_running_replica(start_cluster, dense):

@@ -97,7 +97,10 @@ impl FeedReader {
         let (mut client, mut start_height) = (self.client.clone(), 1);
         loop {
             sleep(POLL_INTERVAL).await;
-            let call = client.get_changes(proto::GetChangesRequest { start_height });
+            let call = client.get_changes(proto::GetChangesRequest {
+                start_height,
+                ..Default::default()
+            });
             let Some((start, response)) =
                 await_call(&observer.recorder, Some(start_height), call).await?
             else {

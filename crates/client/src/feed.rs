@@ -1,7 +1,10 @@
 //! The change feed: each partition's changes, polled from its replicas and joined by height.
 
+mod download;
+mod selection;
+
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -17,6 +20,7 @@ use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_OUTPUT_BY
 use tokio::time::{Instant, sleep};
 use tonic::Code;
 
+use self::{download::Download, selection::ReplicaSelection};
 use crate::{Client, ClientError, error::parse_response, nodes::call_node, task::run_in_task};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,11 +28,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_EMPTY_POLLS: u32 = 20;
 /// The timeout of a call grows by this much with each consecutive failure.
 const CALL_TIMEOUT_STEP: Duration = Duration::from_secs(5);
-/// Limit on the wait for a peer's epoch.
+/// Limit on the wait for a peer in the check of an answer.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a check of epochs without a majority, the next one waits this many times its duration, so
-/// that silent peers do not delay every answer.
+/// After a check without a majority, the checks have [`SHORT_CHECK_TIMEOUT`] for this many times its
+/// duration, so that silent peers do not delay every answer as much.
 const CHECK_DELAY_FACTOR: u32 = 4;
+const SHORT_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
+/// A subscriber leaves a working replica only for one that answers within this time.
+const SELECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A committed block with the records that it changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,15 +62,12 @@ fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<
 async fn request_changes(
     client: &Client,
     node: NodeId,
-    start_height: u64,
+    request: proto::GetChangesRequest,
     timeout: Duration,
 ) -> Result<proto::GetChangesResponse, ClientError> {
     let mut service =
         StateClient::new(client.get_channel(node)?).max_decoding_message_size(MAX_OUTPUT_BYTES);
-    let call = async move {
-        let call = service.get_changes(proto::GetChangesRequest { start_height });
-        call_node(node, timeout, call).await
-    };
+    let call = async move { call_node(node, timeout, service.get_changes(request)).await };
     run_in_task(call).await
 }
 
@@ -72,7 +76,11 @@ struct PartitionFeed {
     partition: u16,
     replica: u16,
     blocks: VecDeque<proto::PartitionChanges>,
-    /// When the peers of `replica` are next asked for their epochs.
+    download: Download,
+    selection: ReplicaSelection,
+    /// The highest committed height of the peers that confirmed the last answer.
+    peer_height: u64,
+    /// Until then, the peers of `replica` get only [`SHORT_CHECK_TIMEOUT`].
     next_check_at: Instant,
 }
 
@@ -82,53 +90,122 @@ impl PartitionFeed {
         NodeId::State { partition, replica }
     }
 
-    /// Succeeds once no recovery separates the current replica's `log_epoch` from those of a majority,
-    /// which includes a replica of every recovery. Otherwise it fails if a majority has other logs,
-    /// or if any peer's log follows another recovery: after a wrong clock, the given-up log can have
-    /// the later epoch.
-    async fn check_log_epoch(
+    fn report_unavailable(&self, detail: impl Into<String>) -> ClientError {
+        ClientError::Call {
+            node: self.get_node(self.replica),
+            code: Code::Unavailable,
+            detail: detail.into(),
+        }
+    }
+
+    async fn request_version(
+        &self,
+        client: &Client,
+        replica: u16,
+        checked_version: Option<proto::StateVersion>,
+        timeout: Duration,
+    ) -> Result<proto::GetChangesResponse, ClientError> {
+        let request = proto::GetChangesRequest {
+            start_height: u64::MAX,
+            checked_version,
+            ..Default::default()
+        };
+        let timeout = timeout.min(client.shared.options.timeout);
+        request_changes(client, self.get_node(replica), request, timeout).await
+    }
+
+    /// Changes to a replica that answers, and that is or may be faster than the current one.
+    async fn select_replica(&mut self, client: &Client) {
+        while let Some(replica) = self
+            .selection
+            .select_replica(client.topology().replica_count)
+            && replica != self.replica
+        {
+            // This value remains if the replica supplies no blocks.
+            self.selection.set_block_time(replica, Duration::MAX);
+            if self
+                .request_version(client, replica, None, SELECTION_TIMEOUT)
+                .await
+                .is_ok()
+            {
+                (self.replica, self.next_check_at) = (replica, Instant::now());
+                self.download.reset_size();
+                return;
+            }
+        }
+    }
+
+    /// Checks an answer of the current replica, whose blocks end at `version`. It succeeds once a
+    /// majority, which includes a replica of every recovery, has `version` and no recovery separates
+    /// it from `log_epoch`. Otherwise it fails if a majority has other logs, if a peer is busy, or if
+    /// one has a rival block or follows another recovery: after a wrong clock, the given-up log can
+    /// have the later epoch.
+    async fn check_history(
         &mut self,
         client: &Client,
         log_epoch: u64,
+        version: Option<proto::StateVersion>,
     ) -> Result<(), ClientError> {
         let (started_at, replica_count) = (Instant::now(), client.topology().replica_count);
-        if started_at < self.next_check_at {
-            return Ok(());
-        }
-        let timeout = CHECK_TIMEOUT.min(client.shared.options.timeout);
+        let is_short = started_at < self.next_check_at;
+        let timeout = match is_short {
+            true => SHORT_CHECK_TIMEOUT,
+            false => CHECK_TIMEOUT,
+        };
         let mut calls: FuturesUnordered<_> = (0..replica_count)
             .filter(|&replica| replica != self.replica)
-            .map(|replica| request_changes(client, self.get_node(replica), u64::MAX, timeout))
+            .map(|replica| self.request_version(client, replica, version.clone(), timeout))
             .collect();
-        let (mut missing_count, mut other_epochs) = (replica_count / 2, Vec::new());
-        let is_separated =
-            |epoch: u64| precedes_recovery(epoch.min(log_epoch), epoch.max(log_epoch));
+        let (mut missing_count, mut other_count, mut peer_height) = (replica_count / 2, 0, 0);
+        let (mut other_versions, mut has_rival, mut busy_error) = (Vec::new(), false, None);
         while missing_count > 0
             && let Some(result) = calls.next().await
         {
-            match result.map(|response| response.log_epoch) {
-                Ok(epoch) if is_separated(epoch) => other_epochs.push(epoch),
-                Ok(_) => missing_count -= 1,
+            let is_separated =
+                |epoch: u64| precedes_recovery(epoch.min(log_epoch), epoch.max(log_epoch));
+            match result {
+                Ok(peer) if is_separated(peer.log_epoch) => {
+                    has_rival |= peer.log_epoch >= RECOVERY_EPOCH_STEP;
+                    other_count += 1;
+                    other_versions.extend(peer.version);
+                }
+                // A node of an earlier release returns no version.
+                Ok(peer)
+                    if version.is_some() && peer.version.is_some() && peer.version != version =>
+                {
+                    other_count += 1;
+                    other_versions.extend(peer.version);
+                }
+                Ok(peer) => {
+                    peer_height = peer.committed_height.max(peer_height);
+                    missing_count -= 1;
+                }
+                Err(error @ ClientError::Api(_)) if error.is_retryable() => {
+                    busy_error = Some(error)
+                }
                 Err(_) => {}
             }
         }
+        drop(calls);
+        self.peer_height = peer_height;
         if missing_count == 0 {
             return Ok(());
         }
-        if other_epochs.len() > usize::from(replica_count / 2)
-            || other_epochs
-                .iter()
-                .any(|&epoch| epoch >= RECOVERY_EPOCH_STEP)
-        {
-            return Err(ClientError::Call {
-                node: self.get_node(self.replica),
-                code: Code::Unavailable,
-                detail:
-                    "a recovery separates its log from a peer's, and may have given up its blocks"
-                        .into(),
-            });
+        for peer_version in other_versions.into_iter().map(Some) {
+            let response = self
+                .request_version(client, self.replica, peer_version.clone(), CHECK_TIMEOUT)
+                .await?;
+            has_rival |= response.version.is_some() && response.version != peer_version;
         }
-        self.next_check_at = Instant::now() + started_at.elapsed() * CHECK_DELAY_FACTOR;
+        if has_rival || other_count > replica_count / 2 {
+            return Err(self.report_unavailable(
+                "a peer has another history, so its blocks may have been given up",
+            ));
+        }
+        busy_error.map_or(Ok(()), Err)?;
+        if !is_short {
+            self.next_check_at = Instant::now() + started_at.elapsed() * CHECK_DELAY_FACTOR;
+        }
         Ok(())
     }
 
@@ -141,11 +218,28 @@ impl PartitionFeed {
         is_outage: bool,
     ) -> Result<(), ClientError> {
         let node = self.get_node(self.replica);
-        let response = request_changes(client, node, start_height, timeout).await?;
-        if is_outage || !response.blocks.is_empty() {
-            self.check_log_epoch(client, response.log_epoch).await?;
+        let min_timeout = timeout.min(CALL_TIMEOUT_STEP);
+        let (blocks, log_epoch) = loop {
+            let (request, sent_at) = (self.download.create_request(start_height), Instant::now());
+            let result = request_changes(client, node, request, timeout).await;
+            if let Err(ClientError::Call { .. }) = result {
+                self.download.reset_size();
+            }
+            let response = result?;
+            let (log_epoch, duration) = (response.log_epoch, sent_at.elapsed());
+            if let Some(blocks) =
+                (self.download).accept_response(response, duration, min_timeout)?
+            {
+                break (blocks, log_epoch);
+            }
+        };
+        if is_outage || !blocks.is_empty() {
+            let version = blocks
+                .last()
+                .and_then(|it| it.result.clone()?.header?.version);
+            self.check_history(client, log_epoch, version).await?;
         }
-        self.blocks = response.blocks.into();
+        self.blocks = blocks.into();
         Ok(())
     }
 
@@ -158,29 +252,42 @@ impl PartitionFeed {
         );
         let (mut answered_at, mut refusals) = (Instant::now(), BTreeMap::<_, ClientError>::new());
         let (mut empty_count, mut failure_count, mut outage) = (0, 0, None);
+        let (started_at, mut lagging_replicas) = (answered_at, BTreeSet::new());
         while self.blocks.is_empty() {
             let call_timeout = timeout.min(CALL_TIMEOUT_STEP * (failure_count + 1));
             let mut result = self
                 .request_blocks(client, height, call_timeout, failure_count > 0)
                 .await;
-            // A peer's refusal shows that `height` is committed.
+            // A peer's refusal shows that `height` is committed, unless a majority lacks it.
             let is_committed = refusals
                 .values()
                 .any(|it| matches!(it, ClientError::Api(_)));
             if is_committed && result.is_ok() && self.blocks.is_empty() {
-                result = Err(ClientError::Call {
-                    node: self.get_node(self.replica),
-                    code: Code::Unavailable,
-                    detail: format!(
+                lagging_replicas.insert(self.replica);
+                if lagging_replicas.len() <= usize::from(replica_count / 2) {
+                    result = Err(self.report_unavailable(format!(
                         "it lags below height {height}, which another replica has refused"
-                    ),
-                });
+                    )));
+                }
             }
             match result {
-                Ok(()) if !self.blocks.is_empty() => break,
+                Ok(()) if !self.blocks.is_empty() => {
+                    let (wait_time, block_count) = (started_at.elapsed(), self.blocks.len() as u32);
+                    let lag = self
+                        .peer_height
+                        .saturating_sub(height + u64::from(block_count) - 1);
+                    if self
+                        .selection
+                        .record_answer(self.replica, wait_time, block_count, lag)
+                    {
+                        self.select_replica(client).await;
+                    }
+                    break;
+                }
                 Ok(()) => {
                     (answered_at, failure_count, outage) = (Instant::now(), 0, None);
                     refusals.clear();
+                    lagging_replicas.clear();
                     empty_count += 1;
                 }
                 Err(error) => {
@@ -189,8 +296,12 @@ impl PartitionFeed {
                         true => outage = Some(error.to_string()),
                         false => drop(refusals.insert(self.replica, error)),
                     }
+                    if let Some(extended_at) = self.download.get_progress_time() {
+                        answered_at = answered_at.max(extended_at);
+                    }
                     let is_refused = refusals.len() == usize::from(replica_count);
-                    let is_late = failure_count >= u32::from(replica_count)
+                    // The first call may have asked for more than the link carries now.
+                    let is_late = failure_count >= u32::from(replica_count.max(2))
                         && answered_at.elapsed() >= timeout;
                     if is_refused || is_late {
                         // A replica that did not answer may have the block.
@@ -287,6 +398,9 @@ impl Client {
             partition,
             replica: rand::random_range(0..self.topology().replica_count),
             blocks: VecDeque::new(),
+            download: Download::default(),
+            selection: ReplicaSelection::default(),
+            peer_height: 0,
             next_check_at: Instant::now(),
         };
         let partitions = 0..self.topology().partitioning.partition_count();

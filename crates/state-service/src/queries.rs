@@ -28,6 +28,9 @@ pub enum ReplicaRequest {
         /// A committed height; `None` selects the replica's watermark.
         height: Option<u64>,
     },
+    /// Asks for this version if it is logged, or else for the highest committed one up to its height.
+    /// Answered by [`ReplicaResponse::Version`]. The caller must bound the number of these requests.
+    FindVersion(StateVersion),
     /// Stops voting for good, and records a clean stop if the partition needs one. Answered by
     /// [`ReplicaResponse::Done`], after which the process should end.
     Stop,
@@ -79,6 +82,8 @@ pub enum ReplicaResponse {
     Piece(TransferPiece),
     /// The header of the height and the partition's root at it.
     Root(Box<CommittedHeader>),
+    /// A version of the replica's log.
+    Version(StateVersion),
     /// The replica's evidence.
     Evidence(DiskEvidence),
     /// The command has taken effect.
@@ -167,6 +172,14 @@ fn prepare_block_lookup(
     }))
 }
 
+/// Answers [`ReplicaRequest::FindVersion`] from memory; `None` if the header is only on the disk.
+fn find_recent_version(state: &LoadedState, version: StateVersion) -> Option<StateVersion> {
+    let chain = state.chain();
+    let height = version.height.min(chain.get_watermark().height);
+    (chain.iter_logged().find(|&logged| logged == version))
+        .or_else(|| Some(chain.headers().find_block(height)?.header.header.version))
+}
+
 fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer>, ReadRefusal> {
     match query {
         Query::Records { keys, .. } if keys.len() > MAX_QUERY_KEYS => Err(ReadRefusal::Overloaded),
@@ -210,6 +223,16 @@ fn prepare_client_request(
         ReplicaRequest::Stop | ReplicaRequest::GetEvidence | ReplicaRequest::TrustDisk { .. } => {
             unreachable!("the replica answers {request:?} itself")
         }
+        ReplicaRequest::FindVersion(version) => {
+            let storage = state.storage().clone();
+            Ok(Box::new(move || {
+                (storage
+                    .read_header(version.height)
+                    .map_err(convert_storage_error)?)
+                .map(|committed| ReplicaResponse::Version(committed.header.version))
+                .ok_or(ReadRefusal::VersionUnavailable)
+            }))
+        }
         ReplicaRequest::GetRoot { height } => {
             let height = height.unwrap_or(state.chain().get_watermark().height);
             let find_block = prepare_block_lookup(state, height)?;
@@ -238,12 +261,13 @@ impl Queries {
     fn start_lookup<T: 'static>(
         &mut self,
         state: Option<&LoadedState>,
+        max_running_count: usize,
         prepare: impl FnOnce(&LoadedState) -> Result<Lookup<T>, ReadRefusal>,
         address_answer: impl FnOnce(Result<T, ReadRefusal>) -> Answer + Send + 'static,
     ) -> bool {
         let lookup = match state {
             None => Err(ReadRefusal::NotCaughtUp),
-            Some(_) if self.running_count >= MAX_RUNNING_QUERIES => Err(ReadRefusal::Overloaded),
+            Some(_) if self.running_count >= max_running_count => Err(ReadRefusal::Overloaded),
             Some(state) => prepare(state),
         };
         let is_started = lookup.is_ok();
@@ -265,7 +289,12 @@ impl Queries {
         // A coordinator repeats a slow query. Running it again would only make all queries slower.
         let address_answer = move |answer| Answer::Query(coordinator, id, answer);
         if !self.running_ids.contains(&(coordinator, id))
-            && self.start_lookup(state, |state| prepare_query(state, query), address_answer)
+            && self.start_lookup(
+                state,
+                MAX_RUNNING_QUERIES,
+                |state| prepare_query(state, query),
+                address_answer,
+            )
         {
             self.running_ids.insert((coordinator, id));
         }
@@ -281,9 +310,22 @@ impl Queries {
         is_loading: bool,
         is_log_selectable: bool,
     ) {
+        // Under load, a job can wait for so long that a feed takes this replica for a failed one.
+        if let (ReplicaRequest::FindVersion(version), Some(state)) = (request, state)
+            && let Some(version) = find_recent_version(state, version)
+        {
+            let answer = Answer::Client(id, Ok(ReplicaResponse::Version(version)));
+            self.actions.push(QueryAction::Send(answer));
+            return;
+        }
         if request != ReplicaRequest::Transfer(TransferRequest::LogTail) {
+            let max_running_count = match request {
+                ReplicaRequest::FindVersion(_) => usize::MAX,
+                _ => MAX_RUNNING_QUERIES,
+            };
             self.start_lookup(
                 state,
+                max_running_count,
                 |state| prepare_client_request(state, request),
                 move |answer| Answer::Client(id, answer),
             );

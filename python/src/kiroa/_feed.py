@@ -1,5 +1,6 @@
 """The change feed: each partition's changes, polled from its replicas and joined by height."""
 
+import math
 import random
 import time
 from collections import deque
@@ -13,6 +14,8 @@ import grpc
 from kiroa._cluster import ClusterDirectory, NodeChannel, Route
 from kiroa._encoding import compute_digest
 from kiroa._errors import ApiError, CallError, ClusterTimeoutError, InvalidResponseError, KiroaError
+from kiroa._feed_download import Download
+from kiroa._feed_selection import ReplicaSelection
 from kiroa._responses import BlockResult, Header, parse_result
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import StateStub
@@ -22,11 +25,14 @@ _POLL_INTERVAL_SECONDS = 0.05
 _MAX_EMPTY_POLLS = 20
 # The timeout of a call grows by this much with each consecutive failure.
 _CALL_TIMEOUT_STEP_SECONDS = 5.0
-# Limit on the wait for a peer's epoch.
+# Limit on the wait for a peer in the check of an answer.
 _CHECK_TIMEOUT_SECONDS = 5.0
-# After a check of epochs without a majority, the next one waits this many times its duration, so
-# that silent peers do not delay every answer.
+# After a check without a majority, the checks have the short timeout for this many times its
+# duration, so that silent peers do not delay every answer as much.
 _CHECK_DELAY_FACTOR = 4
+_SHORT_CHECK_TIMEOUT_SECONDS = 0.25
+# A subscriber leaves a working replica only for one that answers within this time.
+_SELECTION_TIMEOUT_SECONDS = 1.0
 # A recovery raises the log epoch by at least this much.
 _RECOVERY_EPOCH_STEP = 2**32
 _MAX_HEIGHT = 2**64 - 1
@@ -46,6 +52,11 @@ def _precedes_recovery(log_epoch: int, epoch: int) -> bool:
     return log_epoch > 0 and epoch - log_epoch > _RECOVERY_EPOCH_STEP // 2
 
 
+def _lacks_version(answer: proto.GetChangesResponse, version: proto.StateVersion | None) -> bool:
+    # A node of an earlier release returns no version.
+    return version is not None and answer.HasField("version") and answer.version != version
+
+
 class _PartitionFeed:
     """Reads the blocks of one partition, in order, from any of its replicas."""
 
@@ -55,67 +66,110 @@ class _PartitionFeed:
         self._cluster, self._channels, self._timeout = cluster, channels, timeout
         self._nodes = deque(random.sample(list(channels), len(channels)))
         self._blocks: deque[proto.PartitionChanges] = deque()
+        self._download, self._selection = Download(), ReplicaSelection()
+        # The highest committed height of the peers that confirmed the last answer.
+        self._peer_height = 0
         self._next_check_at = time.monotonic()
 
-    def _has_missed_recovery(self, log_epoch: int) -> bool:
-        """Compares the current replica's `log_epoch` with those of its peers.
-
-        False once no recovery separates it from a majority, which includes a replica of every
-        recovery. Otherwise true if a majority has other logs, or if any peer's log follows
-        another recovery: after a wrong clock, the given-up log can have the later epoch.
-        """
-        started_at = time.monotonic()
-        if started_at < self._next_check_at:
-            return False
-        _, *peers = self._nodes
-        timeout = min(self._timeout, _CHECK_TIMEOUT_SECONDS)
-        request = proto.GetChangesRequest(start_height=_MAX_HEIGHT)
+    def _ask_replicas(
+        self, nodes: list[str], version: proto.StateVersion | None, timeout: float
+    ) -> Iterator[proto.GetChangesResponse | KiroaError]:
+        """Asks `nodes` whether they have `version`, and yields the results as they arrive."""
+        request = proto.GetChangesRequest(start_height=_MAX_HEIGHT, checked_version=version)
         finished_calls: SimpleQueue[grpc.Future[proto.GetChangesResponse]] = SimpleQueue()
         routes: dict[object, Route] = {}
-        for peer in peers:
-            channel, route = self._channels[peer].get_channel_with_route()
-            call = StateStub(channel).GetChanges.future(request, timeout)
+        for node in nodes:
+            channel, route = self._channels[node].get_channel_with_route()
+            call = StateStub(channel).GetChanges.future(request, min(self._timeout, timeout))
             routes[call] = route
             call.add_done_callback(finished_calls.put)
-        max_minority = len(self._nodes) // 2
-        missing_count, other_epochs = max_minority, []
-        for _ in peers:
+        for _ in nodes:
             finished_call = finished_calls.get()
             self._cluster.lifetime.check_open()
             try:
-                epoch = finished_call.result().log_epoch
+                yield finished_call.result()
             except grpc.RpcError as error:
-                self._cluster.handle_failure(routes[finished_call], error)
-                continue
-            if _precedes_recovery(min(epoch, log_epoch), max(epoch, log_epoch)):
-                other_epochs.append(epoch)
+                yield self._cluster.handle_failure(routes[finished_call], error)
+
+    def _select_replica(self) -> None:
+        """Changes to a replica that answers, and that is or may be faster than the current one."""
+        while (node := self._selection.select_replica(self._nodes)) != self._nodes[0]:
+            # This value remains if the replica supplies no blocks.
+            self._selection.set_block_time(node, math.inf)
+            (answer,) = self._ask_replicas([node], None, _SELECTION_TIMEOUT_SECONDS)
+            if not isinstance(answer, KiroaError):
+                self._nodes.rotate(-self._nodes.index(node))
+                self._next_check_at = time.monotonic()
+                self._download.reset_size()
+                return
+
+    def _check_history(
+        self, log_epoch: int, version: proto.StateVersion | None
+    ) -> KiroaError | None:
+        """Checks an answer of the current replica, whose blocks end at `version`.
+
+        Returns no error once a majority, which includes a replica of every recovery, has `version`
+        and no recovery separates it from `log_epoch`. Otherwise returns one if a majority has other
+        logs, if a peer is busy, or if one has a rival block or follows another recovery: after a
+        wrong clock, the given-up log can have the later epoch.
+        """
+        started_at, self._peer_height = time.monotonic(), 0
+        is_short = started_at < self._next_check_at
+        timeout = _SHORT_CHECK_TIMEOUT_SECONDS if is_short else _CHECK_TIMEOUT_SECONDS
+        node, *peers = self._nodes
+        max_minority = len(self._nodes) // 2
+        missing_count, other_logs, has_rival, busy_error = max_minority, [], False, None
+        for answer in self._ask_replicas(peers, version, timeout):
+            if isinstance(answer, KiroaError):
+                if isinstance(answer, ApiError) and answer.is_retryable:
+                    busy_error = answer
+            elif _precedes_recovery(*sorted([answer.log_epoch, log_epoch])):
+                has_rival |= answer.log_epoch >= _RECOVERY_EPOCH_STEP
+                other_logs.append(answer)
+            elif _lacks_version(answer, version):
+                other_logs.append(answer)
             else:
+                self._peer_height = max(self._peer_height, answer.committed_height)
                 missing_count -= 1
                 if missing_count == 0:
-                    return False
-        if len(other_epochs) > max_minority or max(other_epochs, default=0) >= _RECOVERY_EPOCH_STEP:
-            return True
-        now = time.monotonic()
-        self._next_check_at = now + (now - started_at) * _CHECK_DELAY_FACTOR
-        return False
+                    return None
+        for peer_version in (it.version for it in other_logs if it.HasField("version")):
+            (answer,) = self._ask_replicas([node], peer_version, _CHECK_TIMEOUT_SECONDS)
+            if isinstance(answer, KiroaError):
+                return answer
+            has_rival |= _lacks_version(answer, peer_version)
+        if has_rival or len(other_logs) > max_minority:
+            detail = "a peer has another history, so its blocks may have been given up"
+            return CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
+        if busy_error is None and not is_short:
+            now = time.monotonic()
+            self._next_check_at = now + (now - started_at) * _CHECK_DELAY_FACTOR
+        return busy_error
 
     def _request_blocks(self, height: int, timeout: float, is_outage: bool) -> KiroaError | None:
         """Asks the current replica for the blocks from `height` on, and returns any failure.
 
         During an outage, an empty answer is checked too, because it would restart the timeout.
         """
-        node = self._nodes[0]
-        channel, route = self._channels[node].get_channel_with_route()
-        request = proto.GetChangesRequest(start_height=height)
-        try:
-            response = StateStub(channel).GetChanges(request, timeout)
-        except grpc.RpcError as error:
+        blocks, min_timeout = None, min(timeout, _CALL_TIMEOUT_STEP_SECONDS)
+        while blocks is None:
+            channel, route = self._channels[self._nodes[0]].get_channel_with_route()
+            request, sent_at = self._download.create_request(height), time.monotonic()
+            try:
+                response = StateStub(channel).GetChanges(request, timeout)
+            except grpc.RpcError as error:
+                self._cluster.lifetime.check_open()
+                cause = self._cluster.handle_failure(route, error)
+                if isinstance(cause, CallError):
+                    self._download.reset_size()
+                return cause
             self._cluster.lifetime.check_open()
-            return self._cluster.handle_failure(route, error)
-        if (is_outage or response.blocks) and self._has_missed_recovery(response.log_epoch):
-            detail = "a recovery separates its log from a peer's, and may have given up its blocks"
-            return CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
-        self._blocks.extend(response.blocks)
+            duration = time.monotonic() - sent_at
+            blocks = self._download.accept_response(response, duration, min_timeout)
+        version = blocks[-1].result.header.version if blocks else None
+        if (is_outage or blocks) and (refusal := self._check_history(response.log_epoch, version)):
+            return refusal
+        self._blocks.extend(blocks)
         return None
 
     def _select_error(
@@ -135,19 +189,28 @@ class _PartitionFeed:
         """
         answered_at, empty_count, failure_count, outage = time.monotonic(), 0, 0, None
         refusals: dict[str, KiroaError] = {}
+        lagging_nodes: set[str] = set()
+        started_at = answered_at
         self._cluster.lifetime.check_open()
         while not self._blocks:
             node = self._nodes[0]
             call_timeout = min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
             cause = self._request_blocks(height, call_timeout, failure_count > 0)
             if self._blocks:
+                wait_time, block_count = time.monotonic() - started_at, len(self._blocks)
+                lag = self._peer_height - (height + block_count - 1)
+                if self._selection.record_answer(node, wait_time, block_count, lag):
+                    self._select_replica()
                 break
-            # A peer's refusal shows that `height` is committed.
+            # A peer's refusal shows that `height` is committed, unless a majority lacks it.
             if cause is None and any(isinstance(it, ApiError) for it in refusals.values()):
-                detail = f"it lags below height {height}, which another replica has refused"
-                cause = CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
+                lagging_nodes.add(node)
+                if len(lagging_nodes) <= len(self._nodes) // 2:
+                    detail = f"it lags below height {height}, which another replica has refused"
+                    cause = CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
             if cause is None:
                 answered_at, failure_count, refusals = time.monotonic(), 0, {}
+                lagging_nodes.clear()
                 empty_count += 1
             else:
                 empty_count, failure_count = 0, failure_count + 1
@@ -155,9 +218,12 @@ class _PartitionFeed:
                     outage = cause
                 else:
                     refusals[node] = cause
+                answered_at = max(answered_at, self._download.get_progress_time())
                 is_late = time.monotonic() - answered_at >= self._timeout
                 replica_count = len(self._nodes)
-                if (is_late and failure_count >= replica_count) or len(refusals) == replica_count:
+                # The first call may have asked for more than the link carries now.
+                is_late &= failure_count >= max(replica_count, 2)
+                if is_late or len(refusals) == replica_count:
                     raise self._select_error(refusals, outage)
             if empty_count % _MAX_EMPTY_POLLS == 0:
                 self._nodes.rotate()

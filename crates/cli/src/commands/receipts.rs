@@ -3,11 +3,13 @@
 use std::{
     io::{self, BufWriter, Write},
     path::PathBuf,
+    pin::pin,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use kiroa_client::{Client, ClientOptions};
+use futures::StreamExt;
+use kiroa_client::{ApiError, Client, ClientError, ClientOptions};
 use kiroa_ledger::Status;
 
 /// Print the index and status of each transaction of a committed block.
@@ -32,7 +34,15 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     };
     let height = arguments.height;
     let client = Client::open(&arguments.dir, options)?;
-    let receipts = (client.get_result(height).await?.receipts)
+    let mut receipts = client.get_result(height).await?.receipts;
+    if receipts.is_none() {
+        // Only the stream waits for a silent replica, which may have them.
+        receipts = match pin!(client.stream_results(height)).next().await {
+            None | Some(Err(ClientError::Api(ApiError::NotRetained { .. }))) => None,
+            Some(result) => result?.receipts,
+        };
+    }
+    let receipts = receipts
         .with_context(|| format!("the receipts of height {height} are no longer retained"))?;
     let mut output = BufWriter::new(io::stdout());
     for (index, &byte) in receipts.iter().enumerate() {

@@ -1,6 +1,7 @@
 //! `kiroa snapshot`.
 
 mod calls;
+mod confirmation;
 mod export;
 mod heights;
 mod histories;

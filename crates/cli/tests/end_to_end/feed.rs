@@ -1,14 +1,30 @@
 //! The change feed of the client library.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use kiroa_client::{ApiError, BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
 use kiroa_types::{NodeId, Value};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
-use crate::fixture::Fixture;
+use crate::{
+    fixture::{Fixture, Vector, create_command, run_successfully},
+    uploads::{create_cut_off_bundle, create_listener},
+};
 
 const CLUSTER: &str = "--shards 2 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true";
 
@@ -136,5 +152,115 @@ async fn empty_answers_of_a_lagging_replica_do_not_hide_a_refusal() {
     assert!(
         matches!(result, Ok(Some(Err(ClientError::Timeout { .. })))),
         "{result:?}"
+    );
+}
+
+/// Starts a cluster, and commits the blocks that `kiroa generate` writes for `block_flags`.
+fn start_with_blocks(replica_count: u16, block_flags: &str) -> Fixture {
+    let layout = format!(
+        "--shards 1 --partitions 1 --replicas {replica_count} --set storage.is_feed_enabled=true"
+    );
+    let directory = TempDir::new().unwrap();
+    let files = "--genesis genesis.json --blocks blocks.bin";
+    let mut generate = create_command(&format!("generate {files} --accounts 10000 {block_flags}"));
+    run_successfully(generate.current_dir(&directory));
+    let genesis_path = directory.path().join("genesis.json");
+    let mut fixture = Fixture::create_with_genesis(Vector::load("tiny"), &genesis_path, &layout);
+    fixture.start_all_nodes();
+    let block_file = fs::read(directory.path().join("blocks.bin")).unwrap();
+    run_successfully(&mut fixture.create_submit(&block_file));
+    fixture
+}
+
+/// Forwards each connection of `listener` to `port`, and its responses at 100 KB/s. `max_byte_count`
+/// is the most that one connection has returned.
+async fn run_slow_proxy(
+    listener: std::net::TcpListener,
+    port: u16,
+    max_byte_count: Arc<AtomicUsize>,
+) -> std::io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        let (mut requests, mut client) = listener.accept().await?.0.into_split();
+        let (mut responses, mut node) = TcpStream::connect(("127.0.0.1", port)).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node).await });
+        let max_byte_count = max_byte_count.clone();
+        tokio::spawn(async move {
+            let (mut buffer, mut byte_count) = ([0; 8192], 0);
+            while let Ok(length @ 1..) = responses.read(&mut buffer).await
+                && client.write_all(&buffer[..length]).await.is_ok()
+            {
+                byte_count += length;
+                max_byte_count.fetch_max(byte_count, Relaxed);
+                tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn feed_returns_a_block_whose_transfer_outlasts_the_timeout() {
+    let fixture = start_with_blocks(1, "--block-count 2 --transactions 20000");
+    let node = NodeId::State {
+        partition: 0,
+        replica: 0,
+    };
+    let listeners = [create_listener(node)];
+    let options = ClientOptions {
+        timeout: Duration::from_secs(5),
+        ..ClientOptions::default()
+    };
+    let slow_client = Client::open(create_cut_off_bundle(&fixture, &listeners), options).unwrap();
+    let [(_, listener)] = listeners;
+    tokio::spawn(run_slow_proxy(
+        listener,
+        fixture.cluster.config.nodes[&node].port,
+        Arc::default(),
+    ));
+    let read_block = async |client: Client| {
+        let mut feed = Box::pin(client.stream_changes(1));
+        feed.next().await.unwrap().unwrap()
+    };
+    let expected_block = read_block(fixture.open_client()).await;
+    let byte_count = count_record_bytes(&expected_block);
+    assert!(byte_count > 500_000, "{byte_count}");
+    assert!(read_block(slow_client).await == expected_block);
+}
+
+fn count_record_bytes(block: &BlockChanges) -> usize {
+    block
+        .records
+        .iter()
+        .map(|(_, value)| 33 + value.len())
+        .sum()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriber_with_a_backlog_leaves_a_slow_replica() {
+    let fixture = start_with_blocks(3, "--block-count 200 --transactions 200");
+    let node = NodeId::State {
+        partition: 0,
+        replica: 0,
+    };
+    let listeners = [create_listener(node)];
+    let bundle = create_cut_off_bundle(&fixture, &listeners);
+    let ([(_, listener)], slow_byte_count) = (listeners, Arc::<AtomicUsize>::default());
+    let port = fixture.cluster.config.nodes[&node].port;
+    tokio::spawn(run_slow_proxy(listener, port, slow_byte_count.clone()));
+    // Each feed starts at a random replica.
+    let feeds = (0..12).map(async |_| {
+        let client = Client::open(&bundle, ClientOptions::default()).unwrap();
+        let blocks = client.stream_changes(1).take(200);
+        blocks
+            .fold(0, async |sum, block| {
+                sum + count_record_bytes(&block.unwrap())
+            })
+            .await
+    });
+    let byte_count = join_all(feeds).await[0];
+    assert!(
+        slow_byte_count.load(Relaxed) < byte_count,
+        "{slow_byte_count:?} of {byte_count}"
     );
 }

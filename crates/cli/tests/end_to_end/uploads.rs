@@ -60,11 +60,11 @@ pub(crate) fn create_listener(node: NodeId) -> (NodeId, TcpListener) {
     (node, TcpListener::bind("127.0.0.1:0").unwrap())
 }
 
-/// Opens a client whose connections to some nodes reach `listeners`, which never answer.
-pub(crate) fn open_cut_off_client(
+/// Creates a client bundle whose connections to some nodes reach `listeners`.
+pub(crate) fn create_cut_off_bundle(
     fixture: &Fixture,
     listeners: &[(NodeId, TcpListener)],
-) -> Client {
+) -> PathBuf {
     let bundle = TempDir::new_in(&fixture.directory).unwrap().keep();
     let credentials = fixture.cluster.get_credentials_directory();
     std::os::unix::fs::symlink(credentials, bundle.join("credentials")).unwrap();
@@ -73,6 +73,15 @@ pub(crate) fn open_cut_off_client(
         config.nodes.get_mut(node).unwrap().port = listener.local_addr().unwrap().port();
     }
     fs::write(bundle.join("cluster.toml"), config.to_toml()).unwrap();
+    bundle
+}
+
+/// Opens a client whose connections to some nodes reach `listeners`, which never answer.
+pub(crate) fn open_cut_off_client(
+    fixture: &Fixture,
+    listeners: &[(NodeId, TcpListener)],
+) -> Client {
+    let bundle = create_cut_off_bundle(fixture, listeners);
     Client::open(bundle, ClientOptions::default()).unwrap()
 }
 

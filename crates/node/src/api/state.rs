@@ -1,5 +1,7 @@
 //! The service of a state node.
 
+mod changes;
+
 use kiroa_api::{
     encode_status,
     proto::{
@@ -7,13 +9,8 @@ use kiroa_api::{
         state_server::{State, StateServer},
     },
 };
-use kiroa_protocol::{
-    ReadRefusal,
-    api::{ApiError, BlockResult},
-};
+use kiroa_protocol::{ReadRefusal, api::ApiError};
 use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
-use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
-use kiroa_types::limits::MAX_QUERY_KEYS;
 use tonic::{Request, Response, Status, service::Routes};
 
 use super::{Role, Service};
@@ -41,34 +38,6 @@ fn convert_refusal(refusal: ReadRefusal) -> Status {
 
 fn report_mismatch() -> Status {
     Status::internal("the replica's response does not match the request")
-}
-
-/// Converts the logged blocks from `start_height` on, up to the first that lacks full changes.
-fn convert_changes(
-    start_height: u64,
-    retained_height: u64,
-    blocks: &[(BlockRecord, CommittedHeader)],
-) -> Result<Vec<proto::PartitionChanges>, ApiError> {
-    let convert_block = |(record, committed): &(BlockRecord, CommittedHeader)| {
-        let result = BlockResult {
-            header: committed.header,
-            receipts: Some(record.receipts.clone()).filter(|receipts| !receipts.is_empty()),
-        };
-        Some(proto::PartitionChanges {
-            result: Some(result.into()),
-            records: kiroa_trie::extract_changes(&record.write_set).ok()?.into(),
-        })
-    };
-    let converted: Vec<_> = blocks.iter().map_while(convert_block).collect();
-    match (converted.is_empty(), blocks.is_empty()) {
-        (true, true) if start_height < retained_height => Err(ApiError::NotRetained {
-            height: start_height,
-        }),
-        (true, false) => Err(ApiError::InvalidRequest(format!(
-            "height {start_height} was logged without the option storage.is_feed_enabled"
-        ))),
-        _ => Ok(converted),
-    }
 }
 
 #[tonic::async_trait]
@@ -102,39 +71,10 @@ impl State for Service<Replica> {
         &self,
         request: Request<proto::GetChangesRequest>,
     ) -> Result<Response<proto::GetChangesResponse>, Status> {
-        let start_height = request.get_ref().start_height;
-        let request = ReplicaRequest::Transfer(TransferRequest::Blocks {
-            first_height: start_height,
-            last_height: u64::MAX,
-        });
-        // A usual response is about as large as that of the largest query.
-        let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;
-        // The epoch is read first, so that it is not that of a later log than the blocks.
-        let response = self.run_inspection(ReplicaRequest::GetEvidence).await?;
-        let ReplicaResponse::Evidence(evidence) = response.map_err(convert_refusal)? else {
-            return Err(report_mismatch());
-        };
-        let response = self.run_admitted_query(request, MAX_QUERY_KEYS).await?;
-        let ReplicaResponse::Piece(TransferPiece::Blocks {
-            retained_height,
-            blocks,
-            ..
-        }) = response.map_err(convert_refusal)?
-        else {
-            return Err(report_mismatch());
-        };
-        let byte_count = blocks
-            .iter()
-            .map(|(record, _)| record.write_set.len())
-            .sum();
-        let permit = self.limits.admit_response(permit, byte_count)?;
-        let changes = convert_changes(start_height, retained_height, &blocks);
-        let mut response = Response::new(proto::GetChangesResponse {
-            blocks: changes.map_err(encode_status)?,
-            log_epoch: evidence.log_epoch,
-        });
-        response.extensions_mut().insert(permit);
-        Ok(response)
+        match request.get_ref().start_height {
+            u64::MAX => self.describe_log(request.into_inner()).await,
+            _ => self.read_changes(request.into_inner()).await,
+        }
     }
 
     async fn get_disk_evidence(

@@ -1,15 +1,30 @@
 //! Which replicas have the history that an export must contain.
 
-use kiroa_api::proto::DiskEvidence;
-use kiroa_protocol::{RECOVERY_EPOCH_STEP, precedes_recovery};
+use kiroa_api::proto::{DiskEvidence, Standing};
+use kiroa_protocol::RECOVERY_EPOCH_STEP;
 use kiroa_types::NodeId;
 
-use crate::commands::recover::witnesses::list_superseded_replicas;
+use crate::commands::recover::witnesses::{Witness, list_superseded_replicas};
 
-/// Returns whether a recovery lies between the log of `disk` and `leader_epoch`, in either order.
-pub(super) fn is_separated_from_leader(disk: &DiskEvidence, leader_epoch: u64) -> bool {
-    precedes_recovery(disk.log_epoch, leader_epoch)
-        || precedes_recovery(leader_epoch, disk.log_epoch)
+/// Returns one of `witnesses` whose height a voting majority of its partition has not logged. Either
+/// its block was given up, or that majority includes an old disk.
+pub(super) fn find_minority_replica(
+    witnesses: &[Witness],
+    disks: &[(NodeId, DiskEvidence)],
+    replica_count: u16,
+) -> Option<Witness> {
+    let get_partition = |node| match node {
+        NodeId::State { partition, .. } => Some(partition),
+        _ => None,
+    };
+    witnesses.iter().copied().find(|witness| {
+        let shorter_logs = disks.iter().filter(|(node, disk)| {
+            get_partition(*node) == get_partition(witness.node)
+                && disk.standing() == Standing::Voting
+                && disk.durable_height < witness.height
+        });
+        shorter_logs.count() > usize::from(replica_count / 2)
+    })
 }
 
 /// Returns a superseded replica of `partition` that may have the current history instead of its

@@ -17,13 +17,14 @@ use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_storage::{
     ExportTarget, LogTail, PieceSource, Selection, SnapshotError, TransferPiece, TransferRequest,
 };
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, StateVersion};
 use tokio::{runtime::Runtime, time::timeout};
 
 use super::{
-    calls::PendingCalls,
+    calls::{PendingCalls, request_piece},
+    confirmation::ConfirmedReplicas,
     heights::{HeightRange, ReplicaHeights},
-    histories::{find_rival_replica, is_separated_from_leader},
+    histories::{find_minority_replica, find_rival_replica},
 };
 use crate::commands::recover::witnesses::{
     Witness, collect_witnesses, describe_silence, list_superseded_replicas,
@@ -33,7 +34,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time for which an export without a coordinator waits for replicas that do not listen yet.
 const STARTUP_GRACE: Duration = Duration::from_secs(2);
 
-/// Limit on the wait for a replica's epoch or heights while an active coordinator supplies the target.
+/// Limit on the wait for a replica's heights while an active coordinator supplies the target.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const TRUST_REMEDY: &str = "start and trust every replica that has its disk";
@@ -60,6 +61,18 @@ fn warn_of_loss(loss: &str) {
     eprintln!("warning: {loss}; consensus must submit the later blocks again");
 }
 
+/// Lists the highest committed version up to `max_height` of each of `disks`.
+fn list_disk_witnesses(disks: &[(NodeId, DiskEvidence)], max_height: u64) -> Vec<Witness> {
+    let witnesses = disks.iter().filter_map(|(node, disk)| {
+        let evidence = DiskEvidence {
+            committed_height: max_height.min(disk.committed_height),
+            ..disk.clone()
+        };
+        Witness::from_evidence(*node, &evidence)
+    });
+    witnesses.collect()
+}
+
 /// The state nodes of a running cluster.
 pub(super) struct Replicas {
     runtime: Runtime,
@@ -71,6 +84,8 @@ pub(super) struct Replicas {
     preferred_replicas: Vec<AtomicU16>,
     /// The replicas that may hold blocks which a recovery gave up. The export reads nothing of theirs.
     superseded_replicas: OnceLock<Vec<NodeId>>,
+    /// Only these supply heights and data.
+    confirmed: ConfirmedReplicas,
 }
 
 impl Replicas {
@@ -93,11 +108,18 @@ impl Replicas {
             options,
             preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
             superseded_replicas: OnceLock::new(),
+            confirmed: ConfirmedReplicas::default(),
         })
     }
 
     fn is_superseded(&self, node: NodeId) -> bool {
         (self.superseded_replicas.get()).is_some_and(|nodes| nodes.contains(&node))
+    }
+
+    fn is_responsive(&self, node: NodeId) -> bool {
+        let max_wait = self.options.get_replica_timeout();
+        let call = async { timeout(max_wait, self.client.get_disk_evidence(node)).await };
+        matches!(self.runtime.block_on(call), Ok(Ok(disk)) if !disk.is_log_stalled)
     }
 
     async fn request_piece(
@@ -118,13 +140,8 @@ impl Replicas {
             let cause = format!("{node} has a log from before a recovery");
             return Err(ClientError::InvalidResponse(cause));
         }
-        let payload = postcard::to_stdvec(&request).expect("a request has a known length");
-        let call = client.get_snapshot_piece(node, payload.into());
-        postcard::from_bytes(&call.await?).map_err(|error| {
-            ClientError::InvalidResponse(format!(
-                "{error}; if {node} runs another version than this program, export with that version"
-            ))
-        })
+        self.confirmed.confirm_replica(client, node).await?;
+        request_piece(client, node, request).await
     }
 
     async fn request_heights(&self, node: NodeId) -> Option<HeightRange> {
@@ -168,12 +185,12 @@ impl Replicas {
         ReplicaHeights(answers.into_iter().flatten().collect())
     }
 
-    /// Returns the evidence of every replica, which is the default without an answer in `max_wait`.
-    fn collect_evidence(&self, max_wait: Duration) -> Vec<(NodeId, DiskEvidence)> {
+    /// Returns the evidence of every replica, which is the default without an answer.
+    fn collect_evidence(&self) -> Vec<(NodeId, DiskEvidence)> {
         let topology = self.client.topology();
         let calls = topology.list_state_nodes().map(async |node| {
-            let answer = timeout(max_wait, self.client.get_disk_evidence(node)).await;
-            (node, answer.ok().and_then(Result::ok).unwrap_or_default())
+            let answer = self.client.get_disk_evidence(node).await;
+            (node, answer.unwrap_or_default())
         });
         self.runtime.block_on(join_all(calls))
     }
@@ -186,7 +203,7 @@ impl Replicas {
         if height < evidence.committed_height
             && evidence.versions.iter().all(|it| it.height != height)
             && let Ok(TransferPiece::Headers { headers, .. }) =
-                self.request_piece(node, request).await
+                request_piece(&self.client, node, request).await
             && let Some(first) = headers.first()
         {
             evidence.versions.push(first.header.version.into());
@@ -200,9 +217,10 @@ impl Replicas {
     }
 
     /// Returns the evidence of the replicas that answer, except the superseded ones, which it records.
+    /// It confirms the voting ones, so the caller must compare their lineages.
     fn inspect_disks(&self) -> Result<Vec<(NodeId, DiskEvidence)>, SnapshotError> {
         let exact_height = self.options.exact_height;
-        let mut disks = self.collect_evidence(Duration::MAX);
+        let mut disks = self.collect_evidence();
         if let Some(height) = exact_height {
             let calls =
                 (disks.iter_mut()).map(|(node, it)| self.add_earlier_version(*node, it, height));
@@ -220,6 +238,11 @@ impl Replicas {
         disks.retain(|(node, it)| {
             it.standing() != Standing::Unreachable && !self.is_superseded(*node)
         });
+        for (node, disk) in &disks {
+            if disk.standing() == Standing::Voting {
+                self.confirmed.add_replica(*node, disk.committed_height);
+            }
+        }
         Ok(disks)
     }
 
@@ -296,10 +319,11 @@ impl Replicas {
             let (mut tails, mut voter_count, mut loading_node) = (BTreeMap::new(), 0, None);
             for replica in 0..replica_count {
                 let node = NodeId::State { partition, replica };
-                match self
-                    .runtime
-                    .block_on(self.request_piece(node, TransferRequest::LogTail))
-                {
+                match self.runtime.block_on(request_piece(
+                    &self.client,
+                    node,
+                    TransferRequest::LogTail,
+                )) {
                     Ok(TransferPiece::LogTail(tail)) => {
                         voter_count += 1;
                         tails.extend(tail.map(|tail| (replica, *tail)));
@@ -399,20 +423,40 @@ impl Replicas {
         let disks = self.inspect_disks()?;
         let (mut witnesses, _) = self.runtime.block_on(collect_witnesses(&self.client));
         witnesses.retain(|witness| !self.is_superseded(witness.node));
-        witnesses.extend(disks.iter().filter_map(|(node, it)| {
-            let committed_height = height.min(it.committed_height);
-            Witness::from_evidence(
-                *node,
-                &DiskEvidence {
-                    committed_height,
-                    ..it.clone()
-                },
-            )
-        }));
-        (disks.into_iter())
+        witnesses.extend(list_disk_witnesses(&disks, height));
+        (disks.iter())
             .filter(|(_, it)| it.committed_height >= height)
-            .find_map(|disk| self.find_lineage_conflict(disk, &witnesses, height))
-            .map_or(Ok(()), |loss| self.check_loss(&loss, STOP_REMEDY))
+            .find_map(|disk| self.find_lineage_conflict(disk.clone(), &witnesses, height))
+            .map_or(Ok(()), |loss| self.check_loss(&loss, STOP_REMEDY))?;
+        self.check_voters(disks, height)
+    }
+
+    /// Checks that the voting ones of `disks` have one history up to `max_height`, in which no
+    /// majority lacks a committed block.
+    fn check_voters(
+        &self,
+        mut disks: Vec<(NodeId, DiskEvidence)>,
+        max_height: u64,
+    ) -> Result<(), SnapshotError> {
+        disks.retain(|(_, it)| it.standing() == Standing::Voting);
+        let witnesses = list_disk_witnesses(&disks, max_height);
+        for disk in &disks {
+            let height = max_height.min(disk.1.committed_height);
+            if let Some(loss) = self.find_lineage_conflict(disk.clone(), &witnesses, height) {
+                return self.check_loss(&loss, STOP_REMEDY);
+            }
+        }
+        let replica_count = self.client.topology().replica_count;
+        // A block may have committed between two answers, so only later evidence proves a gap.
+        let minority = find_minority_replica(&witnesses, &disks, replica_count).and_then(|_| {
+            find_minority_replica(&witnesses, &self.collect_evidence(), replica_count)
+        });
+        minority.map_or(Ok(()), |Witness { node, height, .. }| {
+            Err(SnapshotError::Behind(format!(
+                "{node} has committed height {height}, which a majority of its partition lacks; \
+                 stop it if that block was given up, or else stop the replicas with old disks"
+            )))
+        })
     }
 
     /// Checks that the logs of `selection` have the block that each of `witnesses` knows, and no rival.
@@ -468,37 +512,34 @@ impl Replicas {
         Ok(ExportTarget::Selected(selection.header))
     }
 
-    /// Returns the epoch of the active coordinator, and the highest committed height that any knows.
-    fn query_coordinators(&self) -> (Option<u64>, u64) {
+    /// Returns the version of the active coordinator, and the highest committed height that any knows.
+    fn query_coordinators(&self) -> (Option<StateVersion>, u64) {
         let indexes = self.client.get_config().list_coordinators().into_iter();
         let calls = indexes.map(|index| self.client.get_coordinator_status(index));
-        let statuses = self.runtime.block_on(join_all(calls)).into_iter().flatten();
-        statuses.fold((None, 0), |(leader_epoch, height), status| {
-            let height = height.max(status.committed.version.height);
-            (
-                leader_epoch.max(status.is_active.then_some(status.epoch)),
-                height,
-            )
-        })
+        let statuses = Vec::from_iter(self.runtime.block_on(join_all(calls)).into_iter().flatten());
+        let leader = (statuses.iter().filter(|it| it.is_active)).max_by_key(|it| it.epoch);
+        let heights = statuses.iter().map(|it| it.committed.version.height);
+        (
+            leader.map(|it| it.committed.version),
+            heights.max().unwrap_or(0),
+        )
     }
 }
 
 impl PieceSource for Replicas {
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
-        let (leader_epoch, mut coordinator_height) = self.query_coordinators();
-        let mut is_active = leader_epoch.is_some();
+        let (leader_version, mut coordinator_height) = self.query_coordinators();
+        let mut is_active = leader_version.is_some();
         let (exact_height, mut selection) = (self.options.exact_height, None);
         let (mut highest_disk, mut witnesses, mut silent_nodes) = (None, Vec::new(), Vec::new());
-        if let Some(epoch) = leader_epoch {
-            // A replica that is cut off from the leader may still serve given-up blocks.
-            let mut disks = self.collect_evidence(SURVEY_TIMEOUT);
-            disks.retain(|(_, it)| is_separated_from_leader(it, epoch));
-            self.record_superseded_replicas(disks.into_iter().map(|(node, _)| node));
+        let mut disks = Vec::new();
+        if let Some(version) = leader_version {
+            self.confirmed.follow_leader(version);
         } else if let Some(height) = exact_height {
             self.check_exact_height(height)?;
         } else {
             let log_tails = self.collect_log_tails()?;
-            let disks = self.inspect_disks()?;
+            disks = self.inspect_disks()?;
             selection = self.select_header(log_tails)?;
             // `survey_replicas` omits the replicas that do not vote, because they serve no export yet.
             let unverified = disks
@@ -516,9 +557,12 @@ impl PieceSource for Replicas {
                     .filter_map(|(node, it)| Witness::from_evidence(*node, it)),
             );
             // A coordinator may have become active meanwhile.
-            let (leader_epoch, height) = self.query_coordinators();
+            let (leader_version, height) = self.query_coordinators();
             (is_active, coordinator_height) =
-                (leader_epoch.is_some(), coordinator_height.max(height));
+                (leader_version.is_some(), coordinator_height.max(height));
+            if let Some(version) = leader_version {
+                self.confirmed.follow_leader(version);
+            }
         }
         let heights = self.survey_replicas(match is_active {
             true => SURVEY_TIMEOUT,
@@ -546,12 +590,14 @@ impl PieceSource for Replicas {
                     self.check_loss(&describe_silence(node), "restart or stop it")?;
                 }
                 self.check_lineages(&selection, &witnesses)?;
+                self.check_voters(disks, u64::MAX)?;
                 self.accept_selection(
                     selection,
                     committed_height.max(disk_height).max(witness_height),
                 )
             }
             (_, None) => {
+                self.check_voters(disks, u64::MAX)?;
                 if let Some((height, node)) =
                     highest_disk.filter(|(height, _)| *height > committed_height)
                 {
@@ -609,7 +655,7 @@ impl PieceSource for Replicas {
         is_usable: &dyn Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, String> {
         let preferred_replica = &self.preferred_replicas[usize::from(partition)];
-        let start = Instant::now();
+        let (start, mut failure_count) = (Instant::now(), 0);
         let (mut calls, replica_timeout) =
             (PendingCalls::new(), self.options.get_replica_timeout());
         loop {
@@ -621,6 +667,8 @@ impl PieceSource for Replicas {
             let replica = answer.as_ref().map_or(replica, |(replica, _)| *replica);
             let node = NodeId::State { partition, replica };
             let cause = match answer.map(|(_, answer)| answer) {
+                // Another request would share the client's link with a piece that may be arriving.
+                None if self.is_responsive(node) => continue,
                 None => format!("{node} gave no answer within {replica_timeout:?}"),
                 Some(Ok(piece)) if is_usable(&piece) => {
                     preferred_replica.store(replica, Relaxed);
@@ -648,7 +696,10 @@ impl PieceSource for Replicas {
                 Some(Err(error)) if error.is_permission_denied() => return Err(error.to_string()),
                 Some(Err(error)) => error.to_string(),
             };
-            if start.elapsed() >= self.options.timeout {
+            failure_count += 1;
+            if start.elapsed() >= self.options.timeout
+                && failure_count >= self.client.topology().replica_count
+            {
                 let timeout = self.options.timeout;
                 return Err(format!(
                     "no usable answer within {timeout:?}; last cause: {cause}"

@@ -275,7 +275,10 @@ fn feed_passes_a_resumed_replica_with_given_up_blocks() {
         wait_until("the replica serves height 4", || {
             runtime.block_on(async {
                 let mut service = StateClient::new(client.get_channel(node).unwrap());
-                let response = service.get_changes(GetChangesRequest { start_height: 4 });
+                let response = service.get_changes(GetChangesRequest {
+                    start_height: 4,
+                    ..Default::default()
+                });
                 (response.await).is_ok_and(|it| !it.get_ref().blocks.is_empty())
             })
         })

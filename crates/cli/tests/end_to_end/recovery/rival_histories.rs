@@ -9,8 +9,9 @@ use kiroa_types::NodeId;
 
 use super::{REPLICATED, name_replica};
 use crate::{
-    fixture::{Fixture, TIMEOUT, assert_refused, wait_until},
+    fixture::{Fixture, TIMEOUT, assert_refused, create_command, wait_until},
     snapshot::{ExportedFile, create_export_command},
+    uploads::{create_cut_off_bundle, create_listener},
 };
 
 /// A member of the quorums of both histories.
@@ -31,16 +32,19 @@ enum RivalEpoch {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn has_changes(fixture: &Fixture, node: NodeId, start_height: u64) -> bool {
+async fn count_changes(fixture: &Fixture, node: NodeId, start_height: u64) -> Option<usize> {
     let client = fixture.open_client();
     let mut service = StateClient::new(client.get_channel(node).unwrap());
-    let response = service.get_changes(GetChangesRequest { start_height });
-    (response.await).is_ok_and(|it| !it.get_ref().blocks.is_empty())
+    let response = service.get_changes(GetChangesRequest {
+        start_height,
+        ..Default::default()
+    });
+    Some(response.await.ok()?.get_ref().blocks.len())
 }
 
 fn wait_for_changes(fixture: &Fixture, node: NodeId, height: u64) {
     wait_until(&format!("{node} serves height {height}"), || {
-        has_changes(fixture, node, height)
+        count_changes(fixture, node, height) > Some(0)
     });
 }
 
@@ -99,6 +103,14 @@ fn start_with_two_histories(
     fixture
 }
 
+fn open_client(fixture: &Fixture, timeout: Duration) -> Client {
+    let options = ClientOptions {
+        timeout,
+        ..ClientOptions::default()
+    };
+    Client::open(&fixture.cluster.directory, options).unwrap()
+}
+
 /// Returns the first item of 30 feeds, each of which starts at a random replica.
 #[tokio::main]
 async fn read_first_blocks(
@@ -106,11 +118,7 @@ async fn read_first_blocks(
     height: u64,
     timeout: Duration,
 ) -> Vec<Result<BlockChanges, ClientError>> {
-    let options = ClientOptions {
-        timeout,
-        ..ClientOptions::default()
-    };
-    let client = Client::open(&fixture.cluster.directory, options).unwrap();
+    let client = open_client(fixture, timeout);
     let calls = (0..30).map(async |_| {
         Box::pin(client.stream_changes(height))
             .next()
@@ -191,9 +199,9 @@ fn export_compares_the_lineages_of_replicas_with_equal_epochs() {
     }
 }
 
-#[test]
-fn export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks() {
-    let mut fixture = start_with_two_histories(RivalEpoch::Earlier, 4, 6);
+/// Starts a leader of the current history, which ends at `current_height`. It does not reach `RIVAL`.
+fn start_with_leader(rival_epoch: RivalEpoch, current_height: u64) -> Fixture {
+    let mut fixture = start_with_two_histories(rival_epoch, current_height, 6);
     let (runtime, nodes) = (
         tokio::runtime::Runtime::new().unwrap(),
         fixture.list_nodes(),
@@ -211,37 +219,109 @@ fn export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks() {
         .supervisor
         .start_nodes([NodeId::Coordinator(0), NodeId::Shard(0)])
         .unwrap();
-    fixture.assert_height(4);
-    for arguments in ["", "--height 4"] {
-        assert_exported(&fixture, arguments, 4);
+    fixture.assert_height(current_height as usize);
+    fixture
+}
+
+#[test]
+fn export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks() {
+    for (rival_epoch, height) in [
+        (RivalEpoch::Earlier, 4),
+        (RivalEpoch::Equal, 4),
+        (RivalEpoch::Equal, COMMON_HEIGHT),
+    ] {
+        let fixture = start_with_leader(rival_epoch, height);
+        for arguments in ["", &format!("--height {height}")] {
+            assert_exported(&fixture, arguments, height as usize);
+        }
     }
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "the feed has a given-up block")]
+fn export_reads_nothing_from_a_rival_that_answers_only_after_the_survey() {
+    let fixture = start_with_leader(RivalEpoch::Earlier, 4);
+    // The export reaches the leader, but no current replica.
+    let listeners = [RESTORED, CURRENT].map(create_listener);
+    let mut command = create_command("snapshot export --timeout 12s --dir");
+    command.arg(create_cut_off_bundle(&fixture, &listeners));
+    command
+        .arg("--file")
+        .arg(fixture.directory.path().join("state.snapshot"));
+    fixture.supervisor.pause_node(RIVAL).unwrap();
+    let export = std::thread::spawn(move || command.output().unwrap());
+    std::thread::sleep(Duration::from_secs(3));
+    fixture.supervisor.resume_node(RIVAL).unwrap();
+    let output = export.join().unwrap();
+    assert!(!output.status.success(), "the export has given-up blocks");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("no usable answer"),
+        "{output:?}"
+    );
+}
+
+#[test]
 fn feed_passes_over_a_given_up_history_with_an_equal_epoch() {
-    let fixture = start_with_two_histories(RivalEpoch::Equal, 4, 6);
+    // At height 300, `RIVAL` has the header of height 4 only on its disk.
+    let mut fixture = start_with_two_histories(RivalEpoch::Equal, 4, 300);
     for result in read_first_blocks(&fixture, 4, TIMEOUT) {
         assert!(
             !result.unwrap().receipts.is_empty(),
             "the feed has a given-up block"
         );
     }
-}
-
-/// A known issue; see README.md.
-#[test]
-#[should_panic(expected = "the export has given-up blocks")]
-fn export_leaves_out_a_given_up_continuation_with_an_equal_epoch() {
-    let fixture = start_with_two_histories(RivalEpoch::Equal, COMMON_HEIGHT, 6);
-    let output = create_export_command(&fixture).output().unwrap();
-    for summary in crate::fixture::parse_lines(&output.stdout) {
-        assert_eq!(
-            summary["height"], COMMON_HEIGHT,
-            "the export has given-up blocks"
+    fixture.supervisor.kill_node(CURRENT).unwrap();
+    for result in read_first_blocks(&fixture, 4, Duration::from_secs(5)) {
+        assert!(
+            matches!(result, Err(ClientError::Timeout { .. })),
+            "{result:?}"
         );
     }
+    assert_feed_waits(&fixture, 6, TIMEOUT);
+}
+
+/// The wait is long enough for the feed to ask every replica, and then to reach a timeout of 5 s.
+#[tokio::main]
+async fn assert_feed_waits(fixture: &Fixture, height: u64, timeout: Duration) {
+    let mut feed = Box::pin(open_client(fixture, timeout).stream_changes(height));
+    let result = tokio::time::timeout(Duration::from_secs(10), feed.next()).await;
+    assert!(result.is_err(), "{result:?}");
+}
+
+#[test]
+fn feed_and_export_leave_out_a_given_up_continuation_with_an_equal_epoch() {
+    let mut fixture = start_with_two_histories(RivalEpoch::Equal, COMMON_HEIGHT, 6);
+    for arguments in ["", "--accept-data-loss", "--height 4"] {
+        assert_export_refused(&fixture, arguments, "a majority of its partition lacks");
+    }
+    assert_exported(&fixture, "--height 3", 3);
+    assert_feed_waits(&fixture, 4, TIMEOUT);
+    fixture.supervisor.kill_node(RIVAL).unwrap();
+    assert_exported(&fixture, "", 3);
+}
+
+#[test]
+fn refusal_of_a_given_up_height_does_not_end_the_wait_for_it() {
+    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1 --replicas 3");
+    let copies = [RESTORED, CURRENT].map(|node| (node, fixture.stop_and_read_files(node)));
+    fixture.start_all_nodes();
+    fixture.submit_prefix(1);
+    // `RIVAL` refuses height 1, because the feed is disabled.
+    fixture.wait_for_logged_header(RIVAL, 1);
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    for (node, files) in copies {
+        fixture.stop_and_replace_files(node, &files);
+        fixture
+            .supervisor
+            .start_node_with(node, &["--trust-disk"])
+            .unwrap();
+        wait_until("the replica answers", || {
+            count_changes(&fixture, node, 1) == Some(0)
+        });
+    }
+    assert_feed_waits(&fixture, 1, Duration::from_secs(5));
 }
 
 /// A known issue; see README.md.

@@ -1,0 +1,142 @@
+//! `GetChanges`, the call of the change feed.
+
+use bytes::Bytes;
+use kiroa_api::{
+    encode_status,
+    proto::{self, GetChangesRequest, GetChangesResponse},
+};
+use kiroa_protocol::api::{ApiError, BlockResult};
+use kiroa_state_service::{DiskEvidence, Replica, ReplicaRequest, ReplicaResponse};
+use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
+use kiroa_types::{Hash, StateVersion, limits::MAX_QUERY_KEYS};
+use prost::Message;
+use tonic::{Response, Status};
+
+use super::{Service, convert_refusal, report_mismatch};
+
+/// Converts the logged blocks from `start_height` on, up to the first that lacks full changes.
+fn convert_changes(
+    start_height: u64,
+    retained_height: u64,
+    blocks: &[(BlockRecord, CommittedHeader)],
+) -> Result<Vec<proto::PartitionChanges>, ApiError> {
+    let convert_block = |(record, committed): &(BlockRecord, CommittedHeader)| {
+        let result = BlockResult {
+            header: committed.header,
+            receipts: Some(record.receipts.clone()).filter(|receipts| !receipts.is_empty()),
+        };
+        Some(proto::PartitionChanges {
+            result: Some(result.into()),
+            records: kiroa_trie::extract_changes(&record.write_set).ok()?.into(),
+        })
+    };
+    let converted: Vec<_> = blocks.iter().map_while(convert_block).collect();
+    match (converted.is_empty(), blocks.is_empty()) {
+        (true, true) if start_height < retained_height => Err(ApiError::NotRetained {
+            height: start_height,
+        }),
+        (true, false) => Err(ApiError::InvalidRequest(format!(
+            "height {start_height} was logged without the option storage.is_feed_enabled"
+        ))),
+        _ => Ok(converted),
+    }
+}
+
+/// Cuts the blocks of `response` to the size that `request` permits.
+fn limit_response(response: &mut GetChangesResponse, request: &GetChangesRequest) {
+    let Some(first_block) = response.blocks.first() else {
+        return;
+    };
+    let max_bytes = match request.max_bytes {
+        0 => usize::MAX,
+        max_bytes => max_bytes as usize,
+    };
+    if request.fragment_offset > 0 || first_block.encoded_len() > max_bytes {
+        let encoded = first_block.encode_to_vec();
+        let start = encoded.len().min(request.fragment_offset as usize);
+        let end = encoded.len().min(start.saturating_add(max_bytes));
+        response.fragment = Some(proto::ChangesFragment {
+            digest: Hash::digest(&encoded).0.to_vec().into(),
+            data: Bytes::copy_from_slice(&encoded[start..end]),
+            is_last: end == encoded.len(),
+        });
+        response.blocks.clear();
+    }
+    let mut byte_count = 0;
+    response.blocks.retain(|block| {
+        byte_count += block.encoded_len();
+        byte_count <= max_bytes
+    });
+}
+
+impl Service<Replica> {
+    /// It must be read before the log, so that its epoch is not that of a later one.
+    async fn read_evidence(&self) -> Result<DiskEvidence, Status> {
+        let response = self.run_inspection(ReplicaRequest::GetEvidence).await?;
+        match response.map_err(convert_refusal)? {
+            ReplicaResponse::Evidence(evidence) => Ok(evidence),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    pub(super) async fn describe_log(
+        &self,
+        request: GetChangesRequest,
+    ) -> Result<Response<GetChangesResponse>, Status> {
+        let checked_version = match request.checked_version {
+            Some(version) => version.try_into().map_err(encode_status)?,
+            None => StateVersion {
+                height: u64::MAX,
+                ..StateVersion::default()
+            },
+        };
+        let evidence = self.read_evidence().await?;
+        let response = self.run_lookup(ReplicaRequest::FindVersion(checked_version));
+        let ReplicaResponse::Version(version) = response.await?.map_err(convert_refusal)? else {
+            return Err(report_mismatch());
+        };
+        Ok(Response::new(GetChangesResponse {
+            log_epoch: evidence.log_epoch,
+            committed_height: evidence.committed_height,
+            version: Some(version.into()),
+            ..GetChangesResponse::default()
+        }))
+    }
+
+    pub(super) async fn read_changes(
+        &self,
+        request: GetChangesRequest,
+    ) -> Result<Response<GetChangesResponse>, Status> {
+        let query = ReplicaRequest::Transfer(TransferRequest::Blocks {
+            first_height: request.start_height,
+            last_height: u64::MAX,
+        });
+        // A usual response is about as large as that of the largest query.
+        let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;
+        let evidence = self.read_evidence().await?;
+        let response = self.run_admitted_query(query, MAX_QUERY_KEYS).await?;
+        let ReplicaResponse::Piece(TransferPiece::Blocks {
+            retained_height,
+            blocks,
+            ..
+        }) = response.map_err(convert_refusal)?
+        else {
+            return Err(report_mismatch());
+        };
+        let byte_count = blocks
+            .iter()
+            .map(|(record, _)| record.write_set.len())
+            .sum();
+        let permit = self.limits.admit_response(permit, byte_count)?;
+        let changes = convert_changes(request.start_height, retained_height, &blocks);
+        let mut response = Response::new(GetChangesResponse {
+            blocks: changes.map_err(encode_status)?,
+            log_epoch: evidence.log_epoch,
+            committed_height: evidence.committed_height,
+            ..GetChangesResponse::default()
+        });
+        limit_response(response.get_mut(), &request);
+        response.extensions_mut().insert(permit);
+        Ok(response)
+    }
+}

@@ -1,0 +1,114 @@
+"""A feed subscriber and an export behind a slow link."""
+
+import shutil
+import socket
+import threading
+import time
+import tomllib
+from collections import Counter
+from contextlib import ExitStack, suppress
+from itertools import islice
+
+import pytest
+from support import Cluster, run_command
+
+import kiroa
+from kiroa._feed_selection import ReplicaSelection
+
+BYTES_PER_SECOND = 100_000
+
+
+class SlowBundle:
+    """A client directory that reaches the nodes with `name_prefix` through slow proxies."""
+
+    def __init__(self, cluster, name_prefix="state-"):
+        self.directory = cluster.directory.with_name("client")
+        self.byte_counts = Counter()
+        shutil.copytree(cluster.directory, self.directory, ignore=shutil.ignore_patterns("data"))
+        config = (self.directory / "cluster.toml").read_text()
+        for name, node in tomllib.loads(config)["nodes"].items():
+            if name.startswith(name_prefix):
+                listener = cluster.resources.enter_context(socket.create_server(("127.0.0.1", 0)))
+                port, proxy_port = node["port"], listener.getsockname()[1]
+                threading.Thread(target=self.run_proxy, args=(listener, port), daemon=True).start()
+                config = config.replace(f"port = {port}", f"port = {proxy_port}")
+        (self.directory / "cluster.toml").write_text(config)
+
+    def forward_bytes(self, port, source, destination):
+        with suppress(OSError), source, destination:
+            while chunk := source.recv(8192):
+                self.byte_counts[port] += len(chunk)
+                time.sleep(len(chunk) / BYTES_PER_SECOND)
+                destination.sendall(chunk)
+
+    def run_proxy(self, listener, port):
+        with suppress(OSError):
+            while True:
+                pair = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+                for sockets in pair, pair[::-1]:
+                    arguments = (port, *sockets)
+                    threading.Thread(target=self.forward_bytes, args=arguments, daemon=True).start()
+
+
+@pytest.fixture
+def start_with_blocks(tmp_path):
+    """Returns a function that starts a cluster and commits the blocks of `kiroa generate`."""
+    with ExitStack() as resources:
+
+        def start(replica_count, generate_flags):
+            genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
+            run_command(
+                "generate", "--genesis", genesis, "--blocks", blocks, *generate_flags.split()
+            )
+            flags = f"--shards 1 --partitions 1 --replicas {replica_count}"
+            flags += " --set storage.is_feed_enabled=true"
+            cluster = Cluster(tmp_path / "cluster", genesis, flags, resources)
+            cluster.start_all_nodes()
+            run_command("submit", "--dir", cluster.directory, "--blocks", blocks)
+            return cluster
+
+        yield start
+
+
+# The transfer of one large block outlasts the timeout.
+@pytest.mark.parametrize(("block_count", "transaction_count"), [(200, 200), (2, 20_000)])
+def test_subscriber_with_a_backlog_gets_blocks_over_a_slow_link(
+    start_with_blocks, block_count, transaction_count
+):
+    flags = f"--accounts 10000 --block-count {block_count} --transactions {transaction_count}"
+    cluster = start_with_blocks(1, flags)
+    expected_blocks = list(islice(cluster.open_client().stream_changes(1), 1 + block_count // 20))
+    with kiroa.Client(SlowBundle(cluster).directory, timeout=5) as client:
+        assert list(islice(client.stream_changes(1), len(expected_blocks))) == expected_blocks
+
+
+def test_subscriber_with_a_backlog_leaves_a_slow_replica(start_with_blocks, monkeypatch):
+    cluster = start_with_blocks(3, "--accounts 10000 --block-count 200 --transactions 200")
+    bundle = SlowBundle(cluster, "state-0-0")
+    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    with kiroa.Client(bundle.directory) as client:
+        blocks = list(islice(client.stream_changes(1), 200))
+    byte_count = sum(33 + len(value) for block in blocks for value in block.records.values())
+    assert 0 < bundle.byte_counts.total() < byte_count
+
+
+def test_lagging_subscriber_measures_each_replica_and_selects_the_fastest(monkeypatch):
+    monkeypatch.setattr("kiroa._feed_selection._MEASUREMENT_SECONDS", 0)
+    monkeypatch.setattr("kiroa._feed_selection._LIFETIME_STEP_SECONDS", 60)
+    selection = ReplicaSelection()
+    assert not selection.record_answer("a", 9, block_count=1, lag=0)
+    for node, wait_time, block_count in ("a", 2, 1), ("b", 3, 10), ("c", 1, 1):
+        assert selection.select_replica("abc") == node
+        assert selection.record_answer(node, wait_time, block_count, lag=100)
+    assert selection.select_replica("abc") == "b"
+
+
+def test_export_does_not_repeat_the_request_for_a_piece_that_is_arriving(
+    start_with_blocks, tmp_path
+):
+    bundle = SlowBundle(start_with_blocks(3, "--accounts 30000 --block-count 1 --transactions 1"))
+    run_command("snapshot", "export", "--dir", bundle.directory, "--file", tmp_path / "snapshot")
+    *_, other_bytes, source_bytes = sorted(bundle.byte_counts.values())
+    # The piece takes over a third of the default timeout of 30 s.
+    assert source_bytes > 10 * BYTES_PER_SECOND
+    assert other_bytes < BYTES_PER_SECOND
