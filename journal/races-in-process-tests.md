@@ -10,3 +10,7 @@ Found by repeating the suites with random delays in `fsync`, in `writev` and at 
 | `coordinator_that_outlives_a_recovery_waits_for_a_given_up_height` | The standby took over between two calls that one coordinator had to see. | The standby is stopped until the leader is paused. |
 
 `pause_node` also returned before the process had stopped. It now waits for that, in Rust and Python.
+
+One test failed with `EAGAIN` when it created a thread, while other test runs shared the machine. With the thread pools of
+32 cores, 12 end-to-end tests have up to 8,700 threads, and 32 API tests have 44,000 memory mappings. The default limits are
+32,768 and 65,530, so CI runs at most 16 tests at once.
