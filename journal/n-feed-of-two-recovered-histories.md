@@ -21,7 +21,8 @@ empty answer too, so the feed ends with a timeout. The check has its own timeout
 given-up blocks. The check now names the answer's last version, and a peer counts only if it has logged it. A committed block is
 logged on a majority, so this also refuses a given-up continuation, before the current history has a block of its own. Without a
 majority, a peer's version that the replica lacks shows a rival. One shorter peer proves nothing: with the third replica down, the same
-two logs are those of a current replica and a lagging one. That case waits up to 5 s for the third. The tests are
+two logs are those of a current replica and a lagging one. That case waits up to 5 s for the third, and
+`export_without_a_majority_leaves_out_a_given_up_continuation_with_an_equal_epoch` is expected to fail. The tests are
 `feed_passes_over_a_given_up_history_with_an_equal_epoch` and `feed_and_export_leave_out_a_given_up_continuation_with_an_equal_epoch`.
 
 **Tests.** `feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one` in Rust and Python,

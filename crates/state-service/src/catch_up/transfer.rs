@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use kiroa_protocol::precedes_recovery;
 use kiroa_storage::{
     AcceptOutcome, Assembly, PieceAssembler, Storage, StorageError, TransferCursor, TransferPiece,
     TransferReceiver, TransferRequest,
@@ -230,8 +231,16 @@ impl Transfer {
         }))
     }
 
+    /// Returns whether a recovery before `epoch` may have given up blocks of the idle replacement.
+    pub(super) fn is_superseded(&self, epoch: u64) -> bool {
+        // An earlier release stored no epoch.
+        matches!(&self.receiver, Receiver::Idle(receiver)
+            if precedes_recovery(receiver.get_log_epoch().max(1), epoch))
+    }
+
     /// Returns the job that opens a replacement beside the state in `storage`, unless one is open.
-    pub(super) fn poll_open(&mut self, storage: &Arc<Storage>) -> Option<TransferJob> {
+    /// A new one records `epoch`.
+    pub(super) fn poll_open(&mut self, storage: &Arc<Storage>, epoch: u64) -> Option<TransferJob> {
         if !matches!(self.receiver, Receiver::Absent | Receiver::Stored) {
             return None;
         }
@@ -239,8 +248,12 @@ impl Transfer {
         self.receiver = Receiver::Busy;
         let storage = storage.clone();
         Some(Box::new(move || {
+            let mut receiver = storage.open_replacement()?;
+            if receiver.get_last_header().is_none() {
+                receiver.set_log_epoch(epoch);
+            }
             Ok(TransferStep::Continued(
-                storage.open_replacement()?.into(),
+                receiver.into(),
                 AcceptOutcome::Accepted,
             ))
         }))

@@ -1,6 +1,6 @@
 //! Replicas that lag, lose their disk or meet unhelpful peers.
 
-use kiroa_protocol::{JobClass, Message, Phase, VotingStatus};
+use kiroa_protocol::{JobClass, Message, Phase, RECOVERY_EPOCH_STEP, VotingStatus};
 use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
 use kiroa_types::{NodeId, UpdateListBuilder};
 
@@ -346,6 +346,28 @@ fn p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission() {
     cluster.peer_filter = Box::new(|_, _| ());
     cluster.run_heartbeats(3000);
     cluster.assert_current(0);
+}
+
+#[test]
+fn replacement_that_began_before_a_recovery_is_not_installed() {
+    for has_restart in [false, true] {
+        let mut cluster = create_replacing_cluster();
+        if has_restart {
+            cluster.nodes[0].deferred_classes.clear();
+            cluster.restart_node(0);
+            cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+        }
+        let epoch = create_epoch(2) + RECOVERY_EPOCH_STEP;
+        cluster.start_epoch(epoch, cluster.leader.get_committed());
+        cluster.run_heartbeats(600);
+        while has_replacement(&cluster) {
+            run_deferred_jobs(&mut cluster, 1);
+        }
+        assert_eq!(cluster.get_metric(0, "committed_height"), 2);
+        cluster.release_jobs(0);
+        cluster.run_heartbeats(3000);
+        cluster.assert_current(0);
+    }
 }
 
 #[test]

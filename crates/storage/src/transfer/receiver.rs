@@ -138,8 +138,14 @@ impl TransferReceiver {
         result.inspect_err(|_| self.phase = Phase::Closed)
     }
 
-    /// Sets the log epoch that [`Self::finish`] writes atomically with the completion.
-    pub(crate) fn set_log_epoch(&mut self, log_epoch: u64) {
+    /// Returns the value of [`Self::set_log_epoch`]; 0 if none was stored.
+    pub fn get_log_epoch(&self) -> u64 {
+        self.manifest.log_epoch
+    }
+
+    /// Sets the epoch of the copied history. It is stored atomically with the next headers, or with
+    /// the completion.
+    pub fn set_log_epoch(&mut self, log_epoch: u64) {
         self.manifest.log_epoch = log_epoch;
     }
 
