@@ -44,6 +44,8 @@ struct Evidence {
     is_busy: bool,
     /// Whether its last probe took too long.
     has_failed_probe: bool,
+    /// The time and the latency of its slowest recent probe as the control.
+    slowest_probe: (Timestamp, Duration),
     /// Lengthens the probing of a shard that is suspected again soon after its return.
     return_backoff: Backoff,
     returned_at: Timestamp,
@@ -510,6 +512,16 @@ impl Health {
         probed
     }
 
+    /// Returns whether a recent probe of a trusted shard took about as long as `latency`, or longer.
+    fn is_within_control_latency(&self, now: Timestamp, latency: Duration) -> bool {
+        self.shards.values().any(|shard| {
+            let (measured_at, max_latency) = shard.evidence.slowest_probe;
+            shard.is_trusted()
+                && now < measured_at + MAX_BACKOFF
+                && latency <= compute_limit(max_latency, MIN_LAG)
+        })
+    }
+
     /// Ends the suspicion of shard `id` once its probes have matched the control for long enough.
     pub(crate) fn record_probe_reply(
         &mut self,
@@ -517,21 +529,30 @@ impl Health {
         (id, sent_at): (u16, Timestamp),
         selection: &Selection,
     ) {
+        let latency = now.saturating_sub(sent_at);
+        let is_noise = self.is_within_control_latency(now, latency);
         let Some(Shard { evidence, .. }) = self.shards.get_mut(&id) else {
             return;
         };
         if (evidence.probe_sent_at.take_if(|known| *known == sent_at)).is_none() {
             return;
         }
-        let latency = now - sent_at;
         if selection.shards.contains(&id) {
             self.probe_latency.record_sample(latency);
         }
         let Verdict::Suspected { passing_since } = &mut evidence.verdict else {
+            let (measured_at, max_latency) = evidence.slowest_probe;
+            if latency >= max_latency || now >= measured_at + MAX_BACKOFF {
+                evidence.slowest_probe = (now, latency);
+            }
             return;
         };
         let has_passed = latency <= compute_limit(self.probe_latency.mean(), MIN_LAG);
         evidence.has_failed_probe = !has_passed;
+        // On a busy host, 80 probes in a row rarely pass on any shard.
+        if !has_passed && is_noise {
+            return;
+        }
         *passing_since = has_passed.then(|| passing_since.unwrap_or(sent_at));
         let duration = (evidence.return_backoff).compute_delay(PROBE_INTERVAL, MAX_BACKOFF);
         if passing_since.is_some_and(|since| now >= since + duration) {

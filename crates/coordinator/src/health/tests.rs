@@ -98,6 +98,26 @@ fn only_prompt_probes_end_a_suspicion_and_a_flapping_shard_waits_longer() {
     );
 }
 
+/// Every twentieth probe of shard 1 takes 40 ms, and it needs 8 s of probes to return.
+#[test]
+fn late_probes_prevent_a_return_only_if_the_control_has_none() {
+    for is_control_late in [false, true] {
+        let mut health = Health::new(Build::default(), 2);
+        health.suspect_shard(Timestamp::ZERO, 1, "test");
+        let evidence = &mut health.shards.get_mut(&1).unwrap().evidence;
+        (0..10).for_each(|_| evidence.return_backoff.advance());
+        for round in 0..130 {
+            let (now, selection) = (PROBE_INTERVAL * round, health.select_shards(1));
+            for id in health.start_probes(now, &selection) {
+                let is_late = (id == 1 || is_control_late) && round % 20 == u32::from(id) * 19;
+                let latency = milliseconds(if is_late { 40 } else { 3 });
+                health.record_probe_reply(now + latency, (id, now), &selection);
+            }
+        }
+        assert_eq!(health.is_trusted(1), is_control_late);
+    }
+}
+
 #[test]
 fn work_returns_to_a_suspected_shard_that_is_faster_than_the_control() {
     let mut health = Health::new(Build::default(), 2);
