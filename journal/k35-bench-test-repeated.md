@@ -8,4 +8,6 @@
   without its cache, and checks the roots and the report. The new test found no defect.
 - **Tests.** `healthy_cluster_uses_every_shard_without_a_suspicion_or_a_second_election`,
   `bench_verifies_every_root_and_reports_every_shard_with_and_without_its_cache`.
-- **Limit.** The simulated client places some uploads at random, so the rule on slices does not cover uploaded blocks.
+- **Review.** A second model-run review found that the rule on slices left out uploaded blocks, which are the default. It now
+  covers them, and `every_healthy_shard_gets_a_run_of_every_block` covers the Rust client's own choice.
+- **Limit.** No test with processes requires work on each shard.

@@ -15,7 +15,8 @@ Each defect below was applied alone, and its test failed. `benchmarks/mutations`
 | a full shard evicts the lowest height | `flood_of_runs_queues_a_bounded_number_of_jobs_and_bytes_p5` |
 
 The scenario of the re-elected coordinator still passes if evidence is kept across epochs, because probes soon replace it.
-`p5_suspicion_ends_when_the_coordinator_loses_its_epoch` is that defect's test.
+`p5_suspicion_ends_when_the_coordinator_loses_its_epoch` is that defect's test. A leader that elects itself again does keep
+its evidence, so the defect would return if its revisions restarted; `revision_grows_across_epochs` excludes that.
 
 The three tests that [the earlier review](mutations.md#still-weaker) calls weaker lost only behaviour that the design removed.
 The harm of abandoned runs, a full store, now has the two tests above.

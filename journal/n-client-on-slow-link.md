@@ -14,7 +14,7 @@
 - **Fix.** It reads TCP's acknowledged bytes every 200 ms. An upload whose shard gets an eighth of its share of the link is not late, and a probe lasts while bytes arrive. A requested run waits for the timely uploads up to its height. `run_unavailable` for a run in transit repeats only the manifest.
 - **Tests.** `upload_that_gets_its_share_of_a_slow_link_is_neither_repeated_nor_relayed`, `requested_run_waits_only_for_timely_uploads_that_its_block_needs`. At 7 Mbit/s, three runs committed 67 MiB of blocks in 93 to 102 s and sent 77 to 84 MiB; `--through-coordinator` took 82 s and 68 MiB.
 - **Cost.** If a shard fails during an upload that has advanced for over 200 ms, the client waits for that upload's age, and at least 1 s.
-- **Remains.** The first slow blocks are partly sent twice, 1.4 times the bytes over 10 blocks. The coordinator requests those runs for other shards; by reading, it suspects the shard whose run arrives last, and a retry moves that shard's runs. Not blaming such a shard was not tried: that rule also handles a shard that the sender cannot reach.
+- **Remains.** The first slow blocks are partly sent twice, 1.4 times the bytes over 10 blocks. The coordinator requests those runs for other shards; by reading, it suspects the shard whose run arrives last, and a retry moves that shard's runs. The blame also handles a shard that the sender cannot reach, so an attempt kept it, and only left a manifest's runs on a shard that was suspected for nothing but a missing run. On a busy host, two runs then sent 47 and 53 MiB of 33, against 44 before, with as many requested runs, so it was undone. The client's progress would have to reach the coordinator; that was not tried.
 
 ## One slow shard was taken for a slow client
 

@@ -189,6 +189,8 @@ pub struct ClientProfile {
     pub forwarding_probability: f64,
     /// Probability that the client uploads a block's runs to the shards and submits a manifest.
     pub upload_probability: f64,
+    /// Probability that a manifest leaves the choice of a run's shard to the coordinator.
+    pub unplaced_run_probability: f64,
     /// The probability that an action is accompanied by a query.
     pub query_probability: f64,
     /// The probability that a failure makes the client replace unacknowledged final blocks.
@@ -223,6 +225,7 @@ impl Scenario {
                 preload_probability: 0.0,
                 forwarding_probability: 0.0,
                 upload_probability: 0.0,
+                unplaced_run_probability: 0.05,
                 query_probability: 0.5,
                 replacement_probability: 0.0,
             },

@@ -51,6 +51,23 @@ impl Handler for Recorder {
     fn handle_api_connection(&self, _: ApiConnection) {}
 }
 
+/// Records the identity of each API connection.
+struct ApiRecorder(tokio::sync::mpsc::UnboundedSender<Identity>);
+
+impl Handler for ApiRecorder {
+    fn handle_frames(&self, _: &mut Vec<(NodeId, Frame)>) {}
+
+    fn handle_disconnect(&self, _: NodeId) {}
+
+    fn handle_packet_loss(&self) {}
+
+    fn handle_api_connection(&self, connection: ApiConnection) {
+        self.0
+            .send(connection.certificate.holder().identity)
+            .unwrap();
+    }
+}
+
 /// A cluster whose ports stay bound, whether or not a node serves them.
 struct TestCluster {
     cluster: Cluster,
@@ -484,7 +501,8 @@ async fn first_connection_succeeds_while_strangers_hold_every_handshake_slot_p5(
     let transport = Transport::new(&cluster.config, LISTENER, credentials, Faults::default());
     let listener = test_cluster.listeners[&LISTENER].try_clone().unwrap();
     let address = listener.local_addr().unwrap();
-    let handler = Arc::new(Recorder(mpsc::channel().0, mpsc::channel().0));
+    let (identity_sender, mut identities) = tokio::sync::mpsc::unbounded_channel();
+    let handler = Arc::new(ApiRecorder(identity_sender));
     tokio::spawn((transport.unwrap()).accept_connections(listener.try_into().unwrap(), handler));
 
     let mut strangers = Vec::new();
@@ -493,9 +511,13 @@ async fn first_connection_succeeds_while_strangers_hold_every_handshake_slot_p5(
     }
     // The eviction of the oldest one shows that the slots are full.
     assert_eq!(strangers[0].read(&mut [0]).await.unwrap(), 0);
-    let credentials = watch::Sender::new(load_credentials(Identity::Client(ClientRole::Admin)));
+    let admin = Identity::Client(ClientRole::Admin);
+    let credentials = watch::Sender::new(load_credentials(admin));
     let socket = TcpStream::connect(address).await.unwrap();
     let handshake = connect::authenticate_server(socket, credentials.subscribe(), b"h2", LISTENER);
-    handshake.await.unwrap();
+    let _stream = handshake.await.unwrap();
+    // In TLS 1.3, the client's handshake ends before the server has accepted it.
+    let accepted = tokio::time::timeout(TIMEOUT, identities.recv()).await;
+    assert_eq!(accepted, Ok(Some(admin)));
     assert_eq!(start.elapsed(), Duration::ZERO);
 }

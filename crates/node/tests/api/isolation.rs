@@ -154,6 +154,35 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
     assert_eq!(heights, [1], "{error:?}");
 }
 
+/// One leaked permit would keep the last stream of the second round out for ever.
+#[tokio::test]
+async fn cancelled_streams_return_all_permits_of_their_client() {
+    let cluster = TestCluster::start(NodeOptions::default()).await;
+    let mut connections = Vec::new();
+    for _ in 0..16 {
+        connections.push(cluster.open_connection(ClientRole::Query).await);
+    }
+    let open_stream = async |index: usize| {
+        let request = proto::StreamResultsRequest { start_height: 1000 };
+        let mut coordinator = connections[index % connections.len()].clone();
+        let result = coordinator.stream_results(request).await;
+        (result.inspect_err(|it| assert_eq!(it.code(), Code::ResourceExhausted, "{it}"))).ok()
+    };
+    let wait_for_stream = async |index| {
+        let mut stream = None;
+        wait_until("a permit is free", async || {
+            stream = open_stream(index).await;
+            stream.is_some()
+        })
+        .await;
+        stream
+    };
+    for _ in 0..2 {
+        let _streams = futures::future::join_all((0..2048).map(&wait_for_stream)).await;
+        assert!(open_stream(0).await.is_none());
+    }
+}
+
 /// The commit comes in the second half of the timeout. The query that follows it then waits for its
 /// turn behind others, each of which takes a round trip.
 #[tokio::test]

@@ -14,8 +14,6 @@ use super::{Client, ClientOutput};
 use crate::{Coverage, checker::ApiResult, random::Random};
 
 const MAX_RANDOM_RUN_COUNT: u64 = 6;
-/// Probability that a manifest leaves the choice of a run's shard to the coordinator.
-const UNPLACED_PROBABILITY: f64 = 0.05;
 
 /// The client's state as a sender of runs.
 pub(super) struct Uploads {
@@ -166,10 +164,11 @@ impl Client<'_> {
             placement.unwrap_or_default().weights,
             block.context().height,
         );
+        let unplaced_probability = self.scenario.client.unplaced_run_probability;
         let mut manifest = Vec::new();
         for run in runs {
             let shard = (self.uploads.scheduler.choose_shard(&weights))
-                .filter(|_| !self.uploads.random.draw_bool(UNPLACED_PROBABILITY));
+                .filter(|_| !self.uploads.random.draw_bool(unplaced_probability));
             if let Some(shard) = shard {
                 self.supply_run(shard, height, run.clone());
             }

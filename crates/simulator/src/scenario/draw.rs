@@ -210,6 +210,7 @@ fn draw_client(seed: u64, random: &mut Random, interval: std::time::Duration) ->
         preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
         forwarding_probability: Random::new(seed, 4).choose_item(&[0.0, 0.0, 0.5, 1.0]),
         upload_probability: Random::new(seed, 40).choose_item(&[0.0, 0.5, 1.0, 1.0]),
+        unplaced_run_probability: 0.05,
         query_probability: random.choose_item(&[0.0, 0.2, 0.2, 0.9]),
         replacement_probability: random.choose_item(&[0.0, 0.1, 0.6]),
     }

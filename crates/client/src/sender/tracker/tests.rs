@@ -277,3 +277,16 @@ fn equally_slow_uploads_are_late_if_the_coordinator_is_faster() {
         assert_eq!(tracker.compute_deadline(&upload) == MIN_TIMEOUT, is_late);
     }
 }
+
+#[test]
+fn every_healthy_shard_gets_a_run_of_every_block() {
+    let mut tracker = create_tracker(SHARD_COUNT);
+    for start in (0..20).map(|index| millis(300) * index) {
+        let placement = tracker.restrict_placement(&create_placement()).unwrap();
+        let mut shards = tracker.choose_shards(&placement.weights, placement.slice_count.into());
+        shards.sort_unstable();
+        assert_eq!(shards, Vec::from_iter(0..SHARD_COUNT));
+        let last_upload = leave_last_upload(&mut tracker, start);
+        tracker.finish_upload(start + millis(18), last_upload, true);
+    }
+}

@@ -121,3 +121,15 @@ fn p5_malformed_copy_of_a_summary_only_fails_the_slice() {
         assert!(matches!(event, Some(Event::Failed { .. })));
     }
 }
+
+/// A leader that elects itself again keeps its shards' statuses, and ignores any of a lower revision.
+#[test]
+fn revision_grows_across_epochs() {
+    let (mut attempts, sessions) = (Attempts::default(), Sessions::default());
+    let revisions = [EPOCH, EPOCH * 2].map(|epoch| {
+        attempts.start_epoch(epoch, 1);
+        attempts.publish_live_attempts(&sessions, StateVersion::default());
+        attempts.live_attempts().revision
+    });
+    assert!(revisions[0] < revisions[1], "{revisions:?}");
+}
