@@ -160,14 +160,17 @@ def test_next_block_does_not_follow_a_rival_of_the_clients_last_commit(tmp_path,
         assert len(list(submitter.submit_blocks([rival, dense.blocks[1]]))) == 2
 
 
-def test_result_stream_does_not_continue_on_another_chain(tmp_path, dense):
+def test_neither_a_result_stream_nor_a_resubmitter_continues_on_another_chain(tmp_path, dense):
     with ExitStack() as resources:
         flags = "--shards 1 --partitions 1"
         cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
         unused_copy = shutil.copytree(cluster.directory, tmp_path / "copy")
         cluster.start_all_nodes()
         results = cluster.open_client().stream_results(1)
-        assert cluster.open_client().submit_block(dense.blocks[0]) == next(results)
+        submitter = cluster.open_client()
+        assert submitter.submit_block(dense.blocks[0]) == next(results)
+        for index in (1, 0):
+            submitter.submit_block(dense.blocks[index])
         for node in cluster.nodes:
             cluster.kill_node(node)
         cluster.directory = unused_copy
@@ -175,6 +178,7 @@ def test_result_stream_does_not_continue_on_another_chain(tmp_path, dense):
         other_chain = [kiroa.Block(1, FEE_RECIPIENT, []), dense.blocks[1]]
         assert len(list(cluster.open_client().submit_blocks(other_chain))) == 2
         assert_refused("unknown_version", next, results)
+        assert_refused("unknown_version", submitter.submit_block, dense.blocks[2])
 
 
 def test_block_at_the_size_limit_commits(start_cluster):

@@ -106,8 +106,9 @@ pub(crate) struct Shared {
     directory: Arc<Directory>,
     channels: Mutex<BTreeMap<(NodeId, Connection), CachedChannel>>,
     acknowledged_height: AtomicU64,
-    /// The committed version that this client's block at the next height must follow.
-    expected_parent: Mutex<Option<StateVersion>>,
+    /// The last and the highest version that this client committed. Its block at the next height of
+    /// either must follow that one.
+    expected_parents: Mutex<Option<[StateVersion; 2]>>,
 }
 
 impl Client {
@@ -134,7 +135,7 @@ impl Client {
             directory: directory.into(),
             channels: Mutex::default(),
             acknowledged_height: AtomicU64::new(0),
-            expected_parent: Mutex::default(),
+            expected_parents: Mutex::default(),
         };
         Ok(Self {
             shared: Arc::new(shared),
@@ -191,13 +192,16 @@ impl Client {
 
     /// Records `version`, which must be committed, as the parent of this client's next block.
     pub(crate) fn set_expected_parent(&self, version: StateVersion) {
-        *self.shared.expected_parent.lock() = Some(version);
+        let mut parents = self.shared.expected_parents.lock();
+        let highest = (parents.map(|[_, highest]| highest)).filter(|it| it.height > version.height);
+        *parents = Some([version, highest.unwrap_or(version)]);
     }
 
     /// Returns the lineage that this client's block at `height` must follow, if it is known.
     pub(crate) fn find_parent_lineage(&self, height: u64) -> Option<Hash> {
-        let parent = (*self.shared.expected_parent.lock())?;
-        (height.checked_sub(1) == Some(parent.height)).then_some(parent.lineage)
+        let mut parents = (*self.shared.expected_parents.lock())?.into_iter();
+        let parent = parents.find(|parent| height.checked_sub(1) == Some(parent.height))?;
+        Some(parent.lineage)
     }
 
     /// Marks this client as one that submits blocks, and returns its sender unless direct uploads

@@ -30,7 +30,7 @@ from kiroa._responses import (
     parse_status,
 )
 from kiroa._source import BlockSources
-from kiroa._submitter import Submitter
+from kiroa._submitter import ExpectedParents, Submitter
 from kiroa._uploader import Uploader
 from kiroa.v1 import kiroa_pb2 as proto
 
@@ -80,6 +80,7 @@ class Client:
         self._tracker = LeaderTracker(self._cluster, timeout)
         self._uploader = Uploader(self._cluster, self._tracker, is_direct_upload_enabled)
         self._sources = BlockSources()
+        self._parents = ExpectedParents()
         self._close_connections = weakref.finalize(self, self._cluster.lifetime.close)
 
     def __enter__(self) -> Self:
@@ -146,7 +147,7 @@ class Client:
         lifetime = self._cluster.lifetime
         lifetime.check_open()
         submitter = Submitter(
-            lifetime, self._tracker, self._uploader, max_pending_blocks, start_height
+            lifetime, self._tracker, self._uploader, self._parents, max_pending_blocks, start_height
         )
         return submitter.iter_results(self._sources.get_source(blocks))
 
@@ -206,7 +207,7 @@ class Client:
             if error.kind == "unknown_version" and not error.fields.get("has_final_rival"):
                 error.fields["has_final_rival"] = self._has_lost_parent(header)
             raise
-        self._tracker.expected_parent = header
+        self._parents.record_commit(header)
         return self._acknowledge_result(response, header.height)
 
     def _has_lost_parent(self, header: Header) -> bool:

@@ -28,15 +28,27 @@ def _encode_request(block: bytes, other_fields: bytes) -> bytes:
     return b"".join((other_fields, outer_prefix, inner_prefix, block))
 
 
+class ExpectedParents:
+    """The last and the highest block that a client committed, which its next ones follow."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self.headers: tuple[Header, ...] = ()
+
+    def record_commit(self, header: Header) -> None:
+        with self._lock:
+            self.headers = (header, max((header, *self.headers), key=lambda it: it.height))
+
+
 @dataclass
 class _PendingBlock:
     block: Block
     manifest: proto.Block | None
     parent_lineage: bytes | None = None
 
-    def attach_parent(self, header: Header | None) -> None:
+    def attach_parent(self, header: Header) -> None:
         """Names `header` as the parent if it has the previous height."""
-        if header and header.height + 1 == self.block.height:
+        if header.height + 1 == self.block.height:
             self.parent_lineage = header.lineage
 
     def encode_request(self, acknowledged_height: int) -> bytes:
@@ -59,12 +71,14 @@ class Submitter:
         lifetime: Lifetime,
         tracker: LeaderTracker,
         uploader: Uploader,
+        parents: ExpectedParents,
         max_pending_blocks: int,
         start_height: int,
     ) -> None:
         self._lifetime = lifetime
         self._tracker = tracker
         self._uploader = uploader
+        self._parents = parents
         self._max_pending_blocks = max_pending_blocks
         # The committed height before the first submission. No later block is sent until every
         # block up to it has its result, so nothing commits on top of a block that conflicts.
@@ -111,7 +125,8 @@ class Submitter:
                 entry = _PendingBlock(block, self._uploader.upload_block(block))
                 with self._condition:
                     if not self._pending:
-                        entry.attach_parent(self._tracker.expected_parent)
+                        for header in self._parents.headers:
+                            entry.attach_parent(header)
                     self._pending.append(entry)
                     self._pending_bytes += sum(map(len, block.batches))
                     self._unsent.append(entry)
@@ -164,7 +179,7 @@ class Submitter:
                 self._uploader.release_runs()
                 with self._condition:
                     self._pending_bytes -= sum(map(len, self._pending.popleft().block.batches))
-                    self._tracker.expected_parent = result.header
+                    self._parents.record_commit(result.header)
                     if self._pending:
                         self._pending[0].attach_parent(result.header)
                     self._condition.notify_all()

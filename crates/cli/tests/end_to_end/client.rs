@@ -466,3 +466,58 @@ async fn client_polls_a_standby_that_was_added_after_its_start() {
     let address = client.get_config().nodes[&NodeId::Coordinator(1)].to_string();
     assert_standby_is_polled(&client, &TcpListener::bind(address).await.unwrap(), 1).await;
 }
+
+/// Starts a cluster, and keeps a copy of its unused data for [`commit_other_chain`].
+fn start_replaceable_cluster() -> Fixture {
+    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1");
+    let mut copy = Command::new("cp");
+    copy.current_dir(&fixture.cluster.directory);
+    run_successfully(copy.args(["-a", "data", "unused"]));
+    fixture.start_all_nodes();
+    fixture
+}
+
+/// Loses every block, and commits a chain of three that has a rival at height 1.
+async fn commit_other_chain(fixture: &mut Fixture) {
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let directory = fixture.cluster.directory.join("data");
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(directory.with_file_name("unused"), directory).unwrap();
+    fixture.start_all_nodes();
+    let (client, blocks) = (fixture.open_client(), &fixture.vector.blocks);
+    let rival = Block::from_batches(*blocks[0].context(), &[encode_batch(&[[1]])]).unwrap();
+    for block in [&rival, &blocks[1], &blocks[2]] {
+        client.commit_block(block.clone()).await.unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_final_rival(error: ClientError) {
+    assert!(
+        matches!(error, ClientError::Api(ApiError::UnknownVersion { has_final_rival, .. }) if has_final_rival),
+        "{error}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn result_stream_does_not_continue_on_another_chain() {
+    let mut fixture = start_replaceable_cluster();
+    fixture.submit_prefix(1);
+    let mut results = std::pin::pin!(fixture.open_client().stream_results(1));
+    results.next().await.unwrap().unwrap();
+    commit_other_chain(&mut fixture).await;
+    for _ in 0..2 {
+        assert_final_rival(results.next().await.unwrap().unwrap_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resubmission_of_an_older_block_keeps_the_parent_of_the_next_one() {
+    let mut fixture = start_replaceable_cluster();
+    let (client, blocks) = (fixture.open_client(), fixture.vector.blocks.clone());
+    for index in [0, 1, 0] {
+        client.commit_block(blocks[index].clone()).await.unwrap();
+    }
+    commit_other_chain(&mut fixture).await;
+    assert_final_rival(client.commit_block(blocks[2].clone()).await.unwrap_err());
+}
