@@ -6,6 +6,7 @@ use kiroa_protocol::{
     Generations, LEADER_LEASE, RequestId, ShutdownMessage, ShutdownStep, Timestamp,
 };
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
+use kiroa_trie::Store;
 use kiroa_types::{NodeId, Topology};
 
 use crate::{
@@ -364,7 +365,7 @@ impl Restart {
         }
     }
 
-    /// Collects the tokens of a pending stop, then ends the vote and writes them to `storage`.
+    /// Collects the tokens of a pending stop, then ends the vote and writes them to `state`.
     /// `voting_epoch` is the promise of a voting replica.
     ///
     /// The replica votes until it has them, because an election may need it before a leader can name
@@ -373,7 +374,7 @@ impl Restart {
         &mut self,
         deadlines: &mut Deadlines,
         voting_epoch: Option<u64>,
-        storage: Option<&Arc<Storage>>,
+        state: Option<(&Arc<Storage>, &Arc<Store>)>,
     ) {
         let Some(mut stop) = self.stop.take() else {
             return;
@@ -382,7 +383,7 @@ impl Restart {
         // replace them.
         if voting_epoch.is_none()
             && self.origin == Origin::InitialDisk
-            && storage.is_some()
+            && state.is_some()
             && self.redemption.can_be_confirmed()
             && !deadlines.poll_deadline(stop.deadline)
         {
@@ -428,10 +429,14 @@ impl Restart {
         let holders = Vec::from_iter(tokens.iter().map(|(holder, _)| holder));
         tracing::info!(token_holders = ?holders, "stopping");
         let tokens = self.mask_tokens(&tokens);
-        let (storage, has_peers) = (storage.cloned(), !self.peers.is_empty());
-        let record_stop = move || match storage {
-            Some(storage) if !has_peers => storage.write_inventory(),
-            Some(storage) if !tokens.is_empty() => storage.write_shutdown_tokens(tokens),
+        let state = state.map(|(storage, store)| (storage.clone(), store.clone()));
+        let has_peers = !self.peers.is_empty();
+        let record_stop = move || match state {
+            Some((storage, store)) if !has_peers => {
+                storage.repair_foreign_writes(&store)?;
+                storage.write_inventory()
+            }
+            Some((storage, _)) if !tokens.is_empty() => storage.write_shutdown_tokens(tokens),
             _ => Ok(()),
         };
         self.actions

@@ -122,10 +122,15 @@ pub(crate) fn recover(
     if directory.contains_file(Inventory::NAME)? {
         directory.remove_files(|name| name == Inventory::NAME)?;
     }
-    let writer = tail.repair(directory, options, &salvage)?;
+    let mut context = context.clone();
+    if options.is_sole_replica {
+        context.directory = directory.hold_files()?;
+    }
+    let writer = tail.repair(&context.directory, options, &salvage)?;
+    let header_file = HeaderFile::new(&context.directory, base_height);
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
     let storage = Storage::new(
-        context.clone(),
+        context,
         manifest,
         header_file,
         writer,

@@ -3,20 +3,26 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use super::{Disk, DiskFile};
+use parking_lot::Mutex;
+
+use super::{Disk, DiskFile, FileId};
 use crate::StorageError;
 
 /// A directory that is locked against other processes until this value is dropped.
 #[derive(Debug)]
 pub struct FileDisk {
     path: PathBuf,
-    directory: File,
+    directory: Mutex<Arc<File>>,
+}
+
+fn get_file_id(metadata: &fs::Metadata) -> FileId {
+    (metadata.dev(), metadata.ino())
 }
 
 impl FileDisk {
@@ -32,7 +38,10 @@ impl FileDisk {
             .and_then(|()| File::open(&path))
             .map_err(|cause| convert_error("open", cause))?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self { path, directory }),
+            Ok(()) => Ok(Self {
+                path,
+                directory: Mutex::new(directory.into()),
+            }),
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked {
                 path: path.display().to_string(),
             }),
@@ -72,6 +81,13 @@ impl Disk for FileDisk {
         Ok(Arc::new(File::open(self.path.join(name))?))
     }
 
+    fn find_file_id(&self, name: &str) -> io::Result<Option<FileId>> {
+        match fs::metadata(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(Some(get_file_id(&result?))),
+        }
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }
@@ -81,11 +97,30 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all()
+        let directory = self.directory.lock().clone();
+        directory.sync_all()
+    }
+
+    fn reopen_directory(&self) -> io::Result<()> {
+        let mut directory = self.directory.lock();
+        if directory.metadata()?.nlink() == 0 && !fs::exists(&self.path)? {
+            fs::create_dir(&self.path)?;
+        }
+        if get_file_id(&fs::metadata(&self.path)?) != directory.get_id()? {
+            let replacement = File::open(&self.path)?;
+            replacement.try_lock()?;
+            File::open(self.path.join(".."))?.sync_all()?;
+            *directory = replacement.into();
+        }
+        Ok(())
     }
 }
 
 impl DiskFile for File {
+    fn get_id(&self) -> io::Result<FileId> {
+        Ok(get_file_id(&self.metadata()?))
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

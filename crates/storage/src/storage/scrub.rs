@@ -112,6 +112,7 @@ impl Storage {
     /// the next cursor, or `None` at the end of the pass. Damage is no error: it is repaired at
     /// once, or [listed](Self::list_damage) with a checkpoint due or headers needed.
     pub fn step_scrub(&self, cursor: ScrubCursor) -> Result<Option<ScrubCursor>> {
+        self.undo_foreign_writes()?;
         // The lock keeps the checkpoint file and the log segments from being reused.
         let Checkpoints {
             manifest,

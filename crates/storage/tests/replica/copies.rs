@@ -6,9 +6,9 @@ use kiroa_storage::*;
 
 use crate::harness::*;
 
-type Files = BTreeMap<String, Vec<u8>>;
+pub(crate) type Files = BTreeMap<String, Vec<u8>>;
 
-fn open_sole_replica(disk: &MemoryDisk) -> Result<Replica> {
+pub(crate) fn open_sole_replica(disk: &MemoryDisk) -> Result<Replica> {
     Replica::open_with(share_disk(disk), &create_options(true))
 }
 

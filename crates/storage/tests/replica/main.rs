@@ -4,6 +4,7 @@ mod checkpoints;
 mod copies;
 mod crashes;
 mod damage;
+mod foreign_writes;
 mod formats;
 mod fuzz;
 mod harness;
