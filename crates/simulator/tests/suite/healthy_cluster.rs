@@ -41,10 +41,11 @@ pub(crate) fn collect_errors(scenario: Scenario, counter: &str) -> (Coverage, Ve
 #[test]
 fn healthy_cluster_uses_every_shard_without_a_suspicion_or_a_second_election() {
     for (coordinator_count, shard_count) in [(1, 2), (2, 2), (2, 8)] {
-        for upload_probability in [0.0, 1.0] {
+        for (upload_probability, unplaced_run_probability) in [(0.0, 0.0), (1.0, 0.0), (1.0, 0.05)]
+        {
             let mut scenario = build_healthy_scenario(coordinator_count, shard_count);
             scenario.client.upload_probability = upload_probability;
-            scenario.client.unplaced_run_probability = 0.0;
+            scenario.client.unplaced_run_probability = unplaced_run_probability;
             // Without a placement, which only a leader sends, the client cuts its uploads at random.
             let expected_omission_count = match upload_probability > 0.0 {
                 true => run_startup(&scenario).get_count(OMISSION_COUNTER),
@@ -54,11 +55,14 @@ fn healthy_cluster_uses_every_shard_without_a_suspicion_or_a_second_election() {
             let counts = ["shard_suspicions", "attempt_retries", "elections"]
                 .map(|name| coverage.get_count(&format!("node.{name}")));
             let case = format!(
-                "{coordinator_count} coordinators, {shard_count} shards, upload_probability {upload_probability}"
+                "{coordinator_count} coordinators, {shard_count} shards, upload_probability {upload_probability}, unplaced_run_probability {unplaced_run_probability}"
             );
             assert_eq!((counts, errors), ([0, 0, SEED_COUNT], vec![]), "{case}");
-            let omission_count = coverage.get_count(OMISSION_COUNTER);
-            assert_eq!(omission_count, expected_omission_count, "{case}");
+            // An unplaced run can leave its shard without work.
+            if unplaced_run_probability == 0.0 {
+                let omission_count = coverage.get_count(OMISSION_COUNTER);
+                assert_eq!(omission_count, expected_omission_count, "{case}");
+            }
         }
     }
 }
