@@ -60,6 +60,16 @@ pub(super) fn classify_quorums<'a>(
     (replicas.iter_partitions().zip(0..)).filter_map(classify_partition)
 }
 
+/// Returns the weakest result of [`classify_quorums`], or `None` if some partition has no quorum.
+pub(super) fn find_weakest_quorum<'a>(
+    replicas: &'a Replicas,
+    select: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
+) -> Option<(QuorumKind, u16)> {
+    let quorums = Vec::from_iter(classify_quorums(replicas, select));
+    let has_all_quorums = quorums.len() == replicas.iter_partitions().len();
+    quorums.into_iter().max().filter(|_| has_all_quorums)
+}
+
 /// A version that another node knows to be committed.
 #[derive(Clone, Copy)]
 pub(super) struct KnownVersion {

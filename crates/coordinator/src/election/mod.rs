@@ -21,7 +21,9 @@ use kiroa_protocol::{
 use kiroa_types::{BuildId, Hash, NodeId, SessionId, StateVersion};
 
 use self::{
-    known_heights::{KnownHeights, KnownVersion, QuorumKind, classify_quorums},
+    known_heights::{
+        KnownHeights, KnownVersion, QuorumKind, classify_quorums, find_weakest_quorum,
+    },
     lease::Lease,
     prefix::{
         contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
@@ -97,9 +99,6 @@ pub(crate) struct Election {
     epoch_sequence: u64,
     /// The wall-clock time at which this coordinator started its last election.
     start_unix_time: Duration,
-    /// Whether this coordinator has admitted a replica by an assumed quorum, which cannot show that
-    /// it had no successor. Its next election is then a recovery.
-    is_recovery_due: bool,
     /// The last result of [`Self::select_recovery_epoch`].
     recovery_epoch: Option<u64>,
     /// The epoch that this process won on a partition of which no log had followed a leader.
@@ -137,7 +136,6 @@ impl Election {
             epoch: 0,
             epoch_sequence: 0,
             start_unix_time: Duration::ZERO,
-            is_recovery_due: false,
             recovery_epoch: None,
             initial_epoch: None,
             has_rival_process: false,
@@ -503,7 +501,6 @@ impl Election {
             && let Some(epoch) = compute_next_epoch(self.epoch, self.id)
         {
             tracing::info!(epoch, is_silent, is_replacement_due, ?latencies, lag = ?context.lag, "starting an election");
-            self.is_recovery_due &= self.is_epoch_owner();
             (self.epoch, self.has_rival_process) = (epoch, false);
             self.start_unix_time = context.unix_time;
             self.lease.acquire(position.1);
@@ -557,14 +554,11 @@ impl Election {
                 status.promised_epoch == epoch && status.heartbeat.sequence >= sequence
             })
         };
-        let kinds = Vec::from_iter(classify_quorums(replicas, |it| {
-            it.status().filter(|_| is_confirmed(it))
-        }));
-        let has_all_quorums = kinds.len() == replicas.iter_partitions().len();
-        let Some((kind, partition)) = kinds.into_iter().max().filter(|_| has_all_quorums) else {
+        let weakest = find_weakest_quorum(replicas, |it| it.status().filter(|_| is_confirmed(it)));
+        let Some((kind, partition)) = weakest else {
             return self.wait_for_promises(None, None);
         };
-        let is_recovery = kind == QuorumKind::Assumed || self.is_recovery_due;
+        let is_recovery = kind == QuorumKind::Assumed;
         // One of the remaining replicas may need less catch-up.
         let quorum_since = quorum_since.unwrap_or(now);
         let is_awaited =
@@ -642,7 +636,6 @@ impl Election {
                 }
                 self.best_log_epochs = list_best_log_epochs(&quorums);
                 self.initial_epoch = has_unused_partition.then_some(epoch).or(self.initial_epoch);
-                self.is_recovery_due = false;
                 self.start_adoption(context, prefix)
             }
             Err(refusal) => self.wait_for_promises(Some(quorum_since), Some(refusal)),
@@ -785,11 +778,12 @@ impl Election {
     }
 
     /// A restarted replica may have forgotten a promise to a newer epoch, so it is admitted only
-    /// after a round that began later shows that no such epoch was granted. Without a verified
-    /// majority in that round, the other nodes must know of none either.
+    /// after a round that began later shows that no such epoch was granted. A verified majority of
+    /// one partition shows that, because an election needs them all.
     ///
-    /// After an admission by an assumed quorum, a missing disk may have the blocks of such an epoch.
-    /// This epoch therefore ends once an election is possible, which is before its next commit (P3).
+    /// Without one, the rules of an election apply: every partition needs a quorum, and the weakest
+    /// decides. If that is assumed, a missing disk may have the blocks of a newer epoch, so a
+    /// recovery replaces the admission (P3).
     fn admit_replicas(&mut self, context: &mut ElectionContext<'_>) {
         let (epoch, replicas) = (self.epoch, context.replicas);
         for replica in replicas.iter() {
@@ -797,24 +791,21 @@ impl Election {
             if self.is_admitted(replica) || replica.get_status_since(sequence).is_none() {
                 continue;
             }
-            let list_quorums =
-                || classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence));
-            let Some(quorum) = list_quorums().min() else {
-                continue;
-            };
-            let is_assumed = quorum.0 == QuorumKind::Assumed;
-            // The election then precedes the next heartbeat, and asks the other nodes itself.
-            let is_electing =
-                is_assumed && list_quorums().count() == replicas.iter_partitions().len();
-            if is_electing || self.poll_answers(context.now, quorum, sequence) {
-                (self.admitted).extend(identify_run(replica).map(|run| (replica.node(), run)));
-                context.heartbeats.request_round(context.now);
-                self.is_recovery_due |= is_assumed;
+            let quorum = classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence))
+                .find(|&(kind, _)| kind == QuorumKind::Verified)
+                .or_else(|| {
+                    find_weakest_quorum(replicas, |it| it.get_confirmation(epoch, sequence))
+                });
+            match quorum {
+                Some((QuorumKind::Assumed, _)) => {
+                    return self.repeat_election(context.commits.history().committed_height());
+                }
+                Some(quorum) if self.poll_answers(context.now, quorum, sequence) => {
+                    (self.admitted).extend(identify_run(replica).map(|run| (replica.node(), run)));
+                    context.heartbeats.request_round(context.now);
+                }
+                _ => {}
             }
-        }
-        let has_quorum = |partition| replicas.has_quorum(partition, Replica::status);
-        if self.is_recovery_due && replicas.iter_partitions().all(has_quorum) {
-            self.repeat_election(context.commits.history().committed_height());
         }
     }
 }

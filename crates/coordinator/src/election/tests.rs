@@ -514,12 +514,54 @@ fn leader_recovers_in_a_new_epoch_if_only_an_assumed_quorum_confirms_its_own() {
                 }
             }
             fixture.run_seconds(2);
+            for (index, status) in fixture.statuses.values_mut().enumerate() {
+                if status.voting_status == VotingStatus::Loading {
+                    status.voting_status = standings[index % 3];
+                }
+            }
+            fixture.run_seconds(1);
             assert!(precedes_recovery(
                 successor_epoch,
                 fixture.complete_election()
             ));
         }
     }
+}
+
+/// Admitted replicas would be a verified quorum, for this leader and for any later one.
+#[test]
+fn leader_without_a_verified_quorum_admits_no_replica_until_every_partition_has_a_quorum() {
+    for standings in [RESTARTED, ONE_EMPTY] {
+        for late_status in [VotingStatus::Unverified, VotingStatus::Empty] {
+            let mut fixture = Fixture::new(VOTERS);
+            fixture.run_seconds(1);
+            let epoch = fixture.election.epoch;
+            fixture.restart_replicas(standings);
+            fixture.statuses.values_mut().nth(2).unwrap().voting_status = VotingStatus::Loading;
+            fixture.run_seconds(10);
+            assert!(!fixture.has_voter());
+            fixture.statuses.values_mut().nth(2).unwrap().voting_status = late_status;
+            fixture.run_seconds(2);
+            assert!(fixture.election.is_active() && fixture.statuses.values().all(is_voter));
+            match (standings, late_status) {
+                (RESTARTED, VotingStatus::Unverified) => assert_eq!(fixture.election.epoch, epoch),
+                _ => assert!(precedes_recovery(epoch, fixture.election.epoch)),
+            }
+        }
+    }
+}
+
+#[test]
+fn verified_quorum_of_one_partition_admits_the_replicas_of_a_partition_without_a_quorum() {
+    let mut fixture = Fixture::new(VOTERS);
+    fixture.run_seconds(1);
+    let voters = fixture.statuses.clone().into_iter().skip(3);
+    fixture.restart_replicas(RESTARTED);
+    fixture.statuses.extend(voters);
+    fixture.statuses.values_mut().nth(2).unwrap().voting_status = VotingStatus::Loading;
+    fixture.run_seconds(1);
+    assert!(fixture.statuses.values().take(2).all(is_voter));
+    assert_eq!(fixture.election.election_count(), 1);
 }
 
 /// Returns a recovered cluster at the genesis, in which the first replica is a peer's copy of height
