@@ -326,9 +326,9 @@ pub struct ReplicaStatus {
     pub generations: crate::ReplicaGenerations,
     /// The epoch whose `start` the log was last durably aligned with.
     pub log_epoch: u64,
-    /// The watermark of the last leader that this incarnation followed, whether or not it holds that
-    /// version. Present only while the owner of `promised_epoch` does not lead.
-    pub announced_version: Option<StateVersion>,
+    /// The epoch and the watermark of the last leader that this incarnation followed, whether or not
+    /// it holds that version. Present only while the owner of `promised_epoch` does not lead.
+    pub announced_version: Option<(u64, StateVersion)>,
     /// Whether the owner of `promised_epoch` has withheld its lease, or has been silent for
     /// [`LEADER_LEASE`] of the time in which the replica ran.
     pub is_leader_silent: bool,

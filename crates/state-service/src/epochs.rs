@@ -14,8 +14,8 @@ pub(crate) struct Epochs {
     durable_promise: u64,
     /// Present once the owner of `promise` leads.
     leader: Option<Leader>,
-    /// The watermark of the last leader, which outlasts its epoch.
-    announced_version: Option<StateVersion>,
+    /// The epoch and the watermark of the last leader, which outlast that epoch.
+    announced_version: Option<(u64, StateVersion)>,
     /// From the leader's last heartbeat.
     adopted_builds: Vec<AdoptedBuild>,
     best_log_epoch: u64,
@@ -54,7 +54,7 @@ impl Epochs {
         self.leader
     }
 
-    pub(crate) fn announced_version(&self) -> Option<StateVersion> {
+    pub(crate) fn announced_version(&self) -> Option<(u64, StateVersion)> {
         self.announced_version
     }
 
@@ -91,7 +91,7 @@ impl Epochs {
             admission_height: None,
         });
         leader.committed = leader.committed.max(committed);
-        self.announced_version = Some(leader.committed);
+        self.announced_version = Some((self.promise, leader.committed));
         leader.admission_height =
             is_admitted.then(|| leader.admission_height.unwrap_or(leader.committed.height));
     }

@@ -556,7 +556,7 @@ impl Machine for Replica {
             "Committed blocks that the replica does not hold durably.",
             lag_blocks,
         );
-        let announced = self.epochs.announced_version().unwrap_or_default();
+        let (_, announced) = self.epochs.announced_version().unwrap_or_default();
         metrics.add_gauge(
             "announced_height",
             "The committed height in the last heartbeat of a leader.",

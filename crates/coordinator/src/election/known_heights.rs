@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus};
+use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus, precedes_recovery};
 use kiroa_types::{NodeId, StateVersion};
 
 use crate::{
@@ -177,11 +177,12 @@ impl KnownHeights {
 
     /// Iterates over the versions that a quorum of `kind` in `epoch` must hold, with their nodes.
     /// The stored commits count only if `has_unused_partition`, because a recovery may have given
-    /// them up.
+    /// them up. Announcements from before the recovery of `latest_log_epoch` do not count.
     pub(super) fn iter_bounds(
         &self,
         (kind, has_unused_partition): (QuorumKind, bool),
         (replicas, epoch): (&Replicas, u64),
+        latest_log_epoch: u64,
     ) -> impl Iterator<Item = (NodeId, KnownVersion)> {
         let list_announcements = move |replica: &Replica| {
             let status = replica.status().filter(|it| it.promised_epoch == epoch)?;
@@ -189,6 +190,8 @@ impl KnownHeights {
             let copied = status.headers.last().filter(|_| status.log_epoch == 0);
             let versions = status
                 .announced_version
+                .filter(|&(leader_epoch, _)| !precedes_recovery(leader_epoch, latest_log_epoch))
+                .map(|(_, version)| version)
                 .into_iter()
                 .chain(copied.map(|it| it.version));
             let (node, sequence) = (replica.node(), replica.promise_sequence());

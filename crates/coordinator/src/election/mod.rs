@@ -606,11 +606,11 @@ impl Election {
         match selection {
             Ok((prefix, roots)) => {
                 let is_unused = has_unused_partition || self.has_begun_chain(context.commits);
-                let missing = (self
-                    .known_heights
-                    .iter_bounds((kind, is_unused), (replicas, epoch)))
-                .filter(|(_, known)| !contains_version(history, &prefix, known.version))
-                .max_by_key(|(_, known)| known.version);
+                let latest_log_epoch = context.commits.latest_log_epoch();
+                let missing = (self.known_heights)
+                    .iter_bounds((kind, is_unused), (replicas, epoch), latest_log_epoch)
+                    .filter(|(_, known)| !contains_version(history, &prefix, known.version))
+                    .max_by_key(|(_, known)| known.version);
                 if let Some((
                     node,
                     KnownVersion {

@@ -293,12 +293,32 @@ fn version_that_only_a_replica_has_heard_of_binds_a_quorum_with_an_empty_replica
     for standings in [ONE_EMPTY, RESTARTED] {
         let mut fixture = Fixture::new(standings);
         let lagging = fixture.statuses.values_mut().next().unwrap();
-        lagging.announced_version = Some(create_session().derive_version());
+        lagging.announced_version = Some((EPOCH, create_session().derive_version()));
         if standings == ONE_EMPTY {
             fixture.assert_stale_refusal();
         } else {
             fixture.run_seconds(1);
             assert!(fixture.election.is_active());
+        }
+    }
+}
+
+#[test]
+fn version_that_a_replica_has_heard_of_binds_no_quorum_after_a_later_recovery() {
+    for leader_epoch in [EPOCH, EPOCH + RECOVERY_EPOCH_STEP] {
+        let mut fixture = Fixture::new(ONE_EMPTY);
+        for status in fixture.statuses.values_mut() {
+            status.promised_epoch += RECOVERY_EPOCH_STEP;
+            if has_state(status) {
+                status.log_epoch += RECOVERY_EPOCH_STEP;
+            } else {
+                status.announced_version = Some((leader_epoch, create_session().derive_version()));
+            }
+        }
+        if leader_epoch == EPOCH {
+            fixture.complete_election();
+        } else {
+            fixture.assert_stale_refusal();
         }
     }
 }

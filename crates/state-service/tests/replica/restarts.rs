@@ -352,11 +352,12 @@ fn p3_promise_reports_the_watermark_of_the_last_leader_although_the_log_lacks_it
     let mut cluster = Cluster::create_voting(3);
     cluster.nodes[0].deferred_classes = vec![JobClass::Critical, JobClass::Background];
     cluster.commit_blocks(3);
-    assert_eq!(cluster.probe_status(0).announced_version, None);
+    let status = cluster.probe_status(0);
+    assert_eq!(status.announced_version, None);
     let epoch = create_epoch(4);
     cluster.send_phase(cluster.leader.get_node(), 0, Phase::Elect { epoch });
     assert_eq!(cluster.get_metric(0, "durable_height"), 0);
-    let expected = cluster.leader.get_committed();
+    let expected = (status.promised_epoch, cluster.leader.get_committed());
     assert_eq!(cluster.probe_status(0).announced_version, Some(expected));
 }
 
