@@ -7,8 +7,8 @@ mod rounds;
 use std::{collections::VecDeque, time::Duration};
 
 use kiroa_protocol::{
-    Build, Input, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId, Stage, Timestamp,
-    VotingStatus,
+    Build, Input, Machine, Message, Metrics, Outbox, QueryAnswer, ReplicaStatus, RequestId, Stage,
+    Timestamp, VotingStatus,
     api::{ApiError, Request, Response},
 };
 use kiroa_types::{Header, NodeId, StateVersion, Topology};
@@ -287,8 +287,12 @@ impl Coordinator {
                 )
             }
             (_, Message::QueryReply { id, answer }) if self.heartbeats.is_issued(id) => {
-                let (requests, context) = &mut self.borrow_requests(None, outbox);
-                (requests.queries()).handle_reply((from, id.sequence), answer, context)
+                if let Ok(QueryAnswer::Ancestor(report)) = answer {
+                    self.election.record_ancestor_report(from, report);
+                } else {
+                    let (requests, context) = &mut self.borrow_requests(None, outbox);
+                    (requests.queries()).handle_reply((from, id.sequence), answer, context)
+                }
             }
             _ => self.ignored_message_count += 1,
         }

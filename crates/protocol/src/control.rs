@@ -401,6 +401,20 @@ pub enum Query {
         /// The height.
         height: u64,
     },
+    /// Whether the replica's committed chain has this version. Elections ask it, so a replica that
+    /// does not vote answers too.
+    Ancestor(StateVersion),
+}
+
+/// What a log with `log_epoch` shows about `version`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AncestorReport {
+    /// The version of the query.
+    pub version: StateVersion,
+    /// As [`ReplicaStatus::log_epoch`].
+    pub log_epoch: u64,
+    /// False if the log has another header at that height, or no readable one.
+    pub is_committed: bool,
 }
 
 /// The answer to a [`Query`].
@@ -422,4 +436,6 @@ pub enum QueryAnswer {
         /// The status bytes, if the replica still stores them.
         receipts: Option<Bytes>,
     },
+    /// Answers [`Query::Ancestor`].
+    Ancestor(AncestorReport),
 }

@@ -26,7 +26,7 @@ mod timing;
 pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
 pub use backlog::Backlogs;
 pub use control::{
-    AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
+    AdoptedBuild, AncestorReport, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
     MAX_MISSING_SLICE_REPORTS, Message, Outcome, Phase, Query, QueryAnswer, RECEIPT_PARTITION,
     RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, SLOW_LEADER_LATENCY, VersionReport,
     VotingStatus,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kiroa_protocol::{HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
+use kiroa_protocol::{AncestorReport, HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
 use kiroa_storage::{
     CommittedHeader, LogTail, Storage, StorageError, TailBlock, TransferPiece, TransferRequest,
 };
@@ -203,6 +203,18 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
                     header: block.header.header,
                     receipts: block.receipts,
                 })
+            }))
+        }
+        Query::Ancestor(version) => {
+            let lookup = prepare_block_lookup(state, version.height);
+            let log_epoch = state.log().durable_epoch();
+            Ok(Box::new(move || {
+                let block = lookup.and_then(|find_block| find_block());
+                Ok(QueryAnswer::Ancestor(AncestorReport {
+                    version,
+                    log_epoch,
+                    is_committed: block.is_ok_and(|it| it.header.header.version == version),
+                }))
             }))
         }
     }

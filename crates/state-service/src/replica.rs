@@ -3,7 +3,7 @@
 mod actions;
 
 use kiroa_protocol::{
-    Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
+    Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase, Query,
     RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp,
     VotingStatus, get_epoch_owner, may_precede_recovery,
 };
@@ -250,8 +250,11 @@ impl Replica {
                 self.handle_heartbeat(now, from, heartbeat)?
             }
             (NodeId::Coordinator(_), Message::Query { id, query }) => {
-                self.queries
-                    .handle_query(from, id, query, self.slot.get_queryable(&self.epochs))
+                let state = match query {
+                    Query::Ancestor(_) => self.slot.get_loaded(),
+                    _ => self.slot.get_queryable(&self.epochs),
+                };
+                self.queries.handle_query(from, id, query, state)
             }
             (_, Message::CatchUp(bytes)) => {
                 let is_accepted =

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{
-    Leadership, Message, Outbox, PathProbe, Phase, Probe, ReplicaHeartbeat, SLOW_LEADER_LATENCY,
+    Leadership, Message, Outbox, PathProbe, Phase, Probe, Query, ReplicaHeartbeat,
+    SLOW_LEADER_LATENCY,
 };
 use kiroa_types::NodeId;
 
@@ -82,6 +83,10 @@ impl Coordinator {
         }
         for node in self.election.poll_height_recipients(self.now) {
             outbox.send_message(node, Message::HeightRequest(id));
+        }
+        for (node, version) in self.election.iter_ancestor_queries() {
+            let query = Query::Ancestor(version);
+            outbox.send_message(node, Message::Query { id, query });
         }
         let polled_shards = is_round.then(|| self.pipeline.take_polled_shards());
         let polled_shards = polled_shards.unwrap_or_default();

@@ -14,9 +14,9 @@ use std::{
 };
 
 use kiroa_protocol::{
-    AdoptedBuild, Backoff, LEADER_LEASE, RECOVERY_EPOCH_STEP, ReplicaStatus, Timestamp,
-    VotingStatus, api::ApiError, compute_clock_epoch, compute_next_epoch, get_epoch_owner,
-    may_precede_recovery, precedes_recovery,
+    AdoptedBuild, AncestorReport, Backoff, LEADER_LEASE, RECOVERY_EPOCH_STEP, ReplicaStatus,
+    Timestamp, VotingStatus, api::ApiError, compute_clock_epoch, compute_next_epoch,
+    get_epoch_owner, may_precede_recovery, precedes_recovery,
 };
 use kiroa_types::{BuildId, Hash, NodeId, SessionId, StateVersion};
 
@@ -29,7 +29,7 @@ use self::{
         contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
         list_best_log_epochs, list_best_logs, select_prefix,
     },
-    recoveries::check_recovery_order,
+    recoveries::{AncestorQueries, check_recovery_order},
     token_holders::TokenHolders,
 };
 use crate::{
@@ -114,6 +114,7 @@ pub(crate) struct Election {
     best_log_epochs: Vec<u64>,
     token_holders: TokenHolders,
     known_heights: KnownHeights,
+    ancestor_queries: AncestorQueries,
     /// The partition whose quorum the last step could not use, and the nodes that must answer first.
     awaited: Option<(u16, Vec<NodeId>)>,
     adoption_backoff: Backoff,
@@ -145,6 +146,7 @@ impl Election {
             best_log_epochs: Vec::new(),
             token_holders: TokenHolders::default(),
             known_heights: KnownHeights::default(),
+            ancestor_queries: AncestorQueries::default(),
             awaited: None,
             adoption_backoff: Backoff::new(incarnation),
             adoption_height: 0,
@@ -354,6 +356,15 @@ impl Election {
         }
     }
 
+    /// Yields the recipient and the version of each due [`kiroa_protocol::Query::Ancestor`].
+    pub(crate) fn iter_ancestor_queries(&self) -> impl Iterator<Item = (NodeId, StateVersion)> {
+        self.ancestor_queries.iter_queries()
+    }
+
+    pub(crate) fn record_ancestor_report(&mut self, node: NodeId, report: AncestorReport) {
+        self.ancestor_queries.record_report(node, report);
+    }
+
     /// Ends the current wait for the answers of `nodes`.
     pub(crate) fn record_stopped_nodes(&mut self, nodes: Vec<NodeId>) {
         self.known_heights.record_stopped_nodes(nodes);
@@ -461,6 +472,7 @@ impl Election {
     /// Takes the next step of the current role, and returns the sessions that it committed.
     pub(crate) fn advance(&mut self, context: &mut ElectionContext<'_>) -> Vec<SessionId> {
         self.awaited = None;
+        self.ancestor_queries.cancel_queries();
         match self.role {
             _ if context.commits.divergence().is_some() => {}
             Role::Standby => self.start_due_election(context),
@@ -600,7 +612,13 @@ impl Election {
         let (committed, majority) = (history.committed(), replicas.topology().majority());
         let has_unused_partition = list_best_log_epochs(&quorums).contains(&0);
         let prefix = select_prefix(committed, &quorums);
-        let selection = check_recovery_order(history, prefix.as_deref().ok(), &quorums, majority)
+        let queries = &mut self.ancestor_queries;
+        let order =
+            check_recovery_order(history, prefix.as_deref().ok(), &quorums, majority, queries);
+        if queries.is_answer_awaited() {
+            return self.wait_for_promises(Some(quorum_since), None);
+        }
+        let selection = order
             .and(prefix)
             .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));
         match selection {

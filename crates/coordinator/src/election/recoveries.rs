@@ -1,13 +1,68 @@
 //! Detects a recovery that outranks another one only by a wrong clock.
 
-use kiroa_protocol::{RECOVERY_EPOCH_STEP, ReplicaStatus, api::ApiError, precedes_recovery};
-use kiroa_types::{BuildId, SessionId, StateVersion};
+use std::collections::BTreeMap;
+
+use kiroa_protocol::{
+    AncestorReport, RECOVERY_EPOCH_STEP, ReplicaStatus, api::ApiError, precedes_recovery,
+};
+use kiroa_types::{BuildId, NodeId, SessionId, StateVersion};
 
 use super::prefix::{Quorum, contains_version};
 use crate::{
     history::History,
     replicas::{get_watermark, holds_version},
 };
+
+/// Asks replicas whether their logs continue a version that precedes the coordinator's history.
+#[derive(Default)]
+pub(super) struct AncestorQueries {
+    /// The queries that each heartbeat repeats.
+    queries: Vec<(NodeId, StateVersion)>,
+    is_answer_awaited: bool,
+    /// The last answer of each replica. It describes a log epoch, so it is never outdated.
+    reports: BTreeMap<NodeId, AncestorReport>,
+}
+
+impl AncestorQueries {
+    pub(super) fn iter_queries(&self) -> impl Iterator<Item = (NodeId, StateVersion)> {
+        self.queries.iter().copied()
+    }
+
+    pub(super) fn is_answer_awaited(&self) -> bool {
+        self.is_answer_awaited
+    }
+
+    pub(super) fn cancel_queries(&mut self) {
+        self.queries.clear();
+        self.is_answer_awaited = false;
+    }
+
+    pub(super) fn record_report(&mut self, node: NodeId, report: AncestorReport) {
+        self.reports.insert(node, report);
+    }
+
+    /// Returns whether a log of `quorums` with `log_epoch` has reported `version` as committed.
+    /// Otherwise asks all of them.
+    fn poll_confirmation(
+        &mut self,
+        quorums: &[Quorum<'_>],
+        log_epoch: u64,
+        version: StateVersion,
+    ) -> bool {
+        let logs = (quorums.iter().flatten()).filter(|(_, status)| status.log_epoch == log_epoch);
+        let answers = Vec::from_iter(logs.clone().map(|(node, _)| {
+            let report = self.reports.get(node)?;
+            ((report.version, report.log_epoch) == (version, log_epoch))
+                .then_some(report.is_committed)
+        }));
+        let is_confirmed = answers.contains(&Some(true));
+        if !is_confirmed {
+            self.queries = logs.map(|&(node, _)| (node, version)).collect();
+            self.is_answer_awaited = answers.contains(&None);
+        }
+        is_confirmed
+    }
+}
 
 /// Fails if `history` and `prefix` would replace a committed block of another recovery's logs, and
 /// no partition has a `majority` that follows the recovery with the highest epoch.
@@ -20,6 +75,7 @@ pub(super) fn check_recovery_order(
     prefix: Option<&[(SessionId, BuildId)]>,
     quorums: &[Quorum<'_>],
     majority: usize,
+    queries: &mut AncestorQueries,
 ) -> Result<(), ApiError> {
     let logs = || quorums.iter().flatten().copied();
     let Some((latest_node, latest)) = logs().max_by_key(|(_, status)| status.log_epoch) else {
@@ -54,11 +110,13 @@ pub(super) fn check_recovery_order(
     let Some((version, node)) = committed_versions.into_iter().max() else {
         return Ok(());
     };
-    // A minority that precedes `history` may only lag. The majorities of all partitions cannot.
+    // A minority that precedes `history` may only lag. The majorities of all partitions may also
+    // have the later recovery, so a log of the highest epoch must confirm their version.
     let is_incomparable =
         version.height < history.committed_height() && history.get_result(version.height).is_none();
     if contains_version(history, prefix.unwrap_or_default(), version)
-        && !(is_incomparable && quorums.iter().all(|it| has_majority(it, &is_rival)))
+        && (!(is_incomparable && quorums.iter().all(|it| has_majority(it, &is_rival)))
+            || queries.poll_confirmation(quorums, latest.log_epoch, version))
     {
         return Ok(());
     }

@@ -35,6 +35,8 @@ struct Fixture {
     answers: BTreeMap<NodeId, ((u64, bool), StateVersion)>,
     /// The first commit that `STANDBY` has stored.
     stored_commit: Option<StateVersion>,
+    /// The headers that the replicas have on their disks, or `None` if they answer no query.
+    stored_headers: Option<Vec<Header>>,
 }
 
 impl Fixture {
@@ -51,6 +53,7 @@ impl Fixture {
                 .map(|it| (it, ((0, false), create_genesis().version)))
                 .into(),
             stored_commit: None,
+            stored_headers: Some(Vec::new()),
         };
         fixture.election.set_members(0..1, 0..2);
         fixture.restart_replicas(standings);
@@ -98,6 +101,20 @@ impl Fixture {
         }
     }
 
+    fn answer_ancestor_queries(&mut self) {
+        let Some(headers) = &self.stored_headers else {
+            return;
+        };
+        for (node, version) in Vec::from_iter(self.election.iter_ancestor_queries()) {
+            let report = AncestorReport {
+                version,
+                log_epoch: self.statuses[&node].log_epoch,
+                is_committed: headers.iter().any(|it| it.version == version),
+            };
+            self.election.record_ancestor_report(node, report);
+        }
+    }
+
     fn run_seconds(&mut self, second_count: u64) {
         self.run_rounds(Duration::from_secs(second_count));
     }
@@ -120,6 +137,7 @@ impl Fixture {
             let id = self.heartbeats.issue_id(self.now);
             let recipients = self.election.poll_height_recipients(self.now);
             self.answer_heartbeat(id);
+            self.answer_ancestor_queries();
             let context = &mut ElectionContext {
                 now: self.now,
                 unix_time: self.clock_offset + self.now,
@@ -504,6 +522,30 @@ fn recovery_without_a_majority_is_followed_only_if_it_continues_the_other_logs()
             let fixture = create_rival_recoveries(standings, (1, &create_headers(seed, 2)), true);
             assert_eq!(fixture.election.is_active(), is_continued);
         }
+    }
+}
+
+#[test]
+fn majorities_below_the_recent_headers_follow_a_recovery_whose_log_confirms_their_version() {
+    for (seed, is_continued) in [(b"block", true), (b"rival", false)] {
+        let (mut fixture, headers) = (Fixture::new(RESTARTED), create_headers(seed, 5));
+        for (index, status) in fixture.statuses.values_mut().enumerate() {
+            status.log_epoch += RECOVERY_EPOCH_STEP;
+            status.headers = create_headers(b"block", 1);
+            if index % 3 == 0 {
+                status.log_epoch += RECOVERY_EPOCH_STEP;
+                status.headers = headers[3..].to_vec();
+            }
+            status.promised_epoch = status.log_epoch;
+        }
+        fixture.stored_headers = None;
+        fixture.run_seconds(2);
+        assert_eq!(fixture.election.get_refusal(), None);
+        assert!(!fixture.has_voter());
+        fixture.stored_headers = Some(headers);
+        fixture.run_seconds(1);
+        assert_eq!(fixture.election.is_active(), is_continued);
+        assert_eq!(fixture.election.get_refusal().is_none(), is_continued);
     }
 }
 

@@ -308,7 +308,7 @@ impl Queries {
                     Query::Result { height } => {
                         (replica.status()).is_some_and(|it| get_durable_height(it) >= height)
                     }
-                    Query::Records { .. } => true,
+                    Query::Records { .. } | Query::Ancestor(_) => true,
                 };
                 let usable = (replicas.iter().filter(has_height))
                     .filter(|it| it.is_usable(now, epoch) && is_candidate(it.node()));
