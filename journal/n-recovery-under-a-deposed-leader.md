@@ -6,7 +6,7 @@
 
 **Cause.** Only an election raised the epoch. A leader admitted trusted or empty replicas in its own epoch, although such a quorum cannot show that it had no successor.
 
-**Fix.** After such an admission, the leader ends its epoch as soon as every partition has a quorum, which precedes any commit. Its next election is a recovery.
+**Fix.** The leader ends its epoch [instead of such an admission](n-crash-after-an-assumed-admission.md). The next election of that quorum is a recovery.
 
 **Test.** `leader_recovers_in_a_new_epoch_if_only_an_assumed_quorum_confirms_its_own`.
 
