@@ -65,25 +65,30 @@ fn has_quorum(partition: &[Replica], majority: usize) -> bool {
             && count_replicas(partition, &[Standing::Voting, Standing::Unverified]) >= majority)
 }
 
-/// Asks each replica for its evidence, and again until [`STARTUP_TIMEOUT`] while a majority of some
-/// partition is unreachable or loading. Only an export could follow from that.
+/// Returns whether a majority of `partition` is unreachable or loading, or an unverified replica
+/// still awaits the answer of a running peer about a token or a revocation.
+fn may_be_starting<E>(partition: &[Result<DiskEvidence, E>], majority: usize) -> bool {
+    let is_running = |&peer: &u32| partition.get(peer as usize).is_some_and(Result::is_ok);
+    let awaits_running_peer = |evidence: &DiskEvidence| {
+        let mut peers = (evidence.token_holders.iter()).chain(&evidence.uninformed_peers);
+        evidence.standing() == Standing::Unverified && peers.any(is_running)
+    };
+    let mut loaded = (partition.iter().flatten()).filter(|it| it.standing() != Standing::Loading);
+    loaded.clone().count() < majority || loaded.any(awaits_running_peer)
+}
+
+/// Asks each replica for its evidence, and again until [`STARTUP_TIMEOUT`] while some partition
+/// [`may_be_starting`]. Only an export or an objection could follow from that evidence.
 async fn collect_evidence(client: &Client) -> Vec<Result<DiskEvidence, ClientError>> {
     let (topology, deadline) = (client.topology(), Instant::now() + STARTUP_TIMEOUT);
     let mut is_wait_reported = false;
     loop {
         let calls = (topology.list_state_nodes()).map(|node| client.get_disk_evidence(node));
         let answers = join_all(calls).await;
-        let has_majorities = answers
-            .chunks(topology.replica_count.into())
-            .all(|partition| {
-                let loaded = partition
-                    .iter()
-                    .flatten()
-                    .filter(|it| it.standing() != Standing::Loading);
-                loaded.count() >= topology.majority()
-            });
+        let is_starting = (answers.chunks(topology.replica_count.into()))
+            .any(|partition| may_be_starting(partition, topology.majority()));
         let is_refused = (answers.iter()).any(|it| it.as_ref().is_err_and(|it| !it.is_retryable()));
-        if has_majorities || is_refused || Instant::now() >= deadline {
+        if !is_starting || is_refused || Instant::now() >= deadline {
             return answers;
         }
         if !std::mem::replace(&mut is_wait_reported, true) {
@@ -380,6 +385,26 @@ mod tests {
             });
             partition[0].1.is_log_stalled = is_log_stalled;
             assert_eq!(has_quorum(&partition, 2), !is_log_stalled);
+        }
+    }
+
+    #[test]
+    fn evidence_is_collected_again_only_while_an_awaited_peer_runs() {
+        for (peer, is_running) in [(1, true), (2, false)] {
+            for (token_holders, uninformed_peers) in [(vec![peer], vec![]), (vec![], vec![peer])] {
+                let restarted = DiskEvidence {
+                    standing: Standing::Unverified.into(),
+                    token_holders,
+                    uninformed_peers,
+                    ..DiskEvidence::default()
+                };
+                let voter = DiskEvidence {
+                    standing: Standing::Voting.into(),
+                    ..DiskEvidence::default()
+                };
+                let partition = [Ok(restarted), Ok(voter), Err(())];
+                assert_eq!(may_be_starting(&partition, 2), is_running);
+            }
         }
     }
 }
