@@ -117,6 +117,9 @@ fn copy_of_given_up_blocks_takes_no_epoch_and_does_not_vote() {
     cluster.leader.is_admitting = true;
     cluster.run_heartbeats(500);
     cluster.assert_stopped(0, "recovered without it");
+    cluster.leader.is_admitting = false;
+    cluster.restart_node(0);
+    assert_eq!(cluster.probe_status(0).log_epoch, 0);
 }
 
 #[test]
