@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from itertools import islice
@@ -156,6 +157,13 @@ def test_earlier_failures_do_not_extend_the_timeout_of_the_epoch_check(
 
 
 def test_peers_that_were_silent_are_asked_about_the_next_answer(dense, tmp_path, monkeypatch):
+    calls = []
+
+    class CallRecorder(grpc.UnaryUnaryClientInterceptor):
+        def intercept_unary_unary(self, continuation, details, request):
+            calls.append(continuation(details, request))
+            return calls[-1]
+
     with ExitStack() as resources:
         cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
         start_with_two_histories(cluster, dense, is_rival_later=False)
@@ -163,14 +171,33 @@ def test_peers_that_were_silent_are_asked_about_the_next_answer(dense, tmp_path,
         monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes, reverse=True))
         monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 200)
         monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
-        monkeypatch.setattr("kiroa._feed._SHORT_CHECK_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+        # The round trip to every peer exceeds the short timeout.
+        monkeypatch.setattr("kiroa._feed._SHORT_CHECK_TIMEOUT_SECONDS", -1)
+        monkeypatch.setattr(
+            "kiroa._feed.StateStub",
+            lambda channel: StateStub(grpc.intercept_channel(channel, CallRecorder())),
+        )
         feed = cluster.open_client().stream_changes(OLD_HEIGHT)
-        with monkeypatch.context() as silence:
-            silence.setattr("kiroa._feed._CHECK_TIMEOUT_SECONDS", 0)
-            silence.setattr("kiroa._feed._CHECK_DELAY_FACTOR", 10**9)
-            blocks = [next(feed)]
+        for node in RECOVERED_REPLICAS:
+            cluster.pause_node(node)
+        blocks = [next(feed)]
+        for node in RECOVERED_REPLICAS:
+            cluster.resume_node(node)
+        wait_until("no call is pending", lambda: all(call.done() for call in calls))
         blocks.append(next(feed))
         dense.assert_results(blocks, range(OLD_HEIGHT, OLD_HEIGHT + 2))
+
+
+def test_client_timeout_does_not_shorten_the_wait_for_peers(start_cluster, dense, monkeypatch):
+    cluster = start_cluster(f"--replicas 3 {FEED}")
+    cluster.open_client().submit_block(dense.blocks[0])
+    wait_for_changes(cluster.open_client(), "state-0-0", 1)
+    cluster.pause_node("state-0-1")
+    cluster.pause_node("state-0-2")
+    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    started_at = time.monotonic()
+    next(cluster.open_client(timeout=3).stream_changes(1))
+    assert time.monotonic() - started_at > 4.9
 
 
 def test_receipts_command_takes_the_silence_of_a_replica_for_no_refusal(start_cluster, dense):

@@ -17,7 +17,10 @@ use futures::{
 use kiroa_api::proto::{self, state_client::StateClient};
 use kiroa_protocol::{RECOVERY_EPOCH_STEP, api::BlockResult, precedes_recovery};
 use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_OUTPUT_BYTES};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 use tonic::Code;
 
 use self::{download::Download, selection::ReplicaSelection};
@@ -28,11 +31,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_EMPTY_POLLS: u32 = 20;
 /// The timeout of a call grows by this much with each consecutive failure.
 const CALL_TIMEOUT_STEP: Duration = Duration::from_secs(5);
-/// Limit on the wait for a peer in the check of an answer.
+/// Limit on the wait for a peer in the check of an answer. The client's timeout does not shorten it,
+/// because an answer passes the check if the peers are silent.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a check without a majority, the checks have [`SHORT_CHECK_TIMEOUT`] for this many times its
-/// duration, so that silent peers do not delay every answer as much.
-const CHECK_DELAY_FACTOR: u32 = 4;
+/// A peer that exceeds [`CHECK_TIMEOUT`] gets a probe with this timeout. While that is pending, the peer
+/// has [`SHORT_CHECK_TIMEOUT`], so that it does not delay every answer as much.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const SHORT_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A subscriber leaves a working replica only for one that answers within this time.
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -71,6 +75,29 @@ async fn request_changes(
     run_in_task(call).await
 }
 
+/// Repeats a call that fails slowly, because a connection attempt can time out before `timeout`.
+async fn request_version(
+    client: &Client,
+    node: NodeId,
+    checked_version: Option<proto::StateVersion>,
+    timeout: Duration,
+) -> Result<proto::GetChangesResponse, ClientError> {
+    let request = proto::GetChangesRequest {
+        start_height: u64::MAX,
+        checked_version,
+        ..Default::default()
+    };
+    let deadline = Instant::now() + timeout;
+    loop {
+        let sent_at = Instant::now();
+        let result = request_changes(client, node, request.clone(), deadline - sent_at).await;
+        let can_retry = (sent_at + SHORT_CHECK_TIMEOUT..deadline).contains(&Instant::now());
+        if !(can_retry && matches!(result, Err(ClientError::Call { .. }))) {
+            return result;
+        }
+    }
+}
+
 /// The blocks of one partition that have arrived and are not joined yet.
 struct PartitionFeed {
     partition: u16,
@@ -80,8 +107,8 @@ struct PartitionFeed {
     selection: ReplicaSelection,
     /// The highest committed height of the peers that confirmed the last answer.
     peer_height: u64,
-    /// Until then, the peers of `replica` get only [`SHORT_CHECK_TIMEOUT`].
-    next_check_at: Instant,
+    /// The probe of each silent peer, by replica index.
+    probes: BTreeMap<u16, JoinSet<()>>,
 }
 
 impl PartitionFeed {
@@ -98,20 +125,10 @@ impl PartitionFeed {
         }
     }
 
-    async fn request_version(
-        &self,
-        client: &Client,
-        replica: u16,
-        checked_version: Option<proto::StateVersion>,
-        timeout: Duration,
-    ) -> Result<proto::GetChangesResponse, ClientError> {
-        let request = proto::GetChangesRequest {
-            start_height: u64::MAX,
-            checked_version,
-            ..Default::default()
-        };
-        let timeout = timeout.min(client.shared.options.timeout);
-        request_changes(client, self.get_node(replica), request, timeout).await
+    fn start_probe(&mut self, client: &Client, replica: u16) {
+        let (client, node) = (client.clone(), self.get_node(replica));
+        let probe = async move { drop(request_version(&client, node, None, PROBE_TIMEOUT).await) };
+        self.probes.entry(replica).or_default().spawn(probe);
     }
 
     /// Changes to a replica that answers, and that is or may be faster than the current one.
@@ -123,12 +140,12 @@ impl PartitionFeed {
         {
             // This value remains if the replica supplies no blocks.
             self.selection.set_block_time(replica, Duration::MAX);
-            if self
-                .request_version(client, replica, None, SELECTION_TIMEOUT)
+            if request_version(client, self.get_node(replica), None, SELECTION_TIMEOUT)
                 .await
                 .is_ok()
             {
-                (self.replica, self.next_check_at) = (replica, Instant::now());
+                self.replica = replica;
+                self.probes.clear();
                 self.download.reset_size();
                 return;
             }
@@ -147,19 +164,24 @@ impl PartitionFeed {
         version: Option<proto::StateVersion>,
     ) -> Result<(), ClientError> {
         let (started_at, replica_count) = (Instant::now(), client.topology().replica_count);
-        let is_short = started_at < self.next_check_at;
-        let timeout = match is_short {
-            true => SHORT_CHECK_TIMEOUT,
-            false => CHECK_TIMEOUT,
-        };
+        self.probes
+            .retain(|_, probe| probe.try_join_next().is_none());
         let mut calls: FuturesUnordered<_> = (0..replica_count)
             .filter(|&replica| replica != self.replica)
-            .map(|replica| self.request_version(client, replica, version.clone(), timeout))
+            .map(|replica| {
+                let timeout = match self.probes.contains_key(&replica) {
+                    true => SHORT_CHECK_TIMEOUT,
+                    false => CHECK_TIMEOUT,
+                };
+                let call =
+                    request_version(client, self.get_node(replica), version.clone(), timeout);
+                async move { (replica, call.await) }
+            })
             .collect();
         let (mut missing_count, mut other_count, mut peer_height) = (replica_count / 2, 0, 0);
         let (mut other_versions, mut has_rival, mut busy_error) = (Vec::new(), false, None);
         while missing_count > 0
-            && let Some(result) = calls.next().await
+            && let Some((replica, result)) = calls.next().await
         {
             let is_separated =
                 |epoch: u64| precedes_recovery(epoch.min(log_epoch), epoch.max(log_epoch));
@@ -183,6 +205,9 @@ impl PartitionFeed {
                 Err(error @ ClientError::Api(_)) if error.is_retryable() => {
                     busy_error = Some(error)
                 }
+                Err(_) if started_at.elapsed() >= CHECK_TIMEOUT => {
+                    self.start_probe(client, replica)
+                }
                 Err(_) => {}
             }
         }
@@ -191,10 +216,10 @@ impl PartitionFeed {
         if missing_count == 0 {
             return Ok(());
         }
+        let node = self.get_node(self.replica);
         for peer_version in other_versions.into_iter().map(Some) {
-            let response = self
-                .request_version(client, self.replica, peer_version.clone(), CHECK_TIMEOUT)
-                .await?;
+            let response =
+                request_version(client, node, peer_version.clone(), CHECK_TIMEOUT).await?;
             has_rival |= response.version.is_some() && response.version != peer_version;
         }
         if has_rival || other_count > replica_count / 2 {
@@ -202,11 +227,7 @@ impl PartitionFeed {
                 "a peer has another history, so its blocks may have been given up",
             ));
         }
-        busy_error.map_or(Ok(()), Err)?;
-        if !is_short {
-            self.next_check_at = Instant::now() + started_at.elapsed() * CHECK_DELAY_FACTOR;
-        }
-        Ok(())
+        busy_error.map_or(Ok(()), Err)
     }
 
     /// During an outage, an empty answer is checked too, because it would restart the timeout.
@@ -317,7 +338,7 @@ impl PartitionFeed {
             }
             if empty_count % MAX_EMPTY_POLLS == 0 {
                 self.replica = (self.replica + 1) % replica_count;
-                self.next_check_at = Instant::now();
+                self.probes.clear();
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -401,7 +422,7 @@ impl Client {
             download: Download::default(),
             selection: ReplicaSelection::default(),
             peer_height: 0,
-            next_check_at: Instant::now(),
+            probes: BTreeMap::new(),
         };
         let partitions = 0..self.topology().partitioning.partition_count();
         let feed = ChangeFeed {

@@ -25,11 +25,12 @@ _POLL_INTERVAL_SECONDS = 0.05
 _MAX_EMPTY_POLLS = 20
 # The timeout of a call grows by this much with each consecutive failure.
 _CALL_TIMEOUT_STEP_SECONDS = 5.0
-# Limit on the wait for a peer in the check of an answer.
+# Limit on the wait for a peer in the check of an answer. The client's timeout does not shorten it,
+# because an answer passes the check if the peers are silent.
 _CHECK_TIMEOUT_SECONDS = 5.0
-# After a check without a majority, the checks have the short timeout for this many times its
-# duration, so that silent peers do not delay every answer as much.
-_CHECK_DELAY_FACTOR = 4
+# A peer that exceeds that limit gets a probe with this timeout. While that is pending, the peer has
+# the short timeout, so that it does not delay every answer as much.
+_PROBE_TIMEOUT_SECONDS = 20.0
 _SHORT_CHECK_TIMEOUT_SECONDS = 0.25
 # A subscriber leaves a working replica only for one that answers within this time.
 _SELECTION_TIMEOUT_SECONDS = 1.0
@@ -69,19 +70,25 @@ class _PartitionFeed:
         self._download, self._selection = Download(), ReplicaSelection()
         # The highest committed height of the peers that confirmed the last answer.
         self._peer_height = 0
-        self._next_check_at = time.monotonic()
+        self._probes: dict[str, grpc.Future[proto.GetChangesResponse]] = {}
 
     def _ask_replicas(
         self, nodes: list[str], version: proto.StateVersion | None, timeout: float
     ) -> Iterator[proto.GetChangesResponse | KiroaError]:
-        """Asks `nodes` whether they have `version`, and yields the results as they arrive."""
+        """Asks `nodes` whether they have `version`, and yields the results as they arrive.
+
+        A node with a pending probe has the short timeout instead of `timeout`.
+        """
         request = proto.GetChangesRequest(start_height=_MAX_HEIGHT, checked_version=version)
         finished_calls: SimpleQueue[grpc.Future[proto.GetChangesResponse]] = SimpleQueue()
-        routes: dict[object, Route] = {}
+        calls: dict[object, tuple[StateStub, Route, float]] = {}
         for node in nodes:
             channel, route = self._channels[node].get_channel_with_route()
-            call = StateStub(channel).GetChanges.future(request, min(self._timeout, timeout))
-            routes[call] = route
+            is_silent = node in self._probes and not self._probes[node].done()
+            call_timeout = _SHORT_CHECK_TIMEOUT_SECONDS if is_silent else timeout
+            stub = StateStub(channel)
+            call = stub.GetChanges.future(request, call_timeout)
+            calls[call] = stub, route, call_timeout
             call.add_done_callback(finished_calls.put)
         for _ in nodes:
             finished_call = finished_calls.get()
@@ -89,7 +96,12 @@ class _PartitionFeed:
             try:
                 yield finished_call.result()
             except grpc.RpcError as error:
-                yield self._cluster.handle_failure(routes[finished_call], error)
+                stub, route, call_timeout = calls[finished_call]
+                is_expired = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                if is_expired and call_timeout >= _CHECK_TIMEOUT_SECONDS:
+                    probe = stub.GetChanges.future(request, _PROBE_TIMEOUT_SECONDS)
+                    self._probes[route.node] = probe
+                yield self._cluster.handle_failure(route, error)
 
     def _select_replica(self) -> None:
         """Changes to a replica that answers, and that is or may be faster than the current one."""
@@ -99,7 +111,7 @@ class _PartitionFeed:
             (answer,) = self._ask_replicas([node], None, _SELECTION_TIMEOUT_SECONDS)
             if not isinstance(answer, KiroaError):
                 self._nodes.rotate(-self._nodes.index(node))
-                self._next_check_at = time.monotonic()
+                self._probes.clear()
                 self._download.reset_size()
                 return
 
@@ -113,13 +125,11 @@ class _PartitionFeed:
         logs, if a peer is busy, or if one has a rival block or follows another recovery: after a
         wrong clock, the given-up log can have the later epoch.
         """
-        started_at, self._peer_height = time.monotonic(), 0
-        is_short = started_at < self._next_check_at
-        timeout = _SHORT_CHECK_TIMEOUT_SECONDS if is_short else _CHECK_TIMEOUT_SECONDS
+        self._peer_height = 0
         node, *peers = self._nodes
         max_minority = len(self._nodes) // 2
         missing_count, other_logs, has_rival, busy_error = max_minority, [], False, None
-        for answer in self._ask_replicas(peers, version, timeout):
+        for answer in self._ask_replicas(peers, version, _CHECK_TIMEOUT_SECONDS):
             if isinstance(answer, KiroaError):
                 if isinstance(answer, ApiError) and answer.is_retryable:
                     busy_error = answer
@@ -141,9 +151,6 @@ class _PartitionFeed:
         if has_rival or len(other_logs) > max_minority:
             detail = "a peer has another history, so its blocks may have been given up"
             return CallError(node, grpc.StatusCode.UNAVAILABLE, detail)
-        if busy_error is None and not is_short:
-            now = time.monotonic()
-            self._next_check_at = now + (now - started_at) * _CHECK_DELAY_FACTOR
         return busy_error
 
     def _request_blocks(self, height: int, timeout: float, is_outage: bool) -> KiroaError | None:
@@ -227,7 +234,7 @@ class _PartitionFeed:
                     raise self._select_error(refusals, outage)
             if empty_count % _MAX_EMPTY_POLLS == 0:
                 self._nodes.rotate()
-                self._next_check_at = time.monotonic()
+                self._probes.clear()
             time.sleep(_POLL_INTERVAL_SECONDS)
             self._cluster.lifetime.check_open()
         return self._blocks.popleft()

@@ -1,8 +1,8 @@
 //! The feed and the export beside a replica whose given-up history had a recovery of its own.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::{StreamExt, future::join_all};
+use futures::{StreamExt, future::join_all, stream::select_all};
 use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_client::{BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_types::NodeId;
@@ -162,6 +162,27 @@ fn feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one() 
             }
         }
     }
+}
+
+#[test]
+fn client_and_connection_timeouts_do_not_shorten_the_wait_for_peers() {
+    let layout = "--shards 1 --partitions 1 --replicas 3 --set storage.is_feed_enabled=true";
+    let fixture = Fixture::start("tiny", layout);
+    fixture.submit_prefix(1);
+    wait_for_changes(&fixture, RIVAL, 1);
+    for node in [RESTORED, CURRENT] {
+        fixture.supervisor.pause_node(node).unwrap();
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let started_at = Instant::now();
+        // Each feed starts at a random replica, and has connections of its own.
+        let feeds = (0..10)
+            .map(|_| Box::pin(open_client(&fixture, Duration::from_secs(2)).stream_changes(1)));
+        let has_block = select_all(feeds).any(async |result| result.is_ok());
+        assert!(tokio::time::timeout(TIMEOUT, has_block).await.unwrap());
+        let duration = started_at.elapsed();
+        assert!(duration >= Duration::from_secs(5), "{duration:?}");
+    });
 }
 
 #[test]
