@@ -10,6 +10,7 @@ mod http2;
 mod message_budget;
 mod moves;
 mod request_body;
+mod request_buffers;
 mod sequencer;
 mod server;
 mod shard;

@@ -4,7 +4,11 @@
 //! control credit as soon as it takes the frame. This server takes every frame at once, merges the
 //! small ones, and returns their credit when the service reads them.
 
-use std::{collections::VecDeque, future::poll_fn, sync::Arc};
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Poll, ready},
+};
 
 use axum::{
     BoxError, Router,
@@ -12,91 +16,58 @@ use axum::{
     extract::Request,
     response::Response,
 };
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::stream;
 use h2::{
     Reason, RecvStream, SendStream,
     server::{Builder, SendResponse},
 };
 use http_body_util::BodyExt;
-use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::mpsc,
 };
 use tower::ServiceExt;
 
-/// Frames below this size are copied into chunks of at least this size while they are unread.
-const MIN_CHUNK_BYTES: usize = 4 << 10;
-
-/// The received and unread part of a request body. The stream's window bounds its bytes.
-#[derive(Default)]
-struct RequestBuffer {
-    chunks: VecDeque<Bytes>,
-    /// The small frames that follow `chunks`.
-    tail: BytesMut,
-    /// Whether the client has ended the body without an error.
-    is_complete: bool,
-}
-
-impl RequestBuffer {
-    fn push_frame(&mut self, frame: Bytes) {
-        if frame.len() >= MIN_CHUNK_BYTES {
-            self.flush_tail();
-            return self.chunks.push_back(frame);
-        }
-        self.tail.extend_from_slice(&frame);
-        if self.tail.len() >= MIN_CHUNK_BYTES {
-            self.flush_tail();
-        }
-    }
-
-    fn flush_tail(&mut self) {
-        if !self.tail.is_empty() {
-            self.chunks.push_back(Bytes::copy_from_slice(&self.tail));
-            self.tail.clear();
-        }
-    }
-
-    fn pop_chunk(&mut self) -> Option<Bytes> {
-        if self.chunks.is_empty() {
-            self.flush_tail();
-        }
-        self.chunks.pop_front()
-    }
-}
+use super::request_buffers::{BufferHandle, BufferPool};
 
 /// Returns the body of `frames`, and the future that fills it. If that future is dropped before the
-/// request is complete, the body ends with an error.
-fn buffer_request(mut frames: RecvStream) -> (Body, impl Future<Output = ()>) {
-    let buffer = Arc::new(Mutex::new(RequestBuffer::default()));
+/// request is complete, or the pool evicts `buffer`, the body ends with an error.
+fn buffer_request(
+    mut frames: RecvStream,
+    buffer: BufferHandle,
+) -> (Body, impl Future<Output = ()>) {
+    let source = Arc::new(buffer);
     let (notifier, mut notifications) = mpsc::channel(1);
-    let (source, mut flow_control) = (buffer.clone(), frames.flow_control().clone());
+    let (buffer, mut flow_control) = (Arc::downgrade(&source), frames.flow_control().clone());
     let chunks = stream::poll_fn(move |context| {
         loop {
-            // This poll precedes the read, so a closed channel implies that the buffer is final.
+            // This poll precedes the read, so a closed channel implies that no frame follows.
             let notification = notifications.poll_recv(context);
-            let chunk = source.lock().pop_chunk();
-            if let Some(chunk) = chunk {
-                // This fails only if the closed stream has already returned its credit.
-                flow_control.release_capacity(chunk.len()).ok();
-                return Some(Ok(chunk)).into();
-            }
-            if std::task::ready!(notification).is_none() {
-                let is_cancelled = !source.lock().is_complete;
-                return (is_cancelled.then(|| Err(h2::Error::from(Reason::CANCEL)))).into();
+            match source.pop_chunk() {
+                Poll::Ready(chunk) => {
+                    if let Some(Ok(chunk)) = &chunk {
+                        // This fails only if the closed stream has already returned its credit.
+                        flow_control.release_capacity(chunk.len()).ok();
+                    }
+                    return Poll::Ready(chunk).map_err(BoxError::from);
+                }
+                Poll::Pending if ready!(notification).is_none() => {
+                    return Some(Err(h2::Error::from(Reason::CANCEL).into())).into();
+                }
+                Poll::Pending => {}
             }
         }
     });
     let receive_frames = async move {
-        while let Some(frame) = frames.data().await {
-            match frame {
-                Ok(frame) if !notifier.is_closed() => buffer.lock().push_frame(frame),
+        loop {
+            match (frames.data().await, buffer.upgrade()) {
+                (Some(Ok(frame)), Some(buffer)) => buffer.push_frame(frame),
+                (None, Some(buffer)) => return buffer.complete_body(),
                 _ => return,
             }
             notifier.try_send(()).ok();
         }
-        buffer.lock().is_complete = true;
     };
     (Body::from_stream(chunks), receive_frames)
 }
@@ -147,9 +118,14 @@ async fn send_response(
     }
 }
 
-async fn serve_request(router: Router, request: Request<RecvStream>, sender: SendResponse<Bytes>) {
+async fn serve_request(
+    router: Router,
+    request: Request<RecvStream>,
+    sender: SendResponse<Bytes>,
+    buffer: BufferHandle,
+) {
     let (head, frames) = request.into_parts();
-    let (body, receive_frames) = buffer_request(frames);
+    let (body, receive_frames) = buffer_request(frames, buffer);
     let receive_request = async {
         receive_frames.await;
         std::future::pending().await
@@ -169,10 +145,12 @@ pub(super) async fn serve_connection(
     builder: &Builder,
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
+    pool: &Arc<BufferPool>,
 ) -> Result<(), h2::Error> {
     let mut connection = builder.handshake(stream).await?;
     while let Some((request, sender)) = connection.accept().await.transpose()? {
-        tokio::spawn(serve_request(router.clone(), request, sender));
+        let buffer = pool.create_buffer();
+        tokio::spawn(serve_request(router.clone(), request, sender, buffer));
     }
     Ok(())
 }
@@ -181,20 +159,26 @@ pub(super) async fn serve_connection(
 mod tests {
     use std::time::Duration;
 
+    use kiroa_api::decode_status;
+    use kiroa_protocol::api::ApiError;
+
     use super::*;
+    use crate::api::body_limits::read_chunk;
 
     /// The default of HTTP/2. With it, `h2` buffers at most 163 frames of 55 bytes.
     const WINDOW_BYTES: usize = 65_535;
 
     /// Returns both ends of the body of a request that gets no response.
-    async fn open_request() -> (SendStream<Bytes>, Body) {
+    async fn open_request(pool: Arc<BufferPool>) -> (SendStream<Bytes>, Body) {
         let (client_stream, server_stream) = tokio::io::duplex(1 << 10);
         let (sender, mut bodies) = mpsc::unbounded_channel();
         let router = Router::new().fallback(async move |body: Body| {
             sender.send(body).unwrap();
             std::future::pending::<()>().await
         });
-        tokio::spawn(async { serve_connection(&Builder::new(), server_stream, router).await });
+        tokio::spawn(async move {
+            serve_connection(&Builder::new(), server_stream, router, &pool).await
+        });
         let (mut client, connection) = h2::client::handshake(client_stream).await.unwrap();
         tokio::spawn(connection);
         let request = Request::post("https://node.kiroa/").body(()).unwrap();
@@ -209,7 +193,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn unread_small_frames_keep_their_credit_and_the_connection() {
-        let (mut stream, body) = open_request().await;
+        let (mut stream, body) = open_request(BufferPool::new(WINDOW_BYTES)).await;
         let expected = Bytes::from_iter((0..WINDOW_BYTES).map(|index| index as u8));
         for frame in expected.chunks(55) {
             stream.send_data(expected.slice_ref(frame), false).unwrap();
@@ -227,26 +211,29 @@ mod tests {
 
     #[tokio::test]
     async fn body_of_a_cancelled_request_ends_with_an_error() {
-        let (mut stream, body) = open_request().await;
+        let (mut stream, body) = open_request(BufferPool::new(WINDOW_BYTES)).await;
         stream.send_reset(Reason::CANCEL);
         body.collect().await.unwrap_err();
     }
 
-    #[test]
-    fn buffer_merges_small_frames_and_keeps_the_byte_order() {
-        let (mut buffer, mut expected) = (RequestBuffer::default(), Vec::new());
-        for index in 1..10_000 {
-            let byte_count = if index % 1000 == 0 {
-                MIN_CHUNK_BYTES
-            } else {
-                7
-            };
-            let frame = vec![index as u8; byte_count];
-            expected.extend_from_slice(&frame);
-            buffer.push_frame(frame.into());
+    #[tokio::test(start_paused = true)]
+    async fn largest_unread_request_of_all_connections_gets_busy_above_the_limit_p5() {
+        let (pool, mut requests) = (BufferPool::new(60_000), Vec::new());
+        for byte_count in [20_000, 30_000, 10_000, 1] {
+            let (mut stream, body) = open_request(pool.clone()).await;
+            stream.send_data(vec![7; byte_count].into(), true).unwrap();
+            wait_until_idle().await;
+            requests.push((byte_count, stream, body));
         }
-        let chunks = Vec::from_iter(std::iter::from_fn(|| buffer.pop_chunk()));
-        assert!(chunks.len() <= 2 * expected.len() / MIN_CHUNK_BYTES);
-        assert_eq!(chunks.concat(), expected);
+        let (_, _stream, largest) = requests.remove(1);
+        let status = read_chunk(&mut largest.into_data_stream()).await.err();
+        let error = status.as_ref().and_then(decode_status);
+        assert!(
+            matches!(error, Some(ApiError::Busy { limit: 60_000, .. })),
+            "{error:?}"
+        );
+        for (byte_count, _stream, body) in requests {
+            assert_eq!(body.collect().await.unwrap().to_bytes().len(), byte_count);
+        }
     }
 }

@@ -28,13 +28,16 @@ use super::{
     body_limits::MAX_SMALL_REQUEST_BYTES,
     diagnostics::AdminService,
     http2,
+    request_buffers::BufferPool,
 };
 use crate::driver::Driver;
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// Bound on the received and unread request bytes of all connections of one role.
+const MAX_UNREAD_BYTES: usize = 1 << 30;
 /// A block stream is not read while it waits, possibly for another stream of its connection. So the
-/// connection's window covers those of all streams.
+/// connection's window covers those of all streams, and [`MAX_UNREAD_BYTES`] bounds their memory.
 const ADMIN_LIMITS: ConnectionLimits = ConnectionLimits {
     stream_window_bytes: HTTP2_REQUEST_WINDOW_BYTES,
     connection_window_bytes: HTTP2_REQUEST_WINDOW_BYTES * MAX_STREAMS_PER_CONNECTION,
@@ -83,6 +86,7 @@ struct RoleServer<M: Role> {
     max_request_bytes: usize,
     limits: ConnectionLimits,
     budgets: RoleBudgets,
+    buffer_pool: Arc<BufferPool>,
     /// By name. Only the cluster's authority can add one.
     clients: Mutex<BTreeMap<String, (Router, Arc<ClientAccess>)>>,
 }
@@ -116,13 +120,14 @@ impl<M: Role> RoleServer<M> {
             .or_insert_with(create_client)
             .clone();
         let (access, limits) = (ConnectionAccess::new(client), self.limits);
+        let pool = self.buffer_pool.clone();
         self.runtime.spawn(async move {
             let eviction = access.eviction.clone();
             let router = router.layer(middleware::from_fn_with_state(access, access::guard_request));
             let serve = async {
                 connection.register_socket()?;
                 tokio::select! {
-                    result = serve_stream(connection.stream, router, limits) => result,
+                    result = serve_stream(connection.stream, router, limits, &pool) => result,
                     () = eviction.notified() => Err(io::Error::other("too many connections")),
                     error = connection.certificate.wait_for_revocation() => Err(io::Error::other(error)),
                 }
@@ -160,6 +165,7 @@ impl<M: Role> ApiServer<M> {
             max_request_bytes,
             limits,
             budgets: RoleBudgets::new(role),
+            buffer_pool: BufferPool::new(MAX_UNREAD_BYTES),
             clients: Mutex::default(),
         };
         Self {
@@ -194,9 +200,10 @@ impl<M: Role> ApiServer<M> {
             let status = Status::unauthenticated(error.to_string());
             access::refuse_request(request.uri().path(), status)
         });
+        let pool = BufferPool::new(MAX_UNREAD_BYTES);
         tokio::spawn(async move {
             tokio::select! {
-                _ = serve_stream(connection.stream, router, REVOKED_LIMITS) => {}
+                _ = serve_stream(connection.stream, router, REVOKED_LIMITS, &pool) => {}
                 () = eviction.notified() => {}
             }
             drop(admission);
@@ -251,6 +258,7 @@ async fn serve_stream(
     stream: ServerStream,
     router: Router,
     limits: ConnectionLimits,
+    pool: &Arc<BufferPool>,
 ) -> io::Result<()> {
     let router = router.with_state(());
     if stream.get_ref().1.alpn_protocol() != Some(HTTP2_ALPN) {
@@ -267,5 +275,5 @@ async fn serve_stream(
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_pending_accept_reset_streams(limits.max_cancelled_count)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-    (http2::serve_connection(&builder, stream, router).await).map_err(io::Error::other)
+    (http2::serve_connection(&builder, stream, router, pool).await).map_err(io::Error::other)
 }
