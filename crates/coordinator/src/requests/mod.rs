@@ -109,6 +109,14 @@ enum Condition {
 }
 
 impl Condition {
+    /// Returns the query that must be cancelled if this condition is replaced or dropped.
+    fn get_query_sequence(&self) -> Option<u64> {
+        match *self {
+            Self::Query(sequence) | Self::HeaderQuery(sequence, _) => Some(sequence),
+            _ => None,
+        }
+    }
+
     fn confirm_answer(answer: Answer, context: &mut RequestContext<'_>) -> Self {
         Self::Confirmed {
             sequence: context.heartbeats.request_round(context.now),
@@ -189,6 +197,9 @@ impl Requests {
     fn close_stream(&mut self, stream: u64) {
         self.streams.close_stream(stream);
         for waiter in (self.waiters.iter_mut()).filter(|it| it.stream == Some(stream)) {
+            if let Some(sequence) = waiter.condition.get_query_sequence() {
+                self.queries.cancel_query(sequence);
+            }
             waiter.condition = Condition::Answered(Err(ApiError::Timeout).into());
         }
     }
@@ -370,14 +381,20 @@ impl Requests {
             if let Some(stream) = waiter.stream {
                 (self.streams).finish_submission(stream, answer.as_ref().err());
             }
-            if let Condition::Query(sequence) | Condition::HeaderQuery(sequence, _) =
-                waiter.condition
-            {
+            if let Some(sequence) = waiter.condition.get_query_sequence() {
                 self.queries.cancel_query(sequence);
             }
             context.outbox.send_response(waiter.id, answer);
             false
         });
+        debug_assert_eq!(
+            self.queries.count_queries(),
+            (waiters
+                .iter()
+                .filter_map(|it| it.condition.get_query_sequence()))
+            .count(),
+            "each query must have one waiter"
+        );
         self.waiters = waiters;
         self.queries.send_due_questions(context);
         has_submitted

@@ -193,6 +193,10 @@ pub(crate) struct Queries {
 }
 
 impl Queries {
+    pub(super) fn count_queries(&self) -> usize {
+        self.pending.len() + self.answers.len()
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
         self.pending.values().map(|query| query.next_round).min()
     }

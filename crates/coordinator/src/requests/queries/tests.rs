@@ -1,7 +1,10 @@
 use std::time::Duration;
 
-use kiroa_protocol::{Build, Outbox, api::Request};
-use kiroa_types::StateVersion;
+use kiroa_protocol::{
+    Build, Outbox,
+    api::{Request, RunSource, SubmittedBlock},
+};
+use kiroa_types::{BlockContext, StateVersion};
 
 use super::*;
 use crate::{
@@ -108,6 +111,39 @@ fn records_below_the_recent_headers_are_queried_at_the_header_that_a_replica_ret
         let questions = Vec::from_iter(pending.flat_map(|query| query.questions.values().cloned()));
         let (version, keys) = (header.version, KeyList::from_keys(&[]));
         assert_eq!(questions, vec![Query::Records { version, keys }; 2]);
+    });
+}
+
+#[test]
+fn closed_stream_cancels_the_query_of_its_resubmission() {
+    run_with_context([Some(1000); 3], |context| {
+        let mut requests = Requests::new(0);
+        for stream in [1, 2] {
+            let block = SubmittedBlock {
+                context: BlockContext {
+                    height: 7,
+                    fee_recipient: Default::default(),
+                },
+                hash: Default::default(),
+                runs: Vec::new(),
+                source: RunSource::Sender,
+                parent: None,
+            };
+            let request = Request::Submit {
+                block,
+                acknowledged_height: 0,
+                stream: Some(stream),
+            };
+            requests.handle_request(stream, request, context);
+        }
+        requests.resolve_waiters(context);
+        assert_eq!(requests.queries.count_queries(), 2);
+        for (stream, expected_count) in [(1, 1), (2, 0)] {
+            requests.handle_request(2 + stream, Request::CloseStream { stream }, context);
+            requests.resolve_waiters(context);
+            assert_eq!(requests.queries.count_queries(), expected_count);
+        }
+        assert_eq!(requests.poll_timeout(), None);
     });
 }
 
