@@ -5,35 +5,27 @@
 **Symptom.** A second `rsync` of a moved sole replica's directory ran after the node had started. The node acknowledged blocks up
 to height 4, and after a restart of every node the cluster was ready at height 2. `kiroa up` starts the node as soon as the first pass ends.
 
-**Cause.** `rsync` renames the old log over the one that the node has open, and the node kept appending to the unlinked file.
+**Cause.** `rsync` renames the old log over the one that the node has open.
 
-**Fix.** A sole replica keeps its state files open and does all I/O through those handles. After each sync of the log, with each
-probe of the disk (every 500 ms when idle), each scrubbing step and before a clean stop, it compares their inodes with the names.
+**State.** Open. The manual now copies under another name and renames the copy, so that a further pass touches no file in use.
 
-- A replaced or unlinked file is copied back from its handle before the append returns. The scrubber's repair alone would not do:
-  it cannot retire a segment with an uncommitted block, which commits only after the acknowledgement, and it loses the receipts.
-- A directory that was deleted or replaced as a whole is locked and filled in the same way.
-- `cp` and `rsync --inplace` keep the inodes, and show as an old `extent` or as an `inventory`. The replica rewrites the extent, so that
-  a start refuses the old log, and begins a scrubbing pass, which repairs the state from memory. A clean stop runs one without pacing.
-- The node records its `move_count` again, which the copy lowers after a second move.
+One fix was built and reverted. The replica held its files open, compared their inodes with their names after each sync, and wrote back
+any that were replaced or unlinked. A review and a model-run test of storage found that it was worse than the bug:
 
-The tests also found that a clean stop listed the unsynced length of a segment that a repair had just begun. A power loss then made the
-start refuse the directory. The stop now syncs that segment.
+- A replica on a stale directory erased the current disk when that was mounted or renamed back, and with it the only copy of the blocks.
+- It recreated the deleted copy of an abandoned move, which then acknowledged blocks that were lost.
+- It took each upgrade's new `identity` and `manifest` for foreign files, and restored the old ones.
+- Under load it missed a `cp` of a copy without an `inventory`, and a clean stop soon after a detected one left the log damaged.
+- A scrubbing pass could end without finding the overwritten segment, and a kill just after a restore left an old `move_count`.
 
-A replica with peers is unchanged: to them, replaced files are one old disk.
+The first two follow from the design: a replica cannot tell an accident from an operator's repair, and newer files can arrive
+before the `extent` that identifies them. It also could not help a process that was killed before its next check.
 
-**Cost.** One descriptor for each file, and for each sync one `stat` of about 2 µs for each: 7 in a new directory, about 40 with 1 GiB of log.
-Only the last 64 segments are held; older ones are left to the scrubber. Blocks wait while files are copied back, which needs space for
-the largest. After a foreign write, the clean stop reads all files within its limit of 2 s, and otherwise counts as a crash.
+These fixes were considered, and none was implemented:
 
-**What remains.** The process can end between the copy and the repair.
+- A check of the log's link count after each sync stops later acknowledgements, but the earlier blocks are already gone from the
+  disk, and the exit would end the last process that has them.
+- Hard links would keep the replaced files, but not against `--inplace` or `cp`.
+- `kiroa up` could start the node only after a rename. The direct copy that earlier manuals describe would then wait for ever.
 
-- If it is killed before its next check, it opens as the old copy. No fix can keep those blocks: the kernel frees the unlinked files
-  with the process, and after `rsync --delete` the directory equals the first copy byte for byte, from which the node must start.
-  Hard links in the directory would be deleted too. Without `--delete`, a further marker could only refuse the start, and was not built.
-- If it ends later in the repair, the start refuses the directory. After an overwrite in place, the old bytes exist nowhere, so the
-  repair is a checkpoint. As with any damage, the replica acknowledges blocks meanwhile, and the checkpoint needs the commit of each block in the
-  damaged segment. A clean stop directly after an acknowledgement precedes that commit, and was seen to end in this refusal.
-
-**Test.** `crates/storage/tests/replica/foreign_writes.rs`, and `repeated_copy_over_a_started_replica_loses_no_block` with processes.
-`test_crash_before_the_repair_of_a_repeated_copy_loses_no_block` is expected to fail.
+**Test.** `test_repeated_copy_replaces_no_log_of_a_started_replica` is expected to fail.

@@ -44,12 +44,11 @@ def cluster(tmp_path, resources):
     return cluster
 
 
-def test_crash_before_the_repair_of_a_repeated_copy_loses_no_block(cluster, tmp_path):
+def test_repeated_copy_replaces_no_log_of_a_started_replica(cluster, tmp_path):
     cluster.start_all_nodes()
-    list(cluster.open_client().submit_blocks(VECTOR.blocks[2:4]))
-    cluster.pause_node(REPLICA)
     original = tmp_path / "origin" / "data" / REPLICA
     subprocess.run(["rsync", "-a", "--checksum", original, cluster.directory / "data"], check=True)
+    list(cluster.open_client().submit_blocks(VECTOR.blocks[2:4]))
     kill_all_nodes(cluster)
     assert_start_loses_no_block(cluster, 4)
 

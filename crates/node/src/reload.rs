@@ -38,6 +38,7 @@ pub(crate) struct Reloader<M: Machine> {
     last_error: Option<String>,
     /// The directory as of the start.
     initial_cluster: Cluster,
+    is_move_count_recorded: bool,
 }
 
 /// Fails if a copy of the directory is incomplete, or if the node could not start from it.
@@ -61,6 +62,7 @@ impl<M: Machine> Reloader<M> {
             draining_nodes: BTreeMap::new(),
             last_error: None,
             initial_cluster: cluster.clone(),
+            is_move_count_recorded: false,
         };
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
@@ -111,13 +113,11 @@ impl<M: Machine> Reloader<M> {
         Ok(())
     }
 
-    /// A process on the node's old host must not mark its directory as current. A repeated copy of
-    /// the directory lowers the recorded count again.
-    fn record_move_count(&self, driver: &Driver<M>) -> Result<(), ConfigError> {
-        if driver.resources.transport.is_address_confirmed()
-            && self.initial_cluster.has_unrecorded_move(self.node)?
-        {
+    /// A process on the node's old host must not mark its directory as current.
+    fn record_move_count(&mut self, driver: &Driver<M>) -> Result<(), ConfigError> {
+        if !self.is_move_count_recorded && driver.resources.transport.is_address_confirmed() {
             self.initial_cluster.record_move_count(self.node)?;
+            self.is_move_count_recorded = true;
         }
         Ok(())
     }

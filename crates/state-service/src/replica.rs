@@ -439,8 +439,8 @@ impl Replica {
     /// Starts all work whose preconditions hold, the most urgent first.
     fn advance(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) -> Result {
         let deadlines = &mut Deadlines::new(now);
-        let state = (self.slot.get_loaded()).map(|it| (it.storage(), it.chain().store()));
-        (self.restart).advance_stop(deadlines, self.get_voting_epoch(), state);
+        let storage = self.slot.get_loaded().map(LoadedState::storage);
+        (self.restart).advance_stop(deadlines, self.get_voting_epoch(), storage);
         if self.restart.is_stopping() {
             self.next_pass_at = deadlines.get_earliest();
             return Ok(());

@@ -6,7 +6,6 @@ use kiroa_protocol::{
     Generations, LEADER_LEASE, RequestId, ShutdownMessage, ShutdownStep, Timestamp,
 };
 use kiroa_storage::{Identity, ShutdownToken, Storage, StorageError};
-use kiroa_trie::Store;
 use kiroa_types::{NodeId, Topology};
 
 use crate::{
@@ -365,7 +364,7 @@ impl Restart {
         }
     }
 
-    /// Collects the tokens of a pending stop, then ends the vote and writes them to `state`.
+    /// Collects the tokens of a pending stop, then ends the vote and writes them to `storage`.
     /// `voting_epoch` is the promise of a voting replica.
     ///
     /// The replica votes until it has them, because an election may need it before a leader can name
@@ -374,7 +373,7 @@ impl Restart {
         &mut self,
         deadlines: &mut Deadlines,
         voting_epoch: Option<u64>,
-        state: Option<(&Arc<Storage>, &Arc<Store>)>,
+        storage: Option<&Arc<Storage>>,
     ) {
         let Some(mut stop) = self.stop.take() else {
             return;
@@ -383,7 +382,7 @@ impl Restart {
         // replace them.
         if voting_epoch.is_none()
             && self.origin == Origin::InitialDisk
-            && state.is_some()
+            && storage.is_some()
             && self.redemption.can_be_confirmed()
             && !deadlines.poll_deadline(stop.deadline)
         {
@@ -429,14 +428,10 @@ impl Restart {
         let holders = Vec::from_iter(tokens.iter().map(|(holder, _)| holder));
         tracing::info!(token_holders = ?holders, "stopping");
         let tokens = self.mask_tokens(&tokens);
-        let state = state.map(|(storage, store)| (storage.clone(), store.clone()));
-        let has_peers = !self.peers.is_empty();
-        let record_stop = move || match state {
-            Some((storage, store)) if !has_peers => {
-                storage.repair_foreign_writes(&store)?;
-                storage.write_inventory()
-            }
-            Some((storage, _)) if !tokens.is_empty() => storage.write_shutdown_tokens(tokens),
+        let (storage, has_peers) = (storage.cloned(), !self.peers.is_empty());
+        let record_stop = move || match storage {
+            Some(storage) if !has_peers => storage.write_inventory(),
+            Some(storage) if !tokens.is_empty() => storage.write_shutdown_tokens(tokens),
             _ => Ok(()),
         };
         self.actions

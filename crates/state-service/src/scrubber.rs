@@ -69,8 +69,6 @@ pub(crate) struct Scrubber {
     /// The descriptions of the unrepaired damage.
     damage: Vec<String>,
     found_count: u64,
-    /// The storage's count when a pass was last started for it.
-    foreign_write_count: u64,
     pass_count: u64,
 }
 
@@ -88,7 +86,6 @@ impl Scrubber {
             block_requests: BlockRequests::default(),
             damage: Vec::new(),
             found_count: 0,
-            foreign_write_count: 0,
             pass_count: 0,
         }
     }
@@ -108,12 +105,6 @@ impl Scrubber {
         }
         if damage.is_empty() && (is_changed || found_count > self.found_count) {
             tracing::warn!(found_count, "repaired the damaged files; check the device");
-        }
-        let foreign_write_count = storage.count_foreign_writes();
-        let is_between_passes = !self.is_running && self.cursor == ScrubCursor::default();
-        if is_between_passes && foreign_write_count > self.foreign_write_count {
-            self.foreign_write_count = foreign_write_count;
-            self.next_step_at = Some(Timestamp::ZERO);
         }
         (self.damage, self.found_count) = (damage, found_count);
         is_changed

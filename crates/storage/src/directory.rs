@@ -1,25 +1,16 @@
 //! A [`Disk`] whose errors name the operation and the file.
 
-mod held_files;
-
 use std::{fmt::Display, fs::File, io, path::Path, sync::Arc, time::Duration};
 
-use parking_lot::{Mutex, MutexGuard};
-
-use held_files::HeldFiles;
-
-use crate::{Disk, DiskFile, FileId, StorageError, error::Result};
+use crate::{Disk, DiskFile, StorageError, error::Result};
 
 #[derive(Clone)]
 pub(crate) struct Directory {
     disk: Arc<dyn Disk>,
     /// Precedes every file name on the disk.
     prefix: &'static str,
-    /// See [`Self::hold_files`].
-    held_files: Option<Arc<Mutex<HeldFiles>>>,
 }
 
-#[derive(Clone)]
 pub(crate) struct NamedFile {
     path: String,
     file: Arc<dyn DiskFile>,
@@ -47,25 +38,13 @@ fn report_damage(path: String, reason: impl Display) -> StorageError {
 
 impl Directory {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self {
-            disk,
-            prefix: "",
-            held_files: None,
-        }
+        Self { disk, prefix: "" }
     }
 
     /// Returns the directory of the files whose names begin with `prefix`, named without it.
     pub(crate) fn with_prefix(&self, prefix: &'static str) -> Self {
         let disk = self.disk.clone();
-        Self {
-            disk,
-            prefix,
-            held_files: None,
-        }
-    }
-
-    fn lock_held_files(&self) -> Option<MutexGuard<'_, HeldFiles>> {
-        self.held_files.as_ref().map(|files| files.lock())
+        Self { disk, prefix }
     }
 
     /// Returns the name that the file `name` has on the disk.
@@ -86,7 +65,6 @@ impl Directory {
     }
 
     pub(crate) fn list_files(&self) -> Result<Vec<String>> {
-        self.reopen_if_replaced()?;
         let result = self.disk.list_files();
         let names = result.map_err(|cause| convert_error("list", self.get_path(), cause))?;
         let names = names
@@ -97,11 +75,6 @@ impl Directory {
 
     pub(crate) fn contains_file(&self, name: &str) -> Result<bool> {
         Ok(self.list_files()?.iter().any(|other| other == name))
-    }
-
-    pub(crate) fn find_file_id(&self, name: &str) -> Result<Option<FileId>> {
-        let result = self.disk.find_file_id(&self.qualify_name(name));
-        result.map_err(|cause| convert_error("inspect", self.format_path(name), cause))
     }
 
     pub(crate) fn open_file(&self, name: &str) -> Result<NamedFile> {
@@ -136,18 +109,6 @@ impl Directory {
     }
 
     fn open_or_create(&self, name: &str, should_create: bool) -> Result<NamedFile> {
-        if let Some(file) = self.lock_held_files().and_then(|it| it.get_file(name)) {
-            return Ok(file);
-        }
-        let file = self.open_by_name(name, should_create)?;
-        if should_create && let Some(mut files) = self.lock_held_files() {
-            files.insert_file(name, &file)?;
-        }
-        Ok(file)
-    }
-
-    fn open_by_name(&self, name: &str, should_create: bool) -> Result<NamedFile> {
-        self.reopen_if_replaced()?;
         let operation = if should_create { "create" } else { "open" };
         self.name_file(
             operation,
@@ -170,19 +131,6 @@ impl Directory {
     }
 
     pub(crate) fn rename_file(&self, from: &str, to: &str) -> Result<()> {
-        let Some(mut files) = self.lock_held_files() else {
-            return self.rename_entry(from, to);
-        };
-        let file = files.get_file(from);
-        // A held file without a name is restored under its new one.
-        if file.is_none() || self.find_file_id(from)?.is_some() {
-            self.rename_entry(from, to)?;
-        }
-        files.remove_file(from);
-        files.insert_file(to, &file.map_or_else(|| self.open_by_name(to, false), Ok)?)
-    }
-
-    fn rename_entry(&self, from: &str, to: &str) -> Result<()> {
         let result = self
             .disk
             .rename_file(&self.qualify_name(from), &self.qualify_name(to));
@@ -191,8 +139,6 @@ impl Directory {
 
     /// Removes the file `name`, if it exists.
     pub(crate) fn remove_file(&self, name: &str) -> Result<()> {
-        // The last close frees the blocks, which is slow, so it follows the release of the lock.
-        let _file = (self.lock_held_files()).and_then(|mut files| files.remove_file(name));
         match self.disk.remove_file(&self.qualify_name(name)) {
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
                 Err(convert_error("remove", self.format_path(name), cause))
@@ -210,7 +156,6 @@ impl Directory {
     }
 
     pub(crate) fn sync_entries(&self) -> Result<()> {
-        self.reopen_if_replaced()?;
         let result = self.disk.sync_directory();
         result.map_err(|cause| convert_error("sync", self.get_path(), cause))
     }

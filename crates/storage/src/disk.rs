@@ -11,9 +11,6 @@ pub use memory::MemoryDisk;
 /// The unit that a power loss is assumed to write wholly or not at all.
 pub(crate) const SECTOR_BYTES: usize = 512;
 
-/// A file's device and inode numbers, which no other file has while it is open.
-pub type FileId = (u64, u64);
-
 /// One flat directory. Creations, renames and removals are durable only after
 /// [`Disk::sync_directory`].
 pub trait Disk: Send + Sync + 'static {
@@ -31,9 +28,6 @@ pub trait Disk: Send + Sync + 'static {
         self.open_file(name, false)
     }
 
-    /// Returns the id of the file `name`; `None` if it is missing.
-    fn find_file_id(&self, name: &str) -> io::Result<Option<FileId>>;
-
     /// Renames `from` to `to` atomically, replacing any file `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
@@ -42,19 +36,10 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Makes earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
-
-    /// Locks and uses a directory that has replaced this one. It creates a deleted directory again,
-    /// but fails for a renamed one, which still has its files.
-    fn reopen_directory(&self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 /// An open file. Changes are durable only after [`DiskFile::sync_data`].
 pub trait DiskFile: Send + Sync {
-    /// Returns the id, which a rename or a removal does not change.
-    fn get_id(&self) -> io::Result<FileId>;
-
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
 

@@ -26,7 +26,7 @@ mod storage;
 mod transfer;
 
 pub use checkpoint::{CheckpointProgress, SegmentData};
-pub use disk::{Disk, DiskFile, FileDisk, FileId, MemoryDisk};
+pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
 pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
 pub use identity::{DIRECTORY_VERSION, Identity};

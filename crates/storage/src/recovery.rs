@@ -122,15 +122,10 @@ pub(crate) fn recover(
     if directory.contains_file(Inventory::NAME)? {
         directory.remove_files(|name| name == Inventory::NAME)?;
     }
-    let mut context = context.clone();
-    if options.is_sole_replica {
-        context.directory = directory.hold_files()?;
-    }
-    let writer = tail.repair(&context.directory, options, &salvage)?;
-    let header_file = HeaderFile::new(&context.directory, base_height);
+    let writer = tail.repair(directory, options, &salvage)?;
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
     let storage = Storage::new(
-        context,
+        context.clone(),
         manifest,
         header_file,
         writer,

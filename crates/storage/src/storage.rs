@@ -1,7 +1,6 @@
 //! The handle of a replica that has state.
 
 mod export;
-mod foreign_writes;
 mod salvage;
 mod scrub;
 
@@ -78,7 +77,6 @@ pub struct Storage {
     close_cause: OnceLock<String>,
     checkpoint_due_position: AtomicU64,
     completed_checkpoint_count: AtomicU64,
-    foreign_write_count: AtomicU64,
 }
 
 struct Checkpoints {
@@ -130,7 +128,6 @@ impl Storage {
             lost_heights: Mutex::default(),
             pinned_heights: Mutex::default(),
             close_cause: OnceLock::new(),
-            foreign_write_count: AtomicU64::new(0),
         }
     }
 
@@ -174,17 +171,11 @@ impl Storage {
             let mut index_entries = index_entries.into_iter();
             let result = index_entries.try_for_each(|entry| index.apply_entry(entry));
             result.map_err(StorageError::InvalidEntry)
-        })?;
-        drop(writer);
-        match should_sync {
-            true => self.undo_foreign_writes(),
-            false => Ok(()),
-        }
+        })
     }
 
     /// Overwrites and syncs one byte outside the log, to show that the disk completes writes.
     pub fn probe_disk(&self) -> Result<()> {
-        self.undo_foreign_writes()?;
         let _writer = self.writer.lock();
         self.guard_write(|| {
             let file = self.context.directory.create_file(PROBE_FILE_NAME)?;
@@ -443,7 +434,6 @@ impl Storage {
     /// Waits for the writes in progress, durably lists the files for
     /// [`check_inventory`](crate::check_inventory), and refuses later writes.
     pub fn write_inventory(&self) -> Result<()> {
-        self.undo_foreign_writes()?;
         let (_checkpoints, mut writer) = (self.checkpoints.lock(), self.writer.lock());
         let directory = &self.context.directory;
         self.guard_write(|| {

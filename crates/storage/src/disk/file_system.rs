@@ -9,20 +9,14 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
-
-use super::{Disk, DiskFile, FileId};
+use super::{Disk, DiskFile};
 use crate::StorageError;
 
 /// A directory that is locked against other processes until this value is dropped.
 #[derive(Debug)]
 pub struct FileDisk {
     path: PathBuf,
-    directory: Mutex<Arc<File>>,
-}
-
-fn get_file_id(metadata: &fs::Metadata) -> FileId {
-    (metadata.dev(), metadata.ino())
+    directory: File,
 }
 
 impl FileDisk {
@@ -38,14 +32,23 @@ impl FileDisk {
             .and_then(|()| File::open(&path))
             .map_err(|cause| convert_error("open", cause))?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self {
-                path,
-                directory: Mutex::new(directory.into()),
-            }),
+            Ok(()) => Ok(Self { path, directory }),
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked {
                 path: path.display().to_string(),
             }),
             Err(TryLockError::Error(cause)) => Err(convert_error("lock", cause)),
+        }
+    }
+
+    /// Returns `path`, unless it now refers to another directory, whose state may be newer.
+    fn verify_path(&self) -> io::Result<&Path> {
+        let locked = self.directory.metadata()?;
+        match fs::metadata(&self.path) {
+            Ok(found) if (found.dev(), found.ino()) != (locked.dev(), locked.ino()) => Err(
+                io::Error::other("the data directory was replaced while the node was running"),
+            ),
+            // The caller's operation reports an inaccessible path.
+            _ => Ok(&self.path),
         }
     }
 }
@@ -57,7 +60,7 @@ impl Disk for FileDisk {
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in fs::read_dir(self.verify_path()?)? {
             let entry = entry?;
             if !entry.file_type()?.is_dir() {
                 names.push(entry.file_name().to_string_lossy().into_owned());
@@ -73,54 +76,29 @@ impl Disk for FileDisk {
             .write(true)
             .create(should_create)
             .truncate(false)
-            .open(self.path.join(name))?;
+            .open(self.verify_path()?.join(name))?;
         Ok(Arc::new(file))
     }
 
     fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(File::open(self.path.join(name))?))
-    }
-
-    fn find_file_id(&self, name: &str) -> io::Result<Option<FileId>> {
-        match fs::metadata(self.path.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => Ok(Some(get_file_id(&result?))),
-        }
+        Ok(Arc::new(File::open(self.verify_path()?.join(name))?))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        let path = self.verify_path()?;
+        fs::rename(path.join(from), path.join(to))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.verify_path()?.join(name))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        let directory = self.directory.lock().clone();
-        directory.sync_all()
-    }
-
-    fn reopen_directory(&self) -> io::Result<()> {
-        let mut directory = self.directory.lock();
-        if directory.metadata()?.nlink() == 0 && !fs::exists(&self.path)? {
-            fs::create_dir(&self.path)?;
-        }
-        if get_file_id(&fs::metadata(&self.path)?) != directory.get_id()? {
-            let replacement = File::open(&self.path)?;
-            replacement.try_lock()?;
-            File::open(self.path.join(".."))?.sync_all()?;
-            *directory = replacement.into();
-        }
-        Ok(())
+        self.directory.sync_all()
     }
 }
 
 impl DiskFile for File {
-    fn get_id(&self) -> io::Result<FileId> {
-        Ok(get_file_id(&self.metadata()?))
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

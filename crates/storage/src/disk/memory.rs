@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile, FileId, SECTOR_BYTES};
+use super::{Disk, DiskFile, SECTOR_BYTES};
 
 /// An in-memory [`Disk`] for simulation and tests. Clones share one disk; see
 /// [`MemoryDisk::copy_contents`] for an independent copy.
@@ -36,10 +36,6 @@ struct DiskState {
 }
 
 type SharedInode = Arc<Mutex<Inode>>;
-
-fn get_inode_id(inode: &SharedInode) -> FileId {
-    (0, Arc::as_ptr(inode).addr() as u64)
-}
 
 /// An atomic directory change: a creation, a removal, or both for a rename.
 struct LinkChange {
@@ -346,10 +342,6 @@ impl Disk for MemoryDisk {
         }))
     }
 
-    fn find_file_id(&self, name: &str) -> io::Result<Option<FileId>> {
-        Ok(self.state.lock().names.get(name).map(get_inode_id))
-    }
-
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.state.lock();
         state.start_operation()?;
@@ -402,10 +394,6 @@ impl MemoryFile {
 }
 
 impl DiskFile for MemoryFile {
-    fn get_id(&self) -> io::Result<FileId> {
-        Ok(get_inode_id(&self.inode))
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         let _state = self.lock_disk()?;
         Ok(self.inode.lock().bytes.len() as u64)

@@ -23,7 +23,7 @@ pub(crate) struct LogExtent {
     pub(super) file_length: u64,
     /// Position after the last complete frame.
     #[serde(with = "postcard::fixint::le")]
-    pub(super) end: u64,
+    pub(crate) end: u64,
 }
 
 impl SealedFile for LogExtent {
@@ -101,24 +101,6 @@ impl ExtentFile {
 
     pub(super) fn get_extent(&self) -> LogExtent {
         self.extent
-    }
-
-    pub(super) fn reopen_file(&mut self, directory: &Directory) -> Result<()> {
-        self.file = directory.open_file(LogExtent::NAME)?;
-        Ok(())
-    }
-
-    /// Returns whether the file is readable and differs from the last recorded extent.
-    pub(super) fn is_overwritten(&self) -> bool {
-        (self.file.read_all()).is_ok_and(|bytes| bytes != self.extent.encode())
-    }
-
-    /// Durably writes the last recorded extent through the open handle.
-    pub(super) fn overwrite_file(&self) -> Result<()> {
-        let bytes = self.extent.encode();
-        self.file.write_at(0, &bytes)?;
-        self.file.set_length(bytes.len() as u64)?;
-        self.file.sync_data()
     }
 
     /// Raises the bound to `extent`, which is durable. Only a change of the files costs a sync.

@@ -183,22 +183,6 @@ impl LogWriter {
         Ok(())
     }
 
-    pub(crate) fn is_extent_overwritten(&self) -> bool {
-        (self.extent_file.as_ref()).is_some_and(ExtentFile::is_overwritten)
-    }
-
-    /// Writes the log's extent in place. Unlike [`Self::rewrite_extent`], it needs no temporary
-    /// file, which another process could remove.
-    pub(crate) fn overwrite_extent(&self) -> Result<()> {
-        (self.extent_file.iter()).try_for_each(ExtentFile::overwrite_file)
-    }
-
-    /// Continues in the copies that [`Directory::restore_file`] has made of the open files.
-    pub(crate) fn reopen_files(&mut self) -> Result<()> {
-        self.file = (self.directory).open_file(&format_segment_name(self.segment))?;
-        (self.extent_file.iter_mut()).try_for_each(|file| file.reopen_file(&self.directory))
-    }
-
     /// The next segment appears only after this one is durable, so only the last can be torn.
     pub(crate) fn rotate_segment(&mut self) -> Result<()> {
         self.sync_frames()?;

@@ -4,7 +4,7 @@
 //! checkpoint replaces a damaged one, and makes a damaged log segment unnecessary. Older headers
 //! come from the log while it retains them, and must otherwise be supplied.
 
-use std::{ops::Range, sync::atomic::Ordering::SeqCst};
+use std::{io, ops::Range, sync::atomic::Ordering::SeqCst};
 
 use kiroa_types::StateVersion;
 
@@ -112,14 +112,13 @@ impl Storage {
     /// the next cursor, or `None` at the end of the pass. Damage is no error: it is repaired at
     /// once, or [listed](Self::list_damage) with a checkpoint due or headers needed.
     pub fn step_scrub(&self, cursor: ScrubCursor) -> Result<Option<ScrubCursor>> {
-        self.undo_foreign_writes()?;
         // The lock keeps the checkpoint file and the log segments from being reused.
         let Checkpoints {
             manifest,
             unfinished,
             required_headers,
         } = &mut *self.checkpoints.lock();
-        self.check_open()?;
+        self.guard_write(|| self.reject_newer_files())?;
         let stage = match cursor.0 {
             Stage::SealedFiles => {
                 self.scrub_sealed_file(&self.context.identity)?;
@@ -159,6 +158,24 @@ impl Storage {
             _ => self.damage.lock().found_count += 1,
         }
         self.guard_write(|| expected.write_to(directory))
+    }
+
+    /// Fails if another process has copied in the files of a longer log, which a repair would destroy.
+    fn reject_newer_files(&self) -> Result<()> {
+        let directory = &self.context.directory;
+        if self.context.options.is_sole_replica
+            && let Some(extent) = LogExtent::read_if_valid(directory)?
+            && extent.end > self.writer.lock().get_end()
+        {
+            return Err(StorageError::Io {
+                operation: "scrub",
+                path: directory.get_path(),
+                cause: io::Error::other(format!(
+                    "a longer log, which ends {extent}, was copied in while the node was running"
+                )),
+            });
+        }
+        Ok(())
     }
 
     fn scrub_extent(&self) -> Result<()> {

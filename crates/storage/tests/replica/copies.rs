@@ -1,14 +1,14 @@
 //! P3: an incomplete copy of a sole replica's directory never opens without a synced block.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kiroa_storage::*;
 
 use crate::harness::*;
 
-pub(crate) type Files = BTreeMap<String, Vec<u8>>;
+type Files = BTreeMap<String, Vec<u8>>;
 
-pub(crate) fn open_sole_replica(disk: &MemoryDisk) -> Result<Replica> {
+fn open_sole_replica(disk: &MemoryDisk) -> Result<Replica> {
     Replica::open_with(share_disk(disk), &create_options(true))
 }
 
@@ -117,4 +117,82 @@ fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_out
             assert!(matches!(open_copy(), Ok(Opened::Recovered(_))));
         }
     }
+}
+
+#[test]
+fn inventory_after_a_log_repair_is_valid_after_a_power_loss() {
+    // The repair allocates a segment at low heights, and later reuses a spare.
+    for height in 1..=10 {
+        let disk = create_marked_disk();
+        let replica = open_sole_replica(&disk).unwrap();
+        let storage = &replica.0.storage;
+        replica.commit_through(height).unwrap();
+        storage.append(&[], true).unwrap();
+        let segment_name = find_last_segment(&disk.export_files());
+        let segment = disk.open_file(&segment_name, false).unwrap();
+        segment.write_at(0, &[0xff; 16]).unwrap();
+        segment.sync_data().unwrap();
+        let mut next_cursor = Some(ScrubCursor::default());
+        while let Some(cursor) = next_cursor {
+            next_cursor = storage.step_scrub(cursor).unwrap();
+        }
+        while storage.is_checkpoint_due() {
+            replica.complete_checkpoint();
+        }
+        assert_eq!(storage.list_damage(), [""; 0]);
+        assert_ne!(find_last_segment(&disk.export_files()), segment_name);
+        storage.write_inventory().unwrap();
+        let restarted = open_sole_replica(&disk.copy_synced_contents()).unwrap();
+        assert_eq!(restarted.get_height(), height);
+    }
+}
+
+#[test]
+fn stale_replica_changes_no_current_directory_that_replaces_its_own() {
+    let root = tempfile::tempdir().unwrap();
+    let lock_directory = |name| Arc::new(FileDisk::open(root.path().join(name)).unwrap());
+    let open_replica =
+        |name| Replica::open_with(lock_directory(name), &create_options(true)).unwrap();
+    for name in ["current", "data"] {
+        write_bootstrap_marker(lock_directory(name), &CHAIN.identity).unwrap();
+    }
+    open_replica("current").commit_through(10).unwrap();
+    let stale_replica = open_replica("data");
+    for (from, to) in [("data", "stale"), ("current", "data")] {
+        std::fs::rename(root.path().join(from), root.path().join(to)).unwrap();
+    }
+    let storage = &stale_replica.0.storage;
+    let results = [
+        storage.step_scrub(ScrubCursor::default()).map(drop),
+        storage.probe_disk(),
+    ];
+    drop(stale_replica);
+    assert_eq!(open_replica("data").get_height(), 10);
+    assert!(results.iter().all(Result::is_err));
+}
+
+#[test]
+fn stale_replica_scrubs_no_current_files_that_replace_its_own() {
+    let (current_disk, disk) = (create_marked_disk(), create_marked_disk());
+    open_sole_replica(&current_disk)
+        .unwrap()
+        .commit_through(10)
+        .unwrap();
+    let stale_replica = open_sole_replica(&disk).unwrap();
+    let expected_files = current_disk.export_files();
+    for (name, bytes) in &expected_files {
+        disk.open_file(".copy", true)
+            .unwrap()
+            .write_at(0, bytes)
+            .unwrap();
+        disk.rename_file(".copy", name).unwrap();
+    }
+    let result = stale_replica.0.storage.step_scrub(ScrubCursor::default());
+    let files = disk.export_files();
+    assert!(
+        expected_files
+            .iter()
+            .all(|(name, bytes)| files[name] == *bytes)
+    );
+    assert!(result.is_err() && stale_replica.0.storage.write_inventory().is_err());
 }

@@ -4,7 +4,6 @@ mod checkpoints;
 mod copies;
 mod crashes;
 mod damage;
-mod foreign_writes;
 mod formats;
 mod fuzz;
 mod harness;

@@ -102,10 +102,6 @@ impl Disk for LazyTimeDisk {
         }))
     }
 
-    fn find_file_id(&self, name: &str) -> io::Result<Option<FileId>> {
-        self.disk.find_file_id(name)
-    }
-
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.disk.rename_file(from, to)
     }
@@ -120,10 +116,6 @@ impl Disk for LazyTimeDisk {
 }
 
 impl DiskFile for LazyTimeFile {
-    fn get_id(&self) -> io::Result<FileId> {
-        self.file.get_id()
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         self.file.get_length()
     }

@@ -64,43 +64,6 @@ fn moved_replica_refuses_an_unused_marker_and_each_incomplete_file() {
 }
 
 #[test]
-fn repeated_copy_over_a_started_replica_loses_no_block() {
-    for is_in_place in [false, true] {
-        let (mut fixture, _) = start_cluster();
-        let mut files = fixture.move_running_replica();
-        files.insert("move_count".into(), b"0\n".into());
-        fixture.restart_with_files(NODE, &files);
-        fixture.submit_prefix(4);
-        fixture.wait_for_logged_header(NODE, 4);
-        fixture.supervisor.pause_node(NODE).unwrap();
-        let directory = fixture.cluster.get_data_directory(NODE);
-        for (name, bytes) in &files {
-            if !is_in_place {
-                // The replica has removed its inventory.
-                let _ = fs::remove_file(directory.join(name));
-            }
-            fs::write(directory.join(name), bytes).unwrap();
-        }
-        fixture.supervisor.resume_node(NODE).unwrap();
-        wait_until("the move is recorded again", || {
-            !fixture.cluster.has_unrecorded_move(NODE).unwrap()
-        });
-        let expected_height = if is_in_place { 4 } else { 5 };
-        match is_in_place {
-            true => wait_until("a checkpoint replaces the overwritten log", || {
-                let log = fixture.read_log(NODE);
-                (log.split_once("found damage in a stored file"))
-                    .is_some_and(|(_, rest)| rest.contains("repaired the damaged files"))
-            }),
-            false => fixture.submit_prefix(expected_height),
-        }
-        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-        fixture.start_all_nodes();
-        fixture.assert_height(expected_height);
-    }
-}
-
-#[test]
 fn old_host_without_the_move_does_not_start_the_replica_that_it_released() {
     for is_running in [false, true] {
         let (mut fixture, _) = start_cluster();
