@@ -112,3 +112,24 @@ def test_export_does_not_repeat_the_request_for_a_piece_that_is_arriving(
     # The piece takes over a third of the default timeout of 30 s.
     assert source_bytes > 10 * BYTES_PER_SECOND
     assert other_bytes < BYTES_PER_SECOND
+
+
+class StallingBundle(SlowBundle):
+    """Its proxies discard the bytes of the connections that they accepted before `stall_time`."""
+
+    stall_time = 0.0
+
+    def forward_bytes(self, port, source, destination):
+        accepted_at = time.monotonic()
+        with suppress(OSError), source, destination:
+            while chunk := source.recv(8192):
+                if accepted_at > self.stall_time:
+                    destination.sendall(chunk)
+
+
+def test_block_commits_after_its_connection_has_stalled_at_a_proxy(start_cluster, dense):
+    bundle = StallingBundle(start_cluster(), "coordinator-")
+    with kiroa.Client(bundle.directory) as client:
+        client.submit_block(dense.blocks[0])
+        bundle.stall_time = time.monotonic()
+        dense.assert_results([client.submit_block(dense.blocks[1])], range(2, 3))

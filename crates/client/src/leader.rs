@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, future::pending, sync::atomic::Ordering, time::Duration};
 
-use futures::future::select_all;
+use futures::{StreamExt, future::select_all, stream::FuturesUnordered};
 use kiroa_api::{
     MAX_MESSAGE_BYTES,
     proto::{self, coordinator_client::CoordinatorClient},
@@ -236,6 +236,30 @@ impl Client {
             .map_or_else(|cause| cause, |_| ApiError::NotActive.into())
     }
 
+    /// Polls each coordinator once, except the owner of `epoch`. Caches the first that leads a later
+    /// epoch, and returns whether there is one. A leader without a quorum does not learn of it.
+    async fn switch_to_successor(&self, epoch: u64) -> bool {
+        let move_count = self.count_moves();
+        let mut polls: FuturesUnordered<_> = (self.list_coordinators().into_iter())
+            .filter(|&index| NodeId::Coordinator(index) != get_epoch_owner(epoch))
+            .map(|index| async move { (index, self.poll_status(index, Connection::Control).await) })
+            .collect();
+        while let Some((index, result)) = polls.next().await {
+            if let Ok(status) = result
+                && status.is_accepting_submissions()
+                && status.epoch > epoch
+            {
+                self.shared.leader.send_replace(Some(Leader {
+                    index,
+                    epoch: status.epoch,
+                    move_count,
+                }));
+                return true;
+            }
+        }
+        false
+    }
+
     /// Records that a request to `leader` failed with the retryable `cause`, and waits before the
     /// retry unless a successor is already known.
     pub(crate) async fn prepare_retry(&self, leader: Leader, cause: &ClientError) {
@@ -244,6 +268,10 @@ impl Client {
             .causes
             .lock()
             .record_failure(leader.index, cause);
+        // Otherwise a cut-off leader that answers first would be selected for every retry.
+        if let ClientError::Api(ApiError::PartitionUnavailable { .. }) = cause {
+            let _ = timeout(SILENCE_TIMEOUT, self.switch_to_successor(leader.epoch)).await;
+        }
         if (self.shared.leader).send_if_modified(|it| it.take_if(|it| *it == leader).is_some()) {
             sleep(POLL_INTERVAL).await;
         }
@@ -332,7 +360,13 @@ impl Client {
 
     /// Waits until a coordinator is active, and returns its status, which may have a problem.
     pub async fn wait_for_leader(&self) -> Result<ClusterStatus, ClientError> {
-        self.wait_for_status(|_| false).await
+        loop {
+            let status = self.wait_for_status(|_| false).await?;
+            let has_quorum = !matches!(status.problem, Some(ApiError::PartitionUnavailable { .. }));
+            if has_quorum || !self.switch_to_successor(status.epoch).await {
+                return Ok(status);
+            }
+        }
     }
 
     /// Waits until the cluster can take new blocks, and returns its status. The status may be

@@ -68,6 +68,17 @@ impl Client {
         self.request_result(request).await
     }
 
+    /// Returns the last committed header. Unlike that of a status, a quorum has confirmed it.
+    pub async fn get_committed_header(&self) -> Result<Header, ClientError> {
+        let result = match self.get_result(u64::MAX).await {
+            Err(ClientError::Api(ApiError::NotCommitted {
+                committed_height, ..
+            })) => self.get_result(committed_height).await,
+            result => result,
+        };
+        Ok(result?.header)
+    }
+
     /// Waits until `height` is committed, and returns its result.
     pub async fn wait_for_result(&self, height: u64) -> Result<BlockResult, ClientError> {
         let request = proto::GetResultRequest {

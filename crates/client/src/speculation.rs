@@ -9,10 +9,14 @@ use tonic::{Response, transport::Channel};
 
 use crate::{
     Client, ClientError, Submission,
+    client::Connection,
     leader::POLL_INTERVAL,
     preload::{needs_whole_block, switch_to_whole},
     queries::parse_result,
 };
+
+/// A ping queues behind a whole proposal. Final blocks and forwarded runs use the lower indexes.
+const PROPOSAL_CONNECTION: Connection = Connection::Bulk(2);
 
 /// The outcome of [`Client::finalize_block`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,7 +55,10 @@ impl Client {
                     },
                 }
             };
-            let speculate = || self.call_leader(call).map(Result::flatten);
+            let speculate = || {
+                self.call_leader_on(PROPOSAL_CONNECTION, call)
+                    .map(Result::flatten)
+            };
             match self.repeat_during_uploads(speculate).await {
                 Err(cause)
                     if needs_whole_block(&cause) && switch_to_whole(&mut content, &submission) => {}

@@ -75,7 +75,7 @@ class Client:
     ) -> None:
         if not timeout > 0:
             raise ValueError(f"timeout must be above 0, not {timeout}")
-        self._cluster = ClusterDirectory(Path(directory), role)
+        self._cluster = ClusterDirectory(Path(directory), role, timeout)
         self._timeout = timeout
         self._tracker = LeaderTracker(self._cluster, timeout)
         self._uploader = Uploader(self._cluster, self._tracker, is_direct_upload_enabled)
@@ -114,10 +114,13 @@ class Client:
                 return ApiError.from_message(status.problem)
             return None
 
-        leader, response = self._tracker.call_leader(
-            lambda stub: stub.GetStatus.future(proto.GetStatusRequest()), find_problem
-        )
-        return parse_status(leader.node, response)
+        while True:
+            leader, response = self._tracker.call_leader(
+                lambda stub: stub.GetStatus.future(proto.GetStatusRequest()), find_problem
+            )
+            has_quorum = response.problem.kind != "partition_unavailable"
+            if has_quorum or not self._tracker.switch_to_successor(leader):
+                return parse_status(leader.node, response)
 
     def get_status(self) -> ClusterStatus:
         """Returns the status of the active coordinator, after waiting for one."""

@@ -28,6 +28,8 @@ _AUTHORITY_NAME = "ca"
 _CHECKSUM_PREFIX = "# checksum of revision and credentials: "
 _CONFIG_VERSIONS = (1, 2)
 _RELOAD_INTERVAL_SECONDS = 0.25
+_MIN_PING_TIMEOUT_SECONDS = 15.0
+_MAX_PING_TIMEOUT_SECONDS = 60.0
 _CHANNEL_OPTIONS = (
     # An answer of the change feed holds a whole block's changes, which have under 2 GiB.
     ("grpc.max_receive_message_length", 2**31 - 1),
@@ -38,8 +40,8 @@ _CHANNEL_OPTIONS = (
     ("grpc.client_idle_timeout_ms", 10_000),
     # By default, a name whose address changed is resolved again only after 30 s.
     ("grpc.dns_min_time_between_resolutions_ms", 200),
-    # Keepalives end a result stream to a host that lost power and so closed no connection.
-    ("grpc.keepalive_time_ms", 10_000),
+    # Keepalives end a connection that stalled at a proxy, or whose peer lost power.
+    ("grpc.keepalive_time_ms", 2_000),
     ("grpc.http2.max_pings_without_data", 0),
     # Each channel has its own connection, so that a status poll never waits behind a block.
     ("grpc.use_local_subchannel_pool", 1),
@@ -172,6 +174,7 @@ class Route:
     """The only generation of the node's certificate that is accepted; 0 accepts any."""
     min_authority_generation: int
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
+    ping_timeout: float
 
     def open_channel(self) -> grpc.Channel:
         """Returns a new channel that accepts only the certificate of the node."""
@@ -182,14 +185,23 @@ class Route:
             format_server_name(self.node, self.generation),
         )
         credentials = grpc.ssl_channel_credentials(*self.pem_files)
-        return grpc.secure_channel(target, credentials, (*_CHANNEL_OPTIONS, server_name))
+        # Which of these options applies to keepalives depends on the version of gRPC.
+        timeouts = [
+            (name, int(self.ping_timeout * 1000))
+            for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
+        ]
+        return grpc.secure_channel(target, credentials, (*_CHANNEL_OPTIONS, *timeouts, server_name))
 
 
 class ClusterDirectory:
     """Reads and rereads `directory`. Without `role`, it prefers the admin credentials."""
 
-    def __init__(self, directory: Path, role: Role | None) -> None:
+    def __init__(self, directory: Path, role: Role | None, call_timeout: float = 0.0) -> None:
         self.lifetime = Lifetime()
+        # A ping queues behind blocks, but a call must have time to replace three stalled channels.
+        self._ping_timeout = min(
+            max(call_timeout / 4, _MIN_PING_TIMEOUT_SECONDS), _MAX_PING_TIMEOUT_SECONDS
+        )
         self._directory = directory.absolute()
         self._presented = PresentedGenerations()
         has_admin_key = (directory / "credentials" / "admin.key").exists()
@@ -229,7 +241,8 @@ class ClusterDirectory:
             latest = max(revision.generations.get(node, 0), generation)
             generation = presented if presented >= generation else latest
         min_authority = revision.min_generations.get(_AUTHORITY_NAME, 0)
-        return Route(node, revision.addresses[node], generation, min_authority, revision.pem_files)
+        address, pem_files = revision.addresses[node], revision.pem_files
+        return Route(node, address, generation, min_authority, pem_files, self._ping_timeout)
 
     def _fetch_generation(self, route: Route) -> int | None:
         key_pair = _get_key_pair(self._directory, self._role)

@@ -21,7 +21,6 @@ from kiroa._errors import (
     ConfigurationError,
     KiroaError,
 )
-from kiroa._responses import Header
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
@@ -96,8 +95,6 @@ class LeaderTracker:
         self._silent_since: dict[str, float] = {}
         self.is_submitting = False
         """Only a client that submits blocks reports a lost leader to the standbys."""
-        self.expected_parent: Header | None = None
-        """The last block that this client committed. Its block at the next height follows it."""
         # The condition protects the fields below it.
         self._condition = threading.Condition()
         # For each coordinator, the channel for requests and that for status polls.
@@ -112,6 +109,9 @@ class LeaderTracker:
         # The time and the cause of the last request that a leader refused.
         self._refusal: tuple[float, KiroaError] | None = None
         self._waiter_count = 0
+        self._successor_waiter_count = 0
+        # As `_polled_at`, but it includes the polls while a leader is known.
+        self._last_poll_times: dict[str, float] = {}
         self._calls: dict[Cancellable, _PendingCall] = {}
         # Since when the polls of the leader have failed or shown it inactive.
         self._inactive_since = math.inf
@@ -191,6 +191,8 @@ class LeaderTracker:
             self._background_call = leader, call
 
     def _is_poll_needed(self, answered_at: float) -> bool:
+        if self._successor_waiter_count:
+            return True
         if self._leader is None:
             return bool(self._waiter_count or self._calls)
         if len(self._channels) > 1:
@@ -256,6 +258,7 @@ class LeaderTracker:
         else:
             del self._silent_since[node]
         with self._condition:
+            self._last_poll_times[node] = started_at
             if status and status.is_active:
                 self._inactive_since = math.inf
             elif self._leader and self._leader.node == node:
@@ -303,6 +306,30 @@ class LeaderTracker:
                     self._condition.wait(_POLL_INTERVAL_SECONDS)
                 finally:
                     self._waiter_count -= 1
+
+    def switch_to_successor(self, leader: Leader) -> bool:
+        """Awaits a new poll of each other coordinator. Returns whether one leads a later epoch.
+
+        A `leader` without a quorum does not learn of its successor.
+        """
+        started_at = time.monotonic()
+        nodes = set(self._cluster.list_coordinators()) - {leader.node}
+
+        def has_successor() -> bool:
+            return self._leader is not None and self._leader.epoch > leader.epoch
+
+        def is_decided() -> bool:
+            poll_times = (self._last_poll_times.get(node, -math.inf) for node in nodes)
+            return self._is_closed or has_successor() or all(it >= started_at for it in poll_times)
+
+        with self._condition:
+            self._successor_waiter_count += 1
+            self._condition.notify_all()
+            try:
+                self._condition.wait_for(is_decided, _POLL_TIMEOUT_SECONDS)
+            finally:
+                self._successor_waiter_count -= 1
+            return has_successor()
 
     def _create_timeout_error(self, started_at: float) -> ClusterTimeoutError:
         messages = list(map(str, self._causes.values()))

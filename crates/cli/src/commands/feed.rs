@@ -85,7 +85,8 @@ async fn feed_blocks(arguments: Arguments) -> Result<()> {
     if let Some(height) = prepare_from {
         return prepare_blocks(height.into()).await.map(drop);
     }
-    let committed = client.wait_until_ready().await?.committed.version;
+    client.wait_until_ready().await?;
+    let committed = client.get_committed_header().await?.version;
     let first_height = committed.height + 1;
     let (blocks, hashes) = prepare_blocks(first_height).await?;
     client.prepare_uploads().await?;

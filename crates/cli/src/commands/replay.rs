@@ -157,7 +157,7 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let sources = run_blocking(move || inspect_files(&arguments.blocks)).await?;
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
-    let committed = client.wait_for_leader().await?.committed;
+    let committed = client.get_committed_header().await?;
     let (sources, heights) = check_chain(
         &client,
         sources,

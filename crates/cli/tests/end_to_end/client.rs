@@ -157,6 +157,34 @@ async fn late_ping_response_does_not_close_the_connection_of_a_block() {
 }
 
 #[tokio::test]
+async fn status_comes_from_the_higher_of_two_active_epochs() {
+    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1 --coordinators 2");
+    let (client, nodes) = (fixture.open_client(), fixture.list_nodes());
+    let [leader, successor] = [0, 1].map(NodeId::Coordinator);
+    for &node in nodes.iter().filter(|&&node| node != successor) {
+        let result = (fixture.supervisor).start_node_with(node, &["--enable-fault-control"]);
+        result.unwrap();
+    }
+    commit_block(&client, fixture.vector.blocks[0].clone().into()).await;
+    let isolate_leader = async {
+        while client.block_peers(leader, &nodes, &nodes).await.is_err() {}
+        loop {
+            let status = client.wait_for_leader().await.unwrap();
+            if status.replicas.iter().all(|it| it.standing.is_none()) {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, isolate_leader).await.unwrap();
+    fixture.supervisor.start_nodes([successor]).unwrap();
+    let block = fixture.vector.blocks[1].clone();
+    commit_block(&fixture.open_client(), block.into()).await;
+    let status = client.wait_for_leader().await.unwrap();
+    assert_eq!(get_epoch_owner(status.epoch), successor);
+}
+
+#[tokio::test]
 async fn records_have_valid_inclusion_and_exclusion_proofs_at_a_retained_height() {
     let fixture = Fixture::start("tiny", CLUSTER);
     fixture.submit_prefix(3);

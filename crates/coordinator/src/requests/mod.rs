@@ -144,6 +144,28 @@ struct Waiter {
     stream: Option<u64>,
     /// Whether later blocks of `stream` wait for this request.
     is_undecided: bool,
+    /// The committed height when the request arrived.
+    arrival_height: u64,
+    /// The first heartbeat sequence issued after the request arrived.
+    arrival_sequence: u64,
+}
+
+impl Waiter {
+    /// Returns whether `answer` depends on a commit from before the request, and no quorum has
+    /// confirmed the epoch since. A recovery under another coordinator may have given that commit up.
+    fn needs_confirmation(&self, answer: &Answer, context: &RequestContext<'_>) -> bool {
+        let height = match answer {
+            Ok(Response::Result(BlockResult { header, .. }) | Response::Records { header, .. }) => {
+                header.version.height
+            }
+            Err(ApiError::ConflictingBlock { height, .. }) => *height,
+            Err(ApiError::UnknownVersion { version, .. }) => version.height,
+            _ => return false,
+        };
+        height <= self.arrival_height
+            && !matches!(self.condition, Condition::Answered(_))
+            && !(context.replicas).confirms_epoch(context.epoch, self.arrival_sequence)
+    }
 }
 
 pub(crate) struct Requests {
@@ -220,6 +242,7 @@ impl Requests {
             Request::Submit { stream, .. } => (context.request_timeout, stream),
             _ => (context.request_timeout, None),
         };
+        let arrival_sequence = context.heartbeats.get_next_sequence();
         let is_preceded = stream.is_some_and(|stream| self.streams.add_submission(stream));
         let peers = self.waiters.iter().filter(|it| it.is_query == is_query);
         let result = match stream.and_then(|stream| self.streams.get_refusal(stream)) {
@@ -244,6 +267,8 @@ impl Requests {
             is_query,
             stream,
             is_undecided: stream.is_some(),
+            arrival_height: context.commits.history().committed_height(),
+            arrival_sequence,
         });
     }
 
@@ -441,6 +466,13 @@ impl Requests {
                 .filter(|placement| is_expired || placement.revision != revision)
                 .map(|placement| Ok(Response::Placement(placement.clone()))),
             Condition::Answered(ref answer) => Some((**answer).clone()),
+        };
+        let answer = match answer {
+            Some(answer) if waiter.needs_confirmation(&answer, context) => {
+                waiter.condition = Condition::confirm_answer(answer, context);
+                None
+            }
+            answer => answer,
         };
         answer.or_else(|| is_expired.then(|| Err(explain_timeout(waiter, context))))
     }
