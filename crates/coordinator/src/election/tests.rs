@@ -672,3 +672,12 @@ fn copy_of_given_up_blocks_does_not_stop_a_restart_of_every_replica() {
     let fixture = return_copy_after_recovery(RESTARTED, 0);
     assert_eq!(fixture.election.get_refusal(), None);
 }
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "follow different recoveries")]
+fn replica_with_given_up_blocks_and_a_higher_epoch_stops_no_commits() {
+    let fixture = create_rival_recoveries(RESTARTED, (1, &create_headers(b"rival", 1)), true);
+    assert_eq!(fixture.election.get_refusal(), None);
+    assert!(fixture.election.is_active());
+}
