@@ -13,7 +13,9 @@ import pytest
 from support import Cluster, run_command
 
 import kiroa
+from kiroa._feed_download import Download
 from kiroa._feed_selection import ReplicaSelection
+from kiroa.v1.kiroa_pb2 import GetChangesResponse, PartitionChanges
 
 BYTES_PER_SECOND = 100_000
 
@@ -93,14 +95,26 @@ def test_subscriber_with_a_backlog_leaves_a_slow_replica(start_with_blocks, monk
 
 
 def test_lagging_subscriber_measures_each_replica_and_selects_the_fastest(monkeypatch):
-    monkeypatch.setattr("kiroa._feed_selection._MEASUREMENT_SECONDS", 0)
     monkeypatch.setattr("kiroa._feed_selection._LIFETIME_STEP_SECONDS", 60)
     selection = ReplicaSelection()
     assert not selection.record_answer("a", 9, block_count=1, lag=0)
     for node, wait_time, block_count in ("a", 2, 1), ("b", 3, 10), ("c", 1, 1):
         assert selection.select_replica("abc") == node
+        assert not selection.record_answer(node, 1, block_count, lag=100)
         assert selection.record_answer(node, wait_time, block_count, lag=100)
     assert selection.select_replica("abc") == "b"
+
+
+def test_replicas_share_a_size_limit_until_their_calls_fail():
+    response = GetChangesResponse(blocks=[PartitionChanges(records=bytes(10_000))])
+    download, byte_count = Download(), response.ByteSize()
+    download.reset_size("b")
+    for node, duration in ("a", 1), ("b", 2):
+        download.accept_response(node, response, duration, timeout=24)
+    limits = [download.create_request(node, 1).max_bytes for node in "abc"]
+    assert limits == [8 * byte_count, 4 * byte_count, 8 * byte_count]
+    download.reset_size("c")
+    assert {download.create_request(node, 1).max_bytes for node in "abc"} == {16 << 10}
 
 
 def test_export_does_not_repeat_the_request_for_a_piece_that_is_arriving(

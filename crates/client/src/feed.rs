@@ -146,7 +146,6 @@ impl PartitionFeed {
             {
                 self.replica = replica;
                 self.probes.clear();
-                self.download.reset_size();
                 return;
             }
         }
@@ -241,15 +240,18 @@ impl PartitionFeed {
         let node = self.get_node(self.replica);
         let min_timeout = timeout.min(CALL_TIMEOUT_STEP);
         let (blocks, log_epoch) = loop {
-            let (request, sent_at) = (self.download.create_request(start_height), Instant::now());
+            let (request, sent_at) = (
+                self.download.create_request(self.replica, start_height),
+                Instant::now(),
+            );
             let result = request_changes(client, node, request, timeout).await;
             if let Err(ClientError::Call { .. }) = result {
-                self.download.reset_size();
+                self.download.reset_size(self.replica);
             }
             let response = result?;
             let (log_epoch, duration) = (response.log_epoch, sent_at.elapsed());
             if let Some(blocks) =
-                (self.download).accept_response(response, duration, min_timeout)?
+                (self.download).accept_response(self.replica, response, duration, min_timeout)?
             {
                 break (blocks, log_epoch);
             }

@@ -112,7 +112,6 @@ class _PartitionFeed:
             if not isinstance(answer, KiroaError):
                 self._nodes.rotate(-self._nodes.index(node))
                 self._probes.clear()
-                self._download.reset_size()
                 return
 
     def _check_history(
@@ -159,20 +158,21 @@ class _PartitionFeed:
         During an outage, an empty answer is checked too, because it would restart the timeout.
         """
         blocks, min_timeout = None, min(timeout, _CALL_TIMEOUT_STEP_SECONDS)
+        node = self._nodes[0]
         while blocks is None:
-            channel, route = self._channels[self._nodes[0]].get_channel_with_route()
-            request, sent_at = self._download.create_request(height), time.monotonic()
+            channel, route = self._channels[node].get_channel_with_route()
+            request, sent_at = self._download.create_request(node, height), time.monotonic()
             try:
                 response = StateStub(channel).GetChanges(request, timeout)
             except grpc.RpcError as error:
                 self._cluster.lifetime.check_open()
                 cause = self._cluster.handle_failure(route, error)
                 if isinstance(cause, CallError):
-                    self._download.reset_size()
+                    self._download.reset_size(node)
                 return cause
             self._cluster.lifetime.check_open()
             duration = time.monotonic() - sent_at
-            blocks = self._download.accept_response(response, duration, min_timeout)
+            blocks = self._download.accept_response(node, response, duration, min_timeout)
         version = blocks[-1].result.header.version if blocks else None
         if (is_outage or blocks) and (refusal := self._check_history(response.log_epoch, version)):
             return refusal

@@ -19,32 +19,37 @@ class Download:
     """Creates the requests of one partition, and joins the fragments of its large blocks."""
 
     def __init__(self) -> None:
-        self._max_bytes = _MIN_RESPONSE_BYTES
+        # Replicas share the limit at `None`, except one whose call has failed: it may be slower.
+        self._max_bytes: dict[str | None, int] = {None: _MIN_RESPONSE_BYTES}
         # The fragments that have arrived of the block with `_digest`.
         self._prefix, self._digest = bytearray(), b""
         self._extended_at = 0.0
 
-    def create_request(self, start_height: int) -> proto.GetChangesRequest:
+    def create_request(self, node: str, start_height: int) -> proto.GetChangesRequest:
         return proto.GetChangesRequest(
-            start_height=start_height, max_bytes=self._max_bytes, fragment_offset=len(self._prefix)
+            start_height=start_height,
+            max_bytes=self._max_bytes.get(node, self._max_bytes[None]),
+            fragment_offset=len(self._prefix),
         )
 
     def get_progress_time(self) -> float:
         """Returns when the last fragment of an incomplete block arrived, or 0."""
         return self._extended_at if self._prefix else 0.0
 
-    def reset_size(self) -> None:
-        self._max_bytes = _MIN_RESPONSE_BYTES
+    def reset_size(self, node: str) -> None:
+        """Resets every limit after a failed call to `node`: the client's own link may be slow."""
+        self._max_bytes = dict.fromkeys([*self._max_bytes, node], _MIN_RESPONSE_BYTES)
 
     def accept_response(
-        self, response: proto.GetChangesResponse, duration: float, timeout: float
+        self, node: str, response: proto.GetChangesResponse, duration: float, timeout: float
     ) -> Sequence[proto.PartitionChanges] | None:
         """Takes a `response` that arrived after `duration` of `timeout`.
 
         Returns its blocks, or `None` if further fragments are needed.
         """
         factor = 1 / max(duration / (timeout * _TIMEOUT_SHARE), 1 / _MAX_GROWTH_FACTOR)
-        self._max_bytes = max(self._max_bytes, int(response.ByteSize() * factor))
+        key = node if node in self._max_bytes else None
+        self._max_bytes[key] = max(self._max_bytes[key], int(response.ByteSize() * factor))
         if response.HasField("fragment"):
             return self._append_fragment(response.fragment)
         if response.blocks:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 # A subscriber that lags by at most this many blocks keeps its replica.
 _MAX_LAG_BLOCKS = 4
+# The total wait for a replica that completes its measurement.
 _MEASUREMENT_SECONDS = 2.0
 # Each value for a replica lasts longer by this much, so one stall does not exclude it for long.
 _LIFETIME_STEP_SECONDS = 5.0
@@ -15,7 +16,6 @@ _MAX_LIFETIME_SECONDS = 60.0
 @dataclass
 class _Measurement:
     node: str
-    started_at: float
     wait_time: float = 0.0
     block_count: int = 0
 
@@ -34,14 +34,14 @@ class ReplicaSelection:
 
         `lag` later blocks are committed. Returns whether that completes a measurement.
         """
-        now, measurement, self._measurement = time.monotonic(), self._measurement, None
+        measurement, self._measurement = self._measurement, None
         if lag <= _MAX_LAG_BLOCKS:
             return False
         if measurement is None or measurement.node != node:
-            measurement = _Measurement(node, now)
+            measurement = _Measurement(node)
         measurement.wait_time += wait_time
         measurement.block_count += block_count
-        if now < measurement.started_at + _MEASUREMENT_SECONDS:
+        if measurement.wait_time < _MEASUREMENT_SECONDS:
             self._measurement = measurement
             return False
         self.set_block_time(node, measurement.wait_time / measurement.block_count)

@@ -1,6 +1,6 @@
 //! The size of a partition's answers, which follows the link's rate so that no call times out.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use kiroa_api::proto::{ChangesFragment, GetChangesRequest, GetChangesResponse, PartitionChanges};
@@ -18,6 +18,8 @@ const TIMEOUT_SHARE: f64 = 1.0 / 3.0;
 #[derive(Default)]
 pub(super) struct Download {
     max_bytes: u64,
+    /// Replaces `max_bytes` for each replica whose call has failed, because its link may be slower.
+    replica_max_bytes: BTreeMap<u16, u64>,
     /// The fragments that have arrived of the block with `digest`.
     prefix: BytesMut,
     digest: Bytes,
@@ -25,10 +27,15 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub(super) fn create_request(&self, start_height: u64) -> GetChangesRequest {
+    pub(super) fn create_request(&self, replica: u16, start_height: u64) -> GetChangesRequest {
         GetChangesRequest {
             start_height,
-            max_bytes: self.max_bytes.max(MIN_RESPONSE_BYTES),
+            max_bytes: MIN_RESPONSE_BYTES.max(
+                *self
+                    .replica_max_bytes
+                    .get(&replica)
+                    .unwrap_or(&self.max_bytes),
+            ),
             fragment_offset: self.prefix.len() as u64,
             checked_version: None,
         }
@@ -39,20 +46,25 @@ impl Download {
         self.extended_at.filter(|_| !self.prefix.is_empty())
     }
 
-    pub(super) fn reset_size(&mut self) {
+    /// Resets every limit after a failed call to `replica`, because the client's own link may be slow.
+    pub(super) fn reset_size(&mut self, replica: u16) {
         self.max_bytes = 0;
+        self.replica_max_bytes.values_mut().for_each(|it| *it = 0);
+        self.replica_max_bytes.insert(replica, 0);
     }
 
     /// Takes a `response` that arrived after `duration` of `timeout`. Returns its blocks, or `None`
     /// if further fragments are needed.
     pub(super) fn accept_response(
         &mut self,
+        replica: u16,
         response: GetChangesResponse,
         duration: Duration,
         timeout: Duration,
     ) -> Result<Option<Vec<PartitionChanges>>, ClientError> {
         let factor = (timeout.div_duration_f64(duration) * TIMEOUT_SHARE).min(MAX_GROWTH_FACTOR);
-        self.max_bytes = (self.max_bytes).max((response.encoded_len() as f64 * factor) as u64);
+        let max_bytes = (self.replica_max_bytes.get_mut(&replica)).unwrap_or(&mut self.max_bytes);
+        *max_bytes = (*max_bytes).max((response.encoded_len() as f64 * factor) as u64);
         if let Some(fragment) = response.fragment {
             return Ok(self.append_fragment(fragment)?.map(|block| vec![block]));
         }
@@ -85,6 +97,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn replicas_share_a_size_limit_until_their_calls_fail() {
+        let response = GetChangesResponse {
+            blocks: vec![PartitionChanges {
+                result: None,
+                records: vec![0; 10_000].into(),
+            }],
+            ..Default::default()
+        };
+        let mut download = Download::default();
+        let list_limits =
+            |it: &Download| [0, 1, 2].map(|replica| it.create_request(replica, 1).max_bytes);
+        download.reset_size(1);
+        for (replica, seconds) in [(0, 1), (1, 2)] {
+            let [duration, timeout] = [seconds, 24].map(Duration::from_secs);
+            download
+                .accept_response(replica, response.clone(), duration, timeout)
+                .unwrap();
+        }
+        let byte_count = response.encoded_len() as u64;
+        assert_eq!(list_limits(&download), [8, 4, 8].map(|it| it * byte_count));
+        download.reset_size(2);
+        assert_eq!(list_limits(&download), [MIN_RESPONSE_BYTES; 3]);
+    }
+
+    #[test]
     fn fragments_of_different_blocks_are_not_joined() {
         let block = PartitionChanges {
             result: None,
@@ -103,7 +140,10 @@ mod tests {
                 data: encoded.slice(range),
             };
             assert_eq!(download.append_fragment(fragment).unwrap(), expected_block);
-            assert_eq!(download.create_request(1).fragment_offset, expected_offset);
+            assert_eq!(
+                download.create_request(0, 1).fragment_offset,
+                expected_offset
+            );
         }
     }
 }

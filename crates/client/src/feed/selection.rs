@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 /// A subscriber that lags by at most this many blocks keeps its replica.
 const MAX_LAG_BLOCKS: u64 = 4;
+/// The total wait for a replica that completes its measurement.
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(2);
 /// Each value for a replica lasts longer by this much, so that one stall does not exclude it for long.
 const LIFETIME_STEP: Duration = Duration::from_secs(5);
@@ -13,7 +14,6 @@ const MAX_LIFETIME: Duration = Duration::from_secs(60);
 
 struct Measurement {
     replica: u16,
-    started_at: Instant,
     wait_time: Duration,
     block_count: u32,
 }
@@ -36,7 +36,7 @@ impl ReplicaSelection {
         block_count: u32,
         lag: u64,
     ) -> bool {
-        let (now, previous) = (Instant::now(), self.measurement.take());
+        let previous = self.measurement.take();
         if lag <= MAX_LAG_BLOCKS {
             return false;
         }
@@ -44,13 +44,12 @@ impl ReplicaSelection {
             .filter(|it| it.replica == replica)
             .unwrap_or(Measurement {
                 replica,
-                started_at: now,
                 wait_time: Duration::ZERO,
                 block_count: 0,
             });
         measurement.wait_time += wait_time;
         measurement.block_count += block_count;
-        if now < measurement.started_at + MEASUREMENT_DURATION {
+        if measurement.wait_time < MEASUREMENT_DURATION {
             self.measurement = Some(measurement);
             return false;
         }
@@ -84,14 +83,9 @@ mod tests {
         for (replica, seconds, block_count) in [(0, 2, 1), (1, 3, 10), (2, 1, 1)] {
             assert_eq!(selection.select_replica(3), Some(replica));
             let wait_time = Duration::from_secs(seconds);
-            for lag in [0, 100] {
-                assert!(!selection.record_answer(replica, wait_time, block_count, 100));
-                selection.measurement.as_mut().unwrap().started_at -= MEASUREMENT_DURATION;
-                assert_eq!(
-                    selection.record_answer(replica, wait_time, block_count, lag),
-                    lag > 0
-                );
-            }
+            assert!(!selection.record_answer(replica, wait_time, block_count, 0));
+            assert!(!selection.record_answer(replica, Duration::from_secs(1), block_count, 100));
+            assert!(selection.record_answer(replica, wait_time, block_count, 100));
         }
         assert_eq!(selection.select_replica(3), Some(1));
     }
