@@ -110,7 +110,7 @@ class LeaderTracker:
         self._refusal: tuple[float, KiroaError] | None = None
         self._waiter_count = 0
         self._successor_waiter_count = 0
-        # As `_polled_at`, but it includes the polls while a leader is known.
+        # When the last answered poll of each coordinator began.
         self._last_poll_times: dict[str, float] = {}
         self._calls: dict[Cancellable, _PendingCall] = {}
         # Since when the polls of the leader have failed or shown it inactive.
@@ -258,7 +258,9 @@ class LeaderTracker:
         else:
             del self._silent_since[node]
         with self._condition:
-            self._last_poll_times[node] = started_at
+            # A failure can be stale: a channel repeats its last error until it has reconnected.
+            if status:
+                self._last_poll_times[node] = started_at
             if status and status.is_active:
                 self._inactive_since = math.inf
             elif self._leader and self._leader.node == node:
@@ -308,7 +310,7 @@ class LeaderTracker:
                     self._waiter_count -= 1
 
     def switch_to_successor(self, leader: Leader) -> bool:
-        """Awaits a new poll of each other coordinator. Returns whether one leads a later epoch.
+        """Awaits a new status of each other coordinator. Returns whether one leads a later epoch.
 
         A `leader` without a quorum does not learn of its successor.
         """
