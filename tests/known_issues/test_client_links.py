@@ -1,0 +1,75 @@
+"""The issues of clients with a long round trip or a slow proxy."""
+
+import os
+import queue
+import threading
+import time
+from contextlib import suppress
+from itertools import islice
+
+import kiroa
+import pytest
+from support import Cluster, run_command
+from test_slow_link import SlowBundle
+
+ROUND_TRIP_SECONDS = 0.6
+SLOT_SECONDS = 0.3
+
+
+class DelayedBundle(SlowBundle):
+    """Its proxies add a delay, without a rate limit."""
+
+    def forward_bytes(self, _port, source, destination):
+        chunks = queue.Queue()
+
+        def send_chunks():
+            with suppress(OSError), destination:
+                for due_time, chunk in iter(chunks.get, None):
+                    time.sleep(max(0, due_time - time.monotonic()))
+                    destination.sendall(chunk)
+
+        threading.Thread(target=send_chunks, daemon=True).start()
+        with suppress(OSError):
+            while chunk := source.recv(1 << 18):
+                chunks.put((time.monotonic() + ROUND_TRIP_SECONDS / 2, chunk))
+        chunks.put(None)
+
+
+@pytest.fixture
+def cluster(tmp_path, resources):
+    """A running cluster at height 0, with 30 blocks in `tmp_path / "blocks.bin"`."""
+    genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
+    flags = "--accounts 20000 --block-count 30 --transactions 2000"
+    run_command("generate", "--genesis", genesis, "--blocks", blocks, *flags.split())
+    flags = "--shards 1 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true"
+    cluster = Cluster(tmp_path / "cluster", genesis, flags, resources)
+    cluster.start_all_nodes()
+    return cluster
+
+
+def test_result_stream_is_as_fast_as_unpaced_commits(cluster):
+    client = cluster.open_client()
+    blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 1001)]
+    start_time = time.monotonic()
+    list(client.submit_blocks(blocks, max_pending_blocks=32))
+    commit_time = time.monotonic()
+    list(islice(client.stream_results(1), len(blocks)))
+    assert time.monotonic() - commit_time < commit_time - start_time
+
+
+def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_path):
+    run_command("submit", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
+    with kiroa.Client(DelayedBundle(cluster).directory) as client:
+        feed = client.stream_changes(1)
+        next(feed)
+        start_time = time.monotonic()
+        blocks = list(islice(feed, 29))
+        assert time.monotonic() - start_time < len(blocks) * SLOT_SECONDS
+
+
+def test_python_commits_a_whole_block_that_takes_half_its_timeout(cluster):
+    transactions = [b"\xff" + os.urandom(140) for _ in range(20_000)]
+    block = kiroa.Block.from_transactions(1, bytes(32), transactions)
+    bundle = SlowBundle(cluster, "coordinator-")
+    with kiroa.Client(bundle.directory, is_direct_upload_enabled=False) as client:
+        assert client.submit_block(block).header.height == 1
