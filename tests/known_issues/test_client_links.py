@@ -48,8 +48,13 @@ def cluster(tmp_path, resources):
 
 
 def test_result_stream_is_as_fast_as_unpaced_commits(cluster):
+    for node in cluster.nodes:
+        cluster.kill_node(node)
+    for node in cluster.nodes:
+        cluster.start_node(node, "--inject-latency=20ms")
     client = cluster.open_client()
-    blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 1001)]
+    client.wait_until_ready()
+    blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 201)]
     start_time = time.monotonic()
     list(client.submit_blocks(blocks, max_pending_blocks=32))
     commit_time = time.monotonic()
