@@ -11,6 +11,7 @@ mod message_budget;
 mod moves;
 mod request_body;
 mod request_buffers;
+mod request_window;
 mod sequencer;
 mod server;
 mod shard;

@@ -21,7 +21,7 @@ use kiroa_protocol::{api::BlockContent, get_epoch_owner};
 use kiroa_types::{Block, BlockContext, Hash, NodeId, encode_batch};
 use serde_json::json;
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, copy, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::watch,
     time::timeout,
@@ -99,9 +99,12 @@ async fn references_to_other_content_are_refused_after_the_earlier_results() {
     assert_eq!(header.block_hash, valid.block.compute_hash());
 }
 
-/// Opens a client that reaches the coordinator through a proxy. The proxy forwards nothing on the
-/// connections that it accepted before the time in the returned channel.
-fn open_proxied_client(fixture: &Fixture) -> (Client, watch::Sender<Instant>) {
+/// Opens a client that reaches the coordinator through a proxy. `forward_bytes` serves each pair of
+/// an inbound and an outbound connection.
+fn open_client_with_proxy<F: Future<Output = ()> + Send + 'static>(
+    fixture: &Fixture,
+    forward_bytes: impl Fn(TcpStream, TcpStream) -> F + Send + 'static,
+) -> Client {
     let coordinator = NodeId::Coordinator(0);
     let port = fixture.cluster.config.nodes[&coordinator].port;
     let listeners = [create_listener(coordinator)];
@@ -109,23 +112,33 @@ fn open_proxied_client(fixture: &Fixture) -> (Client, watch::Sender<Instant>) {
     let [(_, listener)] = listeners;
     listener.set_nonblocking(true).unwrap();
     let listener = TcpListener::from_std(listener).unwrap();
-    let (pause_cutoff, cutoff_receiver) = watch::channel(Instant::now());
     tokio::spawn(async move {
-        while let Ok((mut inbound, _)) = listener.accept().await {
-            let (mut cutoff, accepted_at) = (cutoff_receiver.clone(), Instant::now());
-            tokio::spawn(async move {
-                let mut outbound = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
-                let mut copy = pin!(copy_bidirectional(&mut inbound, &mut outbound));
-                loop {
-                    let is_forwarding = accepted_at >= *cutoff.borrow_and_update();
-                    tokio::select! {
-                        biased;
-                        Ok(()) = cutoff.changed() => {}
-                        _ = &mut copy, if is_forwarding => return,
-                        else => return,
-                    }
+        while let Ok((inbound, _)) = listener.accept().await {
+            if let Ok(outbound) = TcpStream::connect(("127.0.0.1", port)).await {
+                tokio::spawn(forward_bytes(inbound, outbound));
+            }
+        }
+    });
+    client
+}
+
+/// Opens a client whose proxy forwards nothing on the connections that it accepted before the time
+/// in the returned channel.
+fn open_proxied_client(fixture: &Fixture) -> (Client, watch::Sender<Instant>) {
+    let (pause_cutoff, cutoff_receiver) = watch::channel(Instant::now());
+    let client = open_client_with_proxy(fixture, move |mut inbound, mut outbound| {
+        let (mut cutoff, accepted_at) = (cutoff_receiver.clone(), Instant::now());
+        async move {
+            let mut copy = pin!(copy_bidirectional(&mut inbound, &mut outbound));
+            loop {
+                let is_forwarding = accepted_at >= *cutoff.borrow_and_update();
+                tokio::select! {
+                    biased;
+                    Ok(()) = cutoff.changed() => {}
+                    _ = &mut copy, if is_forwarding => return,
+                    else => return,
                 }
-            });
+            }
         }
     });
     (client, pause_cutoff)
@@ -154,6 +167,34 @@ async fn late_ping_response_does_not_close_the_connection_of_a_block() {
     assert!(result.is_err());
     pause_cutoff.send_replace(initial_cutoff);
     assert_eq!(submission.await.send_count, 1);
+}
+
+#[tokio::test]
+async fn late_ping_response_does_not_close_the_connection_of_a_proposal() {
+    let mut fixture = Fixture::start("tiny", CLUSTER);
+    fixture.wait_until_healthy();
+    // Each connection pauses once, in the middle of the proposal, so a repeated call pauses too.
+    let client = open_client_with_proxy(&fixture, async |mut inbound, mut outbound| {
+        let ((mut requests, mut client), (mut responses, mut node)) =
+            (inbound.split(), outbound.split());
+        let forward_requests = async {
+            copy(&mut (&mut requests).take(32 << 10), &mut node).await?;
+            tokio::time::sleep(Duration::from_secs(8)).await;
+            copy(&mut requests, &mut node).await
+        };
+        tokio::select! {
+            _ = forward_requests => {}
+            _ = copy(&mut responses, &mut client) => {}
+        }
+    });
+    let context = BlockContext {
+        height: 1,
+        fee_recipient: [0; 32],
+    };
+    // A block of this size goes through the coordinator.
+    let block = Block::from_batches(context, &[encode_batch(&[[0xff; 140]; 300])]).unwrap();
+    let result = client.speculate_block(block.clone(), None).await.unwrap();
+    assert_eq!(result.header.block_hash, block.compute_hash());
 }
 
 #[tokio::test]

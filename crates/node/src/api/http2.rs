@@ -7,7 +7,7 @@
 use std::{
     future::poll_fn,
     sync::Arc,
-    task::{Poll, ready},
+    task::{Context, Poll, ready},
 };
 
 use axum::{
@@ -29,13 +29,17 @@ use tokio::{
 };
 use tower::ServiceExt;
 
-use super::request_buffers::{BufferHandle, BufferPool};
+use super::{
+    request_buffers::{BufferHandle, BufferPool},
+    request_window::RequestWindow,
+};
 
 /// Returns the body of `frames`, and the future that fills it. If that future is dropped before the
 /// request is complete, or the pool evicts `buffer`, the body ends with an error.
 fn buffer_request(
     mut frames: RecvStream,
     buffer: BufferHandle,
+    window: Arc<RequestWindow>,
 ) -> (Body, impl Future<Output = ()>) {
     let source = Arc::new(buffer);
     let (notifier, mut notifications) = mpsc::channel(1);
@@ -62,7 +66,10 @@ fn buffer_request(
     let receive_frames = async move {
         loop {
             match (frames.data().await, buffer.upgrade()) {
-                (Some(Ok(frame)), Some(buffer)) => buffer.push_frame(frame),
+                (Some(Ok(frame)), Some(buffer)) => {
+                    window.record_frame(frame.len() as u32);
+                    buffer.push_frame(frame)
+                }
                 (None, Some(buffer)) => return buffer.complete_body(),
                 _ => return,
             }
@@ -123,9 +130,10 @@ async fn serve_request(
     request: Request<RecvStream>,
     sender: SendResponse<Bytes>,
     buffer: BufferHandle,
+    window: Arc<RequestWindow>,
 ) {
     let (head, frames) = request.into_parts();
-    let (body, receive_frames) = buffer_request(frames, buffer);
+    let (body, receive_frames) = buffer_request(frames, buffer, window);
     let receive_request = async {
         receive_frames.await;
         std::future::pending().await
@@ -140,17 +148,41 @@ async fn serve_request(
     }
 }
 
-/// Serves each request of `stream` on its own task, until the connection ends.
+/// Serves each request of `stream` on its own task, until the connection ends. The window of a
+/// request grows up to `max_window_bytes`.
 pub(super) async fn serve_connection(
-    builder: &Builder,
+    mut builder: Builder,
+    max_window_bytes: u32,
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
     pool: &Arc<BufferPool>,
 ) -> Result<(), h2::Error> {
+    let window = Arc::new(RequestWindow::new(max_window_bytes));
+    let mut announced_bytes = window.get_byte_count();
+    builder.initial_window_size(announced_bytes);
     let mut connection = builder.handshake(stream).await?;
-    while let Some((request, sender)) = connection.accept().await.transpose()? {
-        let buffer = pool.create_buffer();
-        tokio::spawn(serve_request(router.clone(), request, sender, buffer));
+    let mut poll_request = |context: &mut Context<'_>| {
+        window.register_waker(context);
+        let request = connection.poll_accept(context);
+        let window_bytes = window.get_byte_count();
+        // The update fails until `poll_accept` has read the acknowledgement of the previous one.
+        if window_bytes > announced_bytes
+            && connection.set_initial_window_size(window_bytes).is_ok()
+        {
+            announced_bytes = window_bytes;
+            context.waker().wake_by_ref();
+        }
+        request
+    };
+    while let Some((request, sender)) = poll_fn(&mut poll_request).await.transpose()? {
+        let (router, buffer) = (router.clone(), pool.create_buffer());
+        tokio::spawn(serve_request(
+            router,
+            request,
+            sender,
+            buffer,
+            window.clone(),
+        ));
     }
     Ok(())
 }
@@ -159,7 +191,7 @@ pub(super) async fn serve_connection(
 mod tests {
     use std::time::Duration;
 
-    use kiroa_api::decode_status;
+    use kiroa_api::{HTTP2_REQUEST_WINDOW_BYTES, decode_status};
     use kiroa_protocol::api::ApiError;
 
     use super::*;
@@ -170,6 +202,13 @@ mod tests {
 
     /// Returns both ends of the body of a request that gets no response.
     async fn open_request(pool: Arc<BufferPool>) -> (SendStream<Bytes>, Body) {
+        open_request_with_window(pool, WINDOW_BYTES as u32).await
+    }
+
+    async fn open_request_with_window(
+        pool: Arc<BufferPool>,
+        max_window_bytes: u32,
+    ) -> (SendStream<Bytes>, Body) {
         let (client_stream, server_stream) = tokio::io::duplex(1 << 10);
         let (sender, mut bodies) = mpsc::unbounded_channel();
         let router = Router::new().fallback(async move |body: Body| {
@@ -177,7 +216,9 @@ mod tests {
             std::future::pending::<()>().await
         });
         tokio::spawn(async move {
-            serve_connection(&Builder::new(), server_stream, router, &pool).await
+            let mut builder = Builder::new();
+            builder.initial_connection_window_size(max_window_bytes);
+            serve_connection(builder, max_window_bytes, server_stream, router, &pool).await
         });
         let (mut client, connection) = h2::client::handshake(client_stream).await.unwrap();
         tokio::spawn(connection);
@@ -207,6 +248,26 @@ mod tests {
         assert_eq!(stream.capacity(), 1);
         stream.send_data(Bytes::new(), true).unwrap();
         assert_eq!(reader.await.unwrap().unwrap().to_bytes(), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_gets_the_largest_window_only_at_a_high_rate() {
+        let (pool, max_bytes) = (BufferPool::new(usize::MAX), HTTP2_REQUEST_WINDOW_BYTES);
+        let (mut stream, body) = open_request_with_window(pool, max_bytes).await;
+        stream.reserve_capacity(max_bytes as usize);
+        wait_until_idle().await;
+        assert_eq!(stream.capacity(), 256 << 10);
+        stream
+            .send_data(vec![7; max_bytes as usize].into(), false)
+            .unwrap();
+        wait_until_idle().await;
+        // The reset discards the bytes that flow control has kept at the client.
+        stream.send_reset(Reason::CANCEL);
+        let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
+        while let Ok(Some(chunk)) = read_chunk(&mut chunks).await {
+            byte_count += chunk.len();
+        }
+        assert_eq!(byte_count, max_bytes as usize);
     }
 
     #[tokio::test]

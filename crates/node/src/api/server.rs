@@ -269,11 +269,12 @@ async fn serve_stream(
     }
     let mut builder = h2::server::Builder::new();
     builder
-        .initial_window_size(limits.stream_window_bytes)
         .initial_connection_window_size(limits.connection_window_bytes)
         .max_frame_size(HTTP2_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_pending_accept_reset_streams(limits.max_cancelled_count)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-    (http2::serve_connection(&builder, stream, router, pool).await).map_err(io::Error::other)
+    http2::serve_connection(builder, limits.stream_window_bytes, stream, router, pool)
+        .await
+        .map_err(io::Error::other)
 }

@@ -251,10 +251,30 @@ async fn fill_windows(stream_count: usize, batches: &[Vec<u8>]) {
     // On a slow host an election may end the streams. A closed connection fails the test.
     let send_streams = async || {
         let channel = cluster.open_channel(ClientRole::Admin).await;
+        grow_request_window(channel.clone()).await;
         let result = send_unpaced_streams(channel, stream_count, batches.to_vec()).await;
         result.inspect_err(|it| assert!(decode_status(it).is_some(), "the connection closed: {it}"))
     };
     retry_call(send_streams).await.unwrap();
+}
+
+/// Raises the request window of `channel` to `HTTP2_REQUEST_WINDOW_BYTES`, for which half as many
+/// bytes within a second are enough.
+async fn grow_request_window(channel: Channel) {
+    let request = proto::SpeculateRequest {
+        block: Some(wrap_bytes(vec![
+            0xff;
+            HTTP2_REQUEST_WINDOW_BYTES as usize / 2
+        ])),
+        parent_lineage: None,
+    };
+    let is_refused_in_time = async || {
+        let started_at = std::time::Instant::now();
+        let mut coordinator = CoordinatorClient::new(channel.clone());
+        coordinator.speculate(request.clone()).await.unwrap_err();
+        started_at.elapsed().as_secs() == 0
+    };
+    wait_until("the window has its largest size", is_refused_in_time).await;
 }
 
 async fn send_unpaced_streams(
