@@ -42,6 +42,17 @@ with kiroa.Client(sys.argv[1]) as client:
 run_workers()
 """
 
+CLOSED_CHANNEL_PROGRAM = """
+import sys
+import kiroa, pytest
+from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
+
+with kiroa.Client(sys.argv[1]) as client, client.open_channel("coordinator-0") as channel:
+    stub = kiroa_pb2_grpc.CoordinatorStub(channel)
+with pytest.raises(ValueError, match="closed"):
+    stub.GetStatus(kiroa_pb2.GetStatusRequest())
+"""
+
 EXIT_PROGRAM = """
 import queue, sys
 import kiroa, kiroa._source
@@ -173,3 +184,8 @@ def test_forked_worker_gets_an_error_only_beside_a_connected_client(start_cluste
     environment = {name: value for name, value in os.environ.items() if "GRPC" not in name}
     output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS, env=environment)
     assert output.split() == ["coordinator-0", "refused", "coordinator-0"]
+
+
+def test_call_on_a_closed_channel_raises_an_error(start_cluster):
+    command = [sys.executable, "-c", CLOSED_CHANNEL_PROGRAM, start_cluster().directory]
+    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)

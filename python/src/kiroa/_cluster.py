@@ -21,6 +21,7 @@ from kiroa._revocation import (
     format_server_name,
     select_authorities,
 )
+from kiroa._unregistered import UnregisteredChannel
 
 Role = Literal["admin", "query"]
 
@@ -190,7 +191,8 @@ class Route:
             (name, int(self.ping_timeout * 1000))
             for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
         ]
-        return grpc.secure_channel(target, credentials, (*_CHANNEL_OPTIONS, *timeouts, server_name))
+        options = (*_CHANNEL_OPTIONS, *timeouts, server_name)
+        return UnregisteredChannel(grpc.secure_channel(target, credentials, options))
 
 
 class ClusterDirectory:
