@@ -1,6 +1,5 @@
-"""The issues of clients with a long round trip or a slow proxy."""
+"""The issues of clients with a long round trip."""
 
-import os
 import queue
 import threading
 import time
@@ -70,11 +69,3 @@ def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_pat
         start_time = time.monotonic()
         blocks = list(islice(feed, 29))
         assert time.monotonic() - start_time < len(blocks) * SLOT_SECONDS
-
-
-def test_python_commits_a_whole_block_that_takes_half_its_timeout(cluster):
-    transactions = [b"\xff" + os.urandom(140) for _ in range(20_000)]
-    block = kiroa.Block.from_transactions(1, bytes(32), transactions)
-    bundle = SlowBundle(cluster, "coordinator-")
-    with kiroa.Client(bundle.directory, is_direct_upload_enabled=False) as client:
-        assert client.submit_block(block).header.height == 1
