@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 
 use kiroa_protocol::{AncestorReport, HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
-use kiroa_storage::{
-    CommittedHeader, LogTail, Storage, StorageError, TailBlock, TransferPiece, TransferRequest,
-};
+use kiroa_storage::{CommittedHeader, LogTail, TailBlock, TransferPiece, TransferRequest};
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{KeyList, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
 
 use crate::{
     error::{convert_storage_error, convert_store_error},
-    headers::CommittedBlock,
     state::LoadedState,
 };
 
@@ -120,23 +117,6 @@ fn read_records(
     })
 }
 
-/// Completes `recent`, the part of the block at `height` that is in memory, from the disk.
-fn read_committed_block(
-    storage: &Storage,
-    height: u64,
-    recent: Option<CommittedBlock>,
-) -> Result<Option<CommittedBlock>, StorageError> {
-    let (header, receipts) = match recent {
-        Some(block) => (Some(block.header), block.receipts),
-        None => (storage.read_header(height)?, None),
-    };
-    let receipts = match receipts {
-        None => storage.read_receipts(height)?,
-        receipts => receipts,
-    };
-    Ok(header.map(|header| CommittedBlock { header, receipts }))
-}
-
 fn build_log_tail(state: &LoadedState) -> LogTail {
     let chain = state.chain();
     let describe_block = |version| {
@@ -157,18 +137,20 @@ fn build_log_tail(state: &LoadedState) -> LogTail {
     }
 }
 
-fn prepare_block_lookup(
+/// Reads no receipts: their log record can be unreadable while the header is intact.
+fn prepare_header_lookup(
     state: &LoadedState,
     height: u64,
-) -> Result<Lookup<CommittedBlock>, ReadRefusal> {
+) -> Result<Lookup<CommittedHeader>, ReadRefusal> {
     if height > state.chain().get_watermark().height {
         return Err(ReadRefusal::NotCaughtUp);
     }
-    let recent = state.chain().headers().find_block(height).cloned();
+    let recent = (state.chain().headers().find_block(height)).map(|block| block.header);
     let storage = state.storage().clone();
-    Ok(Box::new(move || {
-        let block = read_committed_block(&storage, height, recent);
-        (block.map_err(convert_storage_error)?).ok_or(ReadRefusal::VersionUnavailable)
+    Ok(Box::new(move || match recent {
+        Some(header) => Ok(header),
+        None => (storage.read_header(height).map_err(convert_storage_error)?)
+            .ok_or(ReadRefusal::VersionUnavailable),
     }))
 }
 
@@ -197,23 +179,30 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
             }))
         }
         Query::Result { height } => {
-            let find_block = prepare_block_lookup(state, height)?;
+            let find_header = prepare_header_lookup(state, height)?;
+            let recent = state.chain().headers().find_block(height);
+            let receipts = recent.and_then(|block| block.receipts.clone());
+            let storage = state.storage().clone();
             Ok(Box::new(move || {
-                find_block().map(|block| QueryAnswer::Result {
-                    header: block.header.header,
-                    receipts: block.receipts,
-                })
+                let header = find_header()?.header;
+                let receipts = match receipts {
+                    None => storage
+                        .read_receipts(height)
+                        .map_err(convert_storage_error)?,
+                    receipts => receipts,
+                };
+                Ok(QueryAnswer::Result { header, receipts })
             }))
         }
         Query::Ancestor(version) => {
-            let lookup = prepare_block_lookup(state, version.height);
+            let lookup = prepare_header_lookup(state, version.height);
             let log_epoch = state.log().durable_epoch();
             Ok(Box::new(move || {
-                let block = lookup.and_then(|find_block| find_block());
+                let committed = lookup.and_then(|find_header| find_header());
                 Ok(QueryAnswer::Ancestor(AncestorReport {
                     version,
                     log_epoch,
-                    is_committed: block.is_ok_and(|it| it.header.header.version == version),
+                    is_committed: committed.is_ok_and(|it| it.header.version == version),
                 }))
             }))
         }
@@ -247,9 +236,9 @@ fn prepare_client_request(
         }
         ReplicaRequest::GetRoot { height } => {
             let height = height.unwrap_or(state.chain().get_watermark().height);
-            let find_block = prepare_block_lookup(state, height)?;
+            let find_header = prepare_header_lookup(state, height)?;
             Ok(Box::new(move || {
-                find_block().map(|block| ReplicaResponse::Root(block.header.into()))
+                find_header().map(|header| ReplicaResponse::Root(header.into()))
             }))
         }
     }

@@ -4,7 +4,7 @@ use kiroa_protocol::{
     AncestorReport, JobClass, Message, Query, QueryAnswer, ReadRefusal, VotingStatus,
 };
 use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
-use kiroa_storage::{TransferPiece, TransferRequest};
+use kiroa_storage::{Disk, TransferPiece, TransferRequest};
 use kiroa_trie::{PartialProof, assemble_proof, decode_records, fold_roots, verify_proof};
 use kiroa_types::{KeyList, StateVersion, SubtreeRoot, Value, limits::MAX_QUERY_KEYS};
 
@@ -203,4 +203,37 @@ fn unverified_replica_reports_whether_a_version_is_an_ancestor() {
         let answer = send_query(&mut cluster, Query::Ancestor(version));
         assert_eq!(answer, Some(Ok(expected)));
     }
+}
+
+#[test]
+fn unreadable_receipts_fail_no_lookup_of_their_header() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.storage.retained_block_count = 1000;
+    cluster.options.storage.max_retained_bytes = 1 << 30;
+    cluster.start_nodes();
+    cluster.commit_blocks(300);
+    cluster.run_heartbeats(500);
+    let disk = &cluster.nodes[0].disk;
+    for name in (disk.export_files().keys()).filter(|name| name.starts_with("log-")) {
+        disk.remove_file(name).unwrap();
+    }
+    let header = cluster.leader.headers[2];
+    let StateVersion { height, .. } = header.version;
+    let answer = send_query(&mut cluster, Query::Result { height });
+    assert_eq!(answer, Some(Err(ReadRefusal::NotCaughtUp)));
+    let answer = send_query(&mut cluster, Query::Ancestor(header.version));
+    assert!(
+        matches!(answer, Some(Ok(QueryAnswer::Ancestor(ref report))) if report.is_committed),
+        "{answer:?}"
+    );
+    let response = cluster.send_request(
+        0,
+        ReplicaRequest::GetRoot {
+            height: Some(height),
+        },
+    );
+    assert!(
+        matches!(&response, Ok(ReplicaResponse::Root(root)) if root.header == header),
+        "{response:?}"
+    );
 }
