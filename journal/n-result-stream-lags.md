@@ -1,13 +1,9 @@
-# A result stream falls behind unpaced blocks
+# A result stream fell behind unpaced blocks
 
-**Found by.** A model-run test of the clients.
-
-**Symptom.** After 4,000 unpaced blocks of one payment, a subscriber was 2,982 blocks behind. A longer run ended with `not_retained`.
-With 5 ms of latency between the nodes, it read 43 results a second, which exceeds the 300 ms cadence.
-
-**Cause.** Since `23370f6`, the leader confirms its epoch before each answer from an earlier commit, and streams request one height at a time.
-
-**State.** Open. That fix stays, because without it a cut-off leader returns given-up blocks. One confirmation could cover every
-height of a stream that was committed before it; this was not tried.
-
-**Test.** `test_result_stream_is_as_fast_as_unpaced_commits` is expected to fail.
+- **Found by** a model-run test of the clients.
+- **Symptom.** After 4,000 unpaced blocks of one payment, a subscriber was 2,982 blocks behind, or 3,592 with 5 ms of latency between the nodes. A longer run ended with `not_retained`.
+- **Cause.** Since `23370f6`, the leader confirmed its epoch before each answer from an earlier commit, and streams request one height at a time.
+- **Fix.** Only a stream's first result from a leader needs a new heartbeat round, which shows that no recovery preceded the stream. Its later requests have `is_continuation`, for which a confirmation from the last second suffices. With 5 ms of latency, the subscriber is now 0 blocks behind.
+- **Tests.** `results_of_a_stream_share_a_heartbeat_round`, `only_a_continuation_uses_an_earlier_confirmation_and_only_a_recent_one`.
+- **Cost.** `GetResultRequest` has one more field. A leader serves its open streams for up to a second after it is cut off. A Rust client of an earlier release still pays a round for each height.
+- **Rejected.** A window of concurrent requests would let one stream occupy all 64 running queries of a coordinator.

@@ -46,21 +46,6 @@ def cluster(tmp_path, resources):
     return cluster
 
 
-def test_result_stream_is_as_fast_as_unpaced_commits(cluster):
-    for node in cluster.nodes:
-        cluster.kill_node(node)
-    for node in cluster.nodes:
-        cluster.start_node(node, "--inject-latency=20ms")
-    client = cluster.open_client()
-    client.wait_until_ready()
-    blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 201)]
-    start_time = time.monotonic()
-    list(client.submit_blocks(blocks, max_pending_blocks=32))
-    commit_time = time.monotonic()
-    list(islice(client.stream_results(1), len(blocks)))
-    assert time.monotonic() - commit_time < commit_time - start_time
-
-
 def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_path):
     run_command("submit", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
     with kiroa.Client(DelayedBundle(cluster).directory) as client:

@@ -437,6 +437,7 @@ define_request!(proto::GetResultRequest, |message| Self::GetResult {
     height: message.height,
     is_waiting: message.is_waiting,
     is_every_replica_required: message.is_every_replica_required,
+    is_continuation: message.is_continuation,
 });
 define_request!(proto::GetRecordsRequest, |message| {
     check_count("keys", message.keys.len(), MAX_QUERY_KEYS)?;

@@ -305,13 +305,27 @@ impl Client {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
+        let call = self.call_with_leader(connection, |_, coordinator| call(coordinator));
+        Ok(call.await?.1)
+    }
+
+    /// Like [`Self::call_leader_on`], but passes each attempt's leader to `call`, and also returns
+    /// the leader that answered.
+    pub(crate) async fn call_with_leader<T, F>(
+        &self,
+        connection: Connection,
+        call: impl Fn(Leader, CoordinatorClient<Channel>) -> F,
+    ) -> Result<(Leader, T), ClientError>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
         let attempts = async {
             let mut backoff = Backoff::new(rand::random());
             loop {
                 let leader = self.find_leader().await?;
                 let cause = tokio::select! {
-                    response = call(self.connect_coordinator(leader.index, connection)?) => match response {
-                        Ok(response) => return Ok(response.into_inner()),
+                    response = call(leader, self.connect_coordinator(leader.index, connection)?) => match response {
+                        Ok(response) => return Ok((leader, response.into_inner())),
                         Err(status) => leader.convert_status(&status),
                     },
                     cause = self.wait_for_successor(leader) => cause,

@@ -5,7 +5,7 @@ use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult, Record};
 use kiroa_types::{Hash, Header, Key, StateVersion, Value};
 
-use crate::{Client, ClientError, client::Connection, error::parse_response};
+use crate::{Client, ClientError, client::Connection, error::parse_response, leader::Leader};
 
 /// Converts `message` and checks that it is the result of `height` with matching receipts.
 pub(crate) fn parse_result(
@@ -42,19 +42,29 @@ fn verify_record(header: &Header, record: &Record) -> Result<(), ClientError> {
 }
 
 impl Client {
+    /// `source` is the leader that returned the previous result of the same stream, and becomes the
+    /// one that returns this result.
     async fn request_result(
         &self,
         request: proto::GetResultRequest,
+        source: &mut Option<Leader>,
     ) -> Result<BlockResult, ClientError> {
         let height = request.height;
         let connection = match request.is_waiting {
             true => Connection::Waiting,
             false => Connection::Default,
         };
-        let call = self.call_leader_on(connection, |mut coordinator| async move {
+        let previous_leader = *source;
+        let call = self.call_with_leader(connection, |leader, mut coordinator| async move {
+            let request = proto::GetResultRequest {
+                is_continuation: previous_leader == Some(leader),
+                ..request
+            };
             coordinator.get_result(request).await
         });
-        let result = parse_result(call.await?, height)?;
+        let (leader, response) = call.await?;
+        let result = parse_result(response, height)?;
+        *source = Some(leader);
         self.acknowledge_height(height);
         Ok(result)
     }
@@ -65,7 +75,7 @@ impl Client {
             height,
             ..Default::default()
         };
-        self.request_result(request).await
+        self.request_result(request, &mut None).await
     }
 
     /// Returns the last committed header. Unlike that of a status, a quorum has confirmed it.
@@ -86,7 +96,7 @@ impl Client {
             is_waiting: true,
             ..Default::default()
         };
-        self.request_result(request).await
+        self.request_result(request, &mut None).await
     }
 
     /// Yields every committed result from `start_height` on, across failovers. An error, such as a
@@ -99,14 +109,15 @@ impl Client {
         start_height: u64,
     ) -> impl Stream<Item = Result<BlockResult, ClientError>> + use<> {
         stream::unfold(
-            (self.clone(), start_height, None::<StateVersion>),
-            |(client, height, parent)| async move {
+            (self.clone(), start_height, None::<StateVersion>, None),
+            |(client, height, parent, mut source)| async move {
                 let request = proto::GetResultRequest {
                     height,
                     is_waiting: true,
                     is_every_replica_required: true,
+                    ..Default::default()
                 };
-                let result = match client.request_result(request).await {
+                let result = match client.request_result(request, &mut source).await {
                     Ok(BlockResult { header, .. })
                         if let Some(version) = parent
                             && version.derive_child(&header.block_hash) != header.version =>
@@ -124,7 +135,7 @@ impl Client {
                 };
                 let next_height = height.saturating_add(result.is_ok().into());
                 let parent = result.as_ref().map_or(parent, |it| Some(it.header.version));
-                Some((result, (client, next_height, parent)))
+                Some((result, (client, next_height, parent, source)))
             },
         )
     }

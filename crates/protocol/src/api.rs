@@ -89,6 +89,9 @@ pub enum Request {
         is_waiting: bool,
         /// Whether to refuse a result without receipts while a silent replica may have them.
         is_every_replica_required: bool,
+        /// Whether this coordinator returned the previous result of the same stream. A quorum has
+        /// then confirmed its epoch since the stream began, so any recent confirmation suffices.
+        is_continuation: bool,
     },
     /// Answered by [`Response::Records`].
     GetRecords {

@@ -22,10 +22,10 @@ use crate::{
     Coordinator,
     commits::{Commits, Requirement},
     health::Health,
-    heartbeats::Heartbeats,
+    heartbeats::{Heartbeats, to_sequence},
     pipeline::{Pipeline, Session},
     replicas::Replicas,
-    timeouts::HEARTBEAT_INTERVAL,
+    timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
 };
 
 /// Bound on the queries that await a response, and separately on the other requests.
@@ -146,13 +146,13 @@ struct Waiter {
     is_undecided: bool,
     /// The committed height when the request arrived.
     arrival_height: u64,
-    /// The first heartbeat sequence issued after the request arrived.
-    arrival_sequence: u64,
+    /// The lowest heartbeat sequence whose answers confirm the epoch for this request.
+    min_confirmation_sequence: u64,
 }
 
 impl Waiter {
     /// Returns whether `answer` depends on a commit from before the request, and no quorum has
-    /// confirmed the epoch since. A recovery under another coordinator may have given that commit up.
+    /// confirmed the epoch for it. A recovery under another coordinator may have given that commit up.
     fn needs_confirmation(&self, answer: &Answer, context: &RequestContext<'_>) -> bool {
         let height = match answer {
             Ok(Response::Result(BlockResult { header, .. }) | Response::Records { header, .. }) => {
@@ -164,7 +164,7 @@ impl Waiter {
         };
         height <= self.arrival_height
             && !matches!(self.condition, Condition::Answered(_))
-            && !(context.replicas).confirms_epoch(context.epoch, self.arrival_sequence)
+            && !(context.replicas).confirms_epoch(context.epoch, self.min_confirmation_sequence)
     }
 }
 
@@ -242,7 +242,13 @@ impl Requests {
             Request::Submit { stream, .. } => (context.request_timeout, stream),
             _ => (context.request_timeout, None),
         };
-        let arrival_sequence = context.heartbeats.get_next_sequence();
+        let min_confirmation_sequence = match request {
+            Request::GetResult {
+                is_continuation: true,
+                ..
+            } => to_sequence(context.now.saturating_sub(RESPONSE_WINDOW)),
+            _ => context.heartbeats.get_next_sequence(),
+        };
         let is_preceded = stream.is_some_and(|stream| self.streams.add_submission(stream));
         let peers = self.waiters.iter().filter(|it| it.is_query == is_query);
         let result = match stream.and_then(|stream| self.streams.get_refusal(stream)) {
@@ -268,7 +274,7 @@ impl Requests {
             stream,
             is_undecided: stream.is_some(),
             arrival_height: context.commits.history().committed_height(),
-            arrival_sequence,
+            min_confirmation_sequence,
         });
     }
 
@@ -321,6 +327,7 @@ impl Requests {
                 height,
                 is_waiting,
                 is_every_replica_required,
+                ..
             } => {
                 if !is_waiting {
                     context.commits.history().check_committed(height)?;

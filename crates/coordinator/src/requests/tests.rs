@@ -118,3 +118,27 @@ fn no_block_follows_a_copy_of_a_final_block_that_names_another_parent() {
         }
     }
 }
+
+#[test]
+fn only_a_continuation_uses_an_earlier_confirmation_and_only_a_recent_one() {
+    // These statuses answer a heartbeat of time zero.
+    let replicas = create_replicas(Default::default());
+    for (is_continuation, age, waiter_count) in [
+        (false, Duration::ZERO, 1),
+        (true, RESPONSE_WINDOW, 0),
+        (true, RESPONSE_WINDOW + HEARTBEAT_INTERVAL, 1),
+    ] {
+        let (mut components, mut requests) = (Components::new(), Requests::new(0));
+        let context = &mut components.create_context(&replicas);
+        context.now += age;
+        let request = Request::GetResult {
+            height: 0,
+            is_waiting: false,
+            is_every_replica_required: false,
+            is_continuation,
+        };
+        requests.handle_request(1, request, context);
+        requests.resolve_waiters(context);
+        assert_eq!(requests.count_waiters(), waiter_count);
+    }
+}

@@ -73,6 +73,8 @@ impl Service<Coordinator> {
                 height,
                 is_waiting: true,
                 is_every_replica_required: false,
+                // No client gets this result; each waiter confirms its own.
+                is_continuation: true,
             };
             let progress = match send_request(request).await? {
                 Ok(_) => Ok(height),
@@ -88,6 +90,7 @@ impl Service<Coordinator> {
         &self,
         height: u64,
         is_every_replica_required: bool,
+        is_continuation: bool,
     ) -> Result<Result<Response, ApiError>, Status> {
         let _permit = self.limits.admit_long_poll()?;
         loop {
@@ -100,6 +103,7 @@ impl Service<Coordinator> {
                 height,
                 is_waiting: false,
                 is_every_replica_required,
+                is_continuation,
             };
             match self.run_admitted_query(request, 0).await? {
                 // A recovery has given up the published height.

@@ -207,9 +207,13 @@ impl Service<Coordinator> {
         result
     }
 
-    async fn wait_for_result(&self, height: u64) -> Result<proto::BlockResult, Status> {
+    async fn wait_for_result(
+        &self,
+        height: u64,
+        is_continuation: bool,
+    ) -> Result<proto::BlockResult, Status> {
         loop {
-            match self.poll_result(height, false).await? {
+            match self.poll_result(height, false, is_continuation).await? {
                 Err(ApiError::Timeout) => {}
                 answer => return convert_answer(answer),
             }
@@ -250,10 +254,10 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         &self,
         request: Request<proto::StreamResultsRequest>,
     ) -> Result<Response<ResultStream>, Status> {
-        let start = (self.clone(), request.into_inner().start_height);
-        let results = stream::try_unfold(start, async |(service, height)| {
-            let result = service.wait_for_result(height).await?;
-            Ok(Some((result, (service, height.saturating_add(1)))))
+        let start = (self.clone(), request.into_inner().start_height, false);
+        let results = stream::try_unfold(start, async |(service, height, is_continuation)| {
+            let result = service.wait_for_result(height, is_continuation).await?;
+            Ok(Some((result, (service, height.saturating_add(1), true))))
         });
         Ok(check_lineages(results.boxed()).into())
     }
@@ -274,7 +278,11 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
             // The wait for the commit and the query that follows it share one timeout.
             true => {
                 let request = request.get_ref();
-                let poll = self.poll_result(request.height, request.is_every_replica_required);
+                let poll = self.poll_result(
+                    request.height,
+                    request.is_every_replica_required,
+                    request.is_continuation,
+                );
                 let answer = tokio::time::timeout(self.limits.timeout, poll).await;
                 answer.unwrap_or(Ok(Err(ApiError::Timeout)))?
             }

@@ -6,6 +6,7 @@ mod forwarding;
 mod isolation;
 mod limits;
 mod memory;
+mod result_streams;
 mod retry;
 
 use std::sync::Arc;

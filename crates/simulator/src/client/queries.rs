@@ -36,6 +36,7 @@ impl Client<'_> {
                 height,
                 is_waiting: self.random.draw_bool(0.2),
                 is_every_replica_required: false,
+                is_continuation: false,
             },
             _ => {
                 let state = &checker.oracle.get_version(self.get_tip())?.state;
