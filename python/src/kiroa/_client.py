@@ -1,6 +1,7 @@
 """The client of one cluster."""
 
 import os
+import time
 import weakref
 from collections.abc import Generator, Iterable, Sequence
 from contextlib import ExitStack, suppress
@@ -14,7 +15,7 @@ from kiroa._block import Block
 from kiroa._channel import ReloadingChannel
 from kiroa._cluster import ClusterDirectory, Role
 from kiroa._encoding import check_bytes32, compute_digest
-from kiroa._errors import ApiError, InvalidResponseError
+from kiroa._errors import ApiError, ClusterTimeoutError, InvalidResponseError
 from kiroa._feed import BlockChanges, stream_changes
 from kiroa._leader import LeaderTracker, RetryableError, is_run_unavailable
 from kiroa._proof import verify_records
@@ -303,6 +304,29 @@ class Client:
         )
         return parse_records(response, request)
 
+    def _request_chunks(self, keys: Sequence[bytes], height: int | None) -> RecordSet:
+        first = self._request_records(keys[:_MAX_QUERY_KEYS], height)
+        header, records = first.header, first.records
+        for index in range(_MAX_QUERY_KEYS, len(keys), _MAX_QUERY_KEYS):
+            chunk = keys[index : index + _MAX_QUERY_KEYS]
+            records += self._request_records(chunk, header.height).records
+        return RecordSet(header, records)
+
+    def _request_latest_chunks(self, keys: Sequence[bytes]) -> RecordSet:
+        """Starts again if the first chunk's version expires before the last chunk is read."""
+        deadline = time.monotonic() + self._timeout
+        while True:
+            try:
+                return self._request_chunks(keys, None)
+            except ApiError as error:
+                if error.kind != "not_retained":
+                    raise
+                if time.monotonic() >= deadline:
+                    raise ClusterTimeoutError(
+                        f"within {self._timeout} s, no version was retained until all "
+                        f"{len(keys)} keys were read; last cause: {error}"
+                    ) from error
+
     def get_records(
         self, keys: Iterable[bytes], *, height: int | None = None, state_root: bytes | None = None
     ) -> RecordSet:
@@ -312,11 +336,12 @@ class Client:
         The proofs must lead to `state_root`, a root that you trust, or else to the cluster's own.
         """
         keys = [check_bytes32("each of keys", key) for key in keys]
-        first = self._request_records(keys[:_MAX_QUERY_KEYS], height)
-        header, records = first.header, first.records
-        for index in range(_MAX_QUERY_KEYS, len(keys), _MAX_QUERY_KEYS):
-            chunk = keys[index : index + _MAX_QUERY_KEYS]
-            records += self._request_records(chunk, header.height).records
+        record_set = (
+            self._request_latest_chunks(keys)
+            if height is None
+            else self._request_chunks(keys, height)
+        )
+        header, records = record_set.header, record_set.records
         if state_root is not None and check_bytes32("state_root", state_root) != header.state_root:
             raise InvalidResponseError(
                 f"expected state_root {state_root.hex()} at height {header.height}, "
@@ -324,7 +349,7 @@ class Client:
             )
         verify_records(header.state_root, records)
         self.acknowledge_height(header.height)
-        return RecordSet(header, records)
+        return record_set
 
     def _get_value(self, key: bytes, height: int | None) -> bytes:
         return self.get_records([key], height=height).records[0].value
