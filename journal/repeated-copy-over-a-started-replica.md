@@ -5,27 +5,28 @@
 **Symptom.** A second `rsync` of a moved sole replica's directory ran after the node had started. The node acknowledged blocks up
 to height 4, and after a restart of every node the cluster was ready at height 2. `kiroa up` starts the node as soon as the first pass ends.
 
-**Cause.** `rsync` renames the old log over the one that the node has open.
+**Cause.** `rsync` renames the old log over the one that the node has open, and replaces every file that could show it.
 
-**State.** Open. The manual now copies under another name and renames the copy, so that a further pass touches no file in use.
+**Fix.** Before a sole replica acknowledges its first block after a start, it creates a hard link to that block's segment. The link's
+name has the block's position, so no earlier copy has that name. A start refuses a log that ends before that position, and names
+the rename that restores the segment. The position is that of a block, not the end of the log, so a current disk still opens
+over a stale replica that has logged only promises.
 
-One fix was built and reverted. The replica held its files open, compared their inodes with their names after each sync, and wrote back
-any that were replaced or unlinked. A review and a model-run test of storage found that it was worse than the bug:
+After each sync and in each scrubbing step, the replica also compares its open segment with the file of that name. If they differ,
+it saves the segment under a link's name, and exits without an acknowledgement. It changes no file that the copy wrote.
 
-- A replica on a stale directory erased the current disk when that was mounted or renamed back, and with it the only copy of the blocks.
-- It recreated the deleted copy of an abandoned move, which then acknowledged blocks that were lost.
-- It took each upgrade's new `identity` and `manifest` for foreign files, and restored the old ones.
-- Under load it missed a `cp` of a copy without an `inventory`, and a clean stop soon after a detected one left the log damaged.
-- A scrubbing pass could end without finding the overwritten segment, and a kill just after a restore left an old `move_count`.
+**Reverted.** An earlier fix wrote the replaced files back. A replica cannot tell an accident from an operator's repair, so a stale
+one erased a current disk that was mounted late, and another recreated the deleted copy of an abandoned move.
 
-The first two follow from the design: a replica cannot tell an accident from an operator's repair, and newer files can arrive
-before the `extent` that identifies them. It also could not help a process that was killed before its next check.
+**Tests.** `repeated_copy_over_a_started_replica_loses_no_block`, and those in `crates/storage/tests/replica/links.rs`.
 
-These fixes were considered, and none was implemented:
+**What remains.**
 
-- A check of the log's link count after each sync stops later acknowledgements, but the earlier blocks are already gone from the
-  disk, and the exit would end the last process that has them.
-- Hard links would keep the replaced files, but not against `--inplace` or `cp`.
-- `kiroa up` could start the node only after a rename. The direct copy that earlier manuals describe would then wait for ever.
+- A copy that writes in place, as `cp` does, overwrites the link's content too. A copy after the linked segment has left the log
+  replaces the only checkpoint that the log continues. In both cases the next start refuses the directory, but the later blocks are gone,
+  unless the scrubber has saved the state from memory.
+- `rsync --delete` over a stopped replica, or one that is killed before its next check, leaves exactly the files of the first copy.
+  Those must open, so no format can refuse them. `test_repeated_copy_that_deletes_other_files_loses_no_block` is expected to fail.
 
-**Test.** `test_repeated_copy_replaces_no_log_of_a_started_replica` is expected to fail.
+**Cost.** For a sole replica: two `stat` calls for each sync, and up to two directory syncs after a start. A copy that does not preserve
+hard links has a segment twice if the replica started in it.

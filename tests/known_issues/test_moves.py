@@ -44,12 +44,13 @@ def cluster(tmp_path, resources):
     return cluster
 
 
-def test_repeated_copy_replaces_no_log_of_a_started_replica(cluster, tmp_path):
+def test_repeated_copy_that_deletes_other_files_loses_no_block(cluster, tmp_path):
     cluster.start_all_nodes()
-    original = tmp_path / "origin" / "data" / REPLICA
-    subprocess.run(["rsync", "-a", "--checksum", original, cluster.directory / "data"], check=True)
     list(cluster.open_client().submit_blocks(VECTOR.blocks[2:4]))
     kill_all_nodes(cluster)
+    original = tmp_path / "origin" / "data" / REPLICA
+    flags = ["-a", "--checksum", "--delete"]
+    subprocess.run(["rsync", *flags, original, cluster.directory / "data"], check=True)
     assert_start_loses_no_block(cluster, 4)
 
 

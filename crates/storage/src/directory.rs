@@ -137,6 +137,17 @@ impl Directory {
         result.map_err(|cause| convert_error("rename", self.format_path(from), cause))
     }
 
+    pub(crate) fn link_file(&self, from: &str, to: &str) -> Result<()> {
+        let result = (self.disk).link_file(&self.qualify_name(from), &self.qualify_name(to));
+        result.map_err(|cause| convert_error("link", self.format_path(from), cause))
+    }
+
+    /// Returns whether `name` is known to refer to a file other than `file`.
+    pub(crate) fn is_file_replaced(&self, name: &str, file: &NamedFile) -> bool {
+        let found_id = self.disk.find_file_id(&self.qualify_name(name));
+        (found_id.zip(file.file.get_id())).is_some_and(|(found, expected)| found != expected)
+    }
+
     /// Removes the file `name`, if it exists.
     pub(crate) fn remove_file(&self, name: &str) -> Result<()> {
         match self.disk.remove_file(&self.qualify_name(name)) {

@@ -31,6 +31,16 @@ pub trait Disk: Send + Sync + 'static {
     /// Renames `from` to `to` atomically, replacing any file `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Creates `to` as a hard link to the file `from`.
+    fn link_file(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns [`DiskFile::get_id`] of the file `name` without opening it; `None` if it is unknown.
+    fn find_file_id(&self, _name: &str) -> Option<(u64, u64)> {
+        None
+    }
+
     /// Removes the file `name`. Open handles stay readable.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
@@ -42,6 +52,11 @@ pub trait Disk: Send + Sync + 'static {
 pub trait DiskFile: Send + Sync {
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+
+    /// Returns the device and inode numbers; `None` if they are unknown.
+    fn get_id(&self) -> Option<(u64, u64)> {
+        None
+    }
 
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

@@ -12,7 +12,7 @@ use crate::{
     Disk,
     directory::Directory,
     error::Result,
-    log::{format_segment_name, parse_segment_name},
+    log::{SegmentLink, format_segment_name, parse_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
     startup::{QUARANTINE_PREFIX, is_state_file, sync_stored_files},
@@ -80,6 +80,7 @@ impl Inventory {
         let names = directory.list_files()?.into_iter();
         let files = names
             .filter(|name| !name.starts_with(Self::NAME) && !name.starts_with(QUARANTINE_PREFIX))
+            .filter(|name| SegmentLink::parse_name(name).is_none())
             // An operator's own file may be unreadable.
             .filter(|name| is_state_file(name) || directory.open_read_only(name).is_ok())
             .map(|name| FileEntry::inspect_file(directory, &name, hashed_names.contains(&name)));

@@ -85,6 +85,7 @@ pub(crate) fn recover(
     if let Some(min_extent) = min_extent {
         tail.check_extent(directory, min_extent)?;
     }
+    log::check_links(directory, index.end)?;
     let committed = index.get_committed();
     let first_height = (committed.get_height())
         .saturating_sub(REQUIRED_HEADER_COUNT - 1)

@@ -13,7 +13,10 @@ use crate::{
     error::Result,
     headers::{HEADER_FILE_NAME, HeaderFile},
     inventory::Inventory,
-    log::{LogExtent, LogWriter, Salvage, parse_restored_name, parse_segment_name},
+    log::{
+        LogExtent, LogWriter, Salvage, SegmentLink, append_repair_advice, parse_restored_name,
+        parse_segment_name,
+    },
     manifest::Manifest,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
@@ -47,6 +50,7 @@ pub(crate) fn is_data_file(name: &str) -> bool {
         || CHECKPOINT_FILE_NAMES.contains(&name)
         || parse_segment_name(name).is_some()
         || parse_restored_name(name).is_some()
+        || SegmentLink::parse_name(name).is_some()
 }
 
 pub(crate) fn is_state_file(name: &str) -> bool {
@@ -225,6 +229,7 @@ pub fn open(
     let recovered = (manifest.is_complete)
         .then(|| recover(&context, manifest.clone(), store, min_extent))
         .transpose()
+        .map_err(|error| append_repair_advice(directory, error))
         .map_err(|error| match is_owner_missing {
             true => convert_error(error),
             false => error,

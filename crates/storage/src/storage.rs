@@ -420,6 +420,7 @@ impl Storage {
                 })
             })?;
         }
+        log::remove_expired_links(directory, manifest.log_start)?;
         let released = self.writer.lock().release_segments(manifest.log_start);
         let spares = (released.into_iter())
             .filter_map(|positions| Spare::prepare_file(directory, options, positions).transpose())
@@ -438,6 +439,7 @@ impl Storage {
         let directory = &self.context.directory;
         self.guard_write(|| {
             writer.sync_frames()?;
+            writer.check_current_segment()?;
             // The length of a segment that a repair has begun is unsynced until its first frame.
             let segment = writer.get_current_segment();
             (directory.open_file(&log::format_segment_name(segment))?).sync_data()?;

@@ -19,6 +19,10 @@ pub struct FileDisk {
     directory: File,
 }
 
+fn get_file_id(metadata: &fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
 impl FileDisk {
     /// Locks the directory `path`, first creating it durably if it does not exist.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
@@ -44,9 +48,9 @@ impl FileDisk {
     fn verify_path(&self) -> io::Result<&Path> {
         let locked = self.directory.metadata()?;
         match fs::metadata(&self.path) {
-            Ok(found) if (found.dev(), found.ino()) != (locked.dev(), locked.ino()) => Err(
-                io::Error::other("the data directory was replaced while the node was running"),
-            ),
+            Ok(found) if get_file_id(&found) != get_file_id(&locked) => Err(io::Error::other(
+                "the data directory was replaced while the node was running",
+            )),
             // The caller's operation reports an inaccessible path.
             _ => Ok(&self.path),
         }
@@ -89,6 +93,15 @@ impl Disk for FileDisk {
         fs::rename(path.join(from), path.join(to))
     }
 
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let path = self.verify_path()?;
+        fs::hard_link(path.join(from), path.join(to))
+    }
+
+    fn find_file_id(&self, name: &str) -> Option<(u64, u64)> {
+        Some(get_file_id(&fs::metadata(self.path.join(name)).ok()?))
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.verify_path()?.join(name))
     }
@@ -101,6 +114,10 @@ impl Disk for FileDisk {
 impl DiskFile for File {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn get_id(&self) -> Option<(u64, u64)> {
+        Some(get_file_id(&self.metadata().ok()?))
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -89,6 +89,10 @@ impl LogIndex {
         start..start.saturating_add(self.blocks.len() as u64)
     }
 
+    pub(super) fn get_last_block(&self) -> Option<&BlockLocation> {
+        self.blocks.back()
+    }
+
     fn find_block(&self, height: u64) -> Option<&BlockLocation> {
         let index = height.checked_sub(self.get_block_heights().start)?;
         self.blocks.get(index as usize)

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{
-    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage,
+    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage, SegmentLink,
     extent::{ExtentFile, LogExtent},
     format_segment_name,
     frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
@@ -24,6 +24,7 @@ pub(crate) struct LogTail {
     segment: u64,
     synced_end: u64,
     end: u64,
+    last_block: Option<SegmentLink>,
 }
 
 /// The complete frames at the start of one segment.
@@ -73,6 +74,7 @@ pub(crate) fn scan_log(
         segment,
         synced_end: synced_end.clamp(segment, index.end),
         end: index.end,
+        last_block: index.get_last_block().map(SegmentLink::from),
     };
     Ok((index, tail))
 }
@@ -131,7 +133,7 @@ fn scan_segment(directory: &Directory, segment: u64) -> Result<ScannedSegment> {
 }
 
 /// Returns the frame at the start of `bytes`, which were read at `position`, if it is complete.
-fn read_frame(bytes: &[u8], position: u64) -> Option<(FrameHeader, Vec<u8>)> {
+pub(super) fn read_frame(bytes: &[u8], position: u64) -> Option<(FrameHeader, Vec<u8>)> {
     let header = FrameHeader::decode(&extract_contents(bytes.get(..SECTOR_BYTES)?, position)?)?;
     let mut contents = extract_contents(bytes.get(..header.compute_frame_bytes())?, position)?;
     contents.truncate(header.content_length);
@@ -214,6 +216,7 @@ impl LogTail {
             self.segment,
             self.end,
             extent_file,
+            self.last_block,
         )
     }
 }

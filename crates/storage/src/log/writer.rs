@@ -7,6 +7,7 @@ use super::{
     format_segment_name,
     frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame},
     index::IndexEntry,
+    link::{LinkWriter, SegmentLink},
 };
 use crate::{
     LogEntry, Options,
@@ -58,6 +59,8 @@ pub(crate) struct LogWriter {
     /// Length of the current segment's file.
     file_length: u64,
     extent_file: Option<ExtentFile>,
+    /// Only a sole replica has links.
+    links: Option<LinkWriter>,
 }
 
 impl LogWriter {
@@ -68,7 +71,7 @@ impl LogWriter {
             .sync_data()?;
         directory.sync_entries()?;
         let extent_file = ExtentFile::create(directory, options, LogExtent::default())?;
-        Self::open(directory, options, Vec::new(), 0, 0, extent_file)
+        Self::open(directory, options, Vec::new(), 0, 0, extent_file, None)
     }
 
     /// Continues `segment`, whose file is durable and ends at position `end`.
@@ -79,7 +82,9 @@ impl LogWriter {
         segment: u64,
         end: u64,
         extent_file: Option<ExtentFile>,
+        last_block: Option<SegmentLink>,
     ) -> Result<Self> {
+        let links = (options.is_sole_replica).then(|| LinkWriter::open(directory, last_block, end));
         Ok(Self {
             directory: directory.clone(),
             options: *options,
@@ -92,6 +97,7 @@ impl LogWriter {
             written_end: end,
             file_length: end - segment,
             extent_file,
+            links: links.transpose()?,
         })
     }
 
@@ -123,7 +129,7 @@ impl LogWriter {
                 start..contents.len(),
             )
         };
-        let index_entries = entries.iter().map(encode_entry).collect();
+        let index_entries: Vec<_> = entries.iter().map(encode_entry).collect();
         let mut frame = encode_frame(&mut contents, self.end, self.synced_end);
         let frame_end = self.end + frame.len() as u64;
         frame.resize(frame.len() + self.count_fill_bytes(frame.len()), 0);
@@ -131,6 +137,11 @@ impl LogWriter {
         self.written_end = self.written_end.max(self.end + frame.len() as u64);
         self.end = frame_end;
         self.update_file_length()?;
+        for entry in &index_entries {
+            if let (Some(links), IndexEntry::Block(block)) = (&mut self.links, entry) {
+                links.record_block(block);
+            }
+        }
         Ok(index_entries)
     }
 
@@ -171,8 +182,16 @@ impl LogWriter {
                     end: self.end,
                 })?;
             }
+            if let Some(links) = &mut self.links {
+                links.record_sync(self.segment, &self.file)?;
+            }
         }
         Ok(())
+    }
+
+    /// Fails if another file has replaced a sole replica's current segment.
+    pub(crate) fn check_current_segment(&self) -> Result<()> {
+        (self.links.as_ref()).map_or(Ok(()), |it| it.check_segment(self.segment, &self.file))
     }
 
     /// Replaces the file of the log's extent, if it has one.
@@ -273,8 +292,16 @@ mod tests {
     fn reuse_segment(directory: &Directory, positions: Range<u64>, end: u64) -> LogWriter {
         let (options, segment) = (Options::for_tests(), end - FRAME_BYTES);
         (directory.create_file(&format_segment_name(segment))).unwrap();
-        let mut writer =
-            LogWriter::open(directory, &options, Vec::new(), segment, segment, None).unwrap();
+        let mut writer = LogWriter::open(
+            directory,
+            &options,
+            Vec::new(),
+            segment,
+            segment,
+            None,
+            None,
+        )
+        .unwrap();
         writer.write_frame(&[LogEntry::LogEpoch(1)]).unwrap();
         let spare = Spare::prepare_file(directory, &options, positions).unwrap();
         writer.add_spares(Vec::from_iter(spare));

@@ -118,6 +118,7 @@ impl Storage {
             unfinished,
             required_headers,
         } = &mut *self.checkpoints.lock();
+        self.guard_write(|| self.writer.lock().check_current_segment())?;
         self.guard_write(|| self.reject_newer_files())?;
         let stage = match cursor.0 {
             Stage::SealedFiles => {

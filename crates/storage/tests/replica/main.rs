@@ -7,6 +7,7 @@ mod damage;
 mod formats;
 mod fuzz;
 mod harness;
+mod links;
 mod log;
 mod ownership;
 mod retention;

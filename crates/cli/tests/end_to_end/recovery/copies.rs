@@ -64,6 +64,29 @@ fn moved_replica_refuses_an_unused_marker_and_each_incomplete_file() {
 }
 
 #[test]
+fn repeated_copy_over_a_started_replica_loses_no_block() {
+    let (mut fixture, _) = start_cluster();
+    let files = fixture.move_running_replica();
+    fixture.restart_with_files(NODE, &files);
+    fixture.submit_prefix(4);
+    let directory = fixture.cluster.get_data_directory(NODE);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    for (name, bytes) in &files {
+        fs::write(directory.join(".copy"), bytes).unwrap();
+        fs::rename(directory.join(".copy"), directory.join(name)).unwrap();
+    }
+    let mut names = fixture.stop_and_read_files(NODE).into_keys();
+    let link_name = names.rfind(|name| name.starts_with("link-")).unwrap();
+    let advice = format!("rename {link_name} to {FIRST_SEGMENT}, and delete `inventory`");
+    fixture.assert_start_refused(NODE, &advice);
+    fs::rename(directory.join(link_name), directory.join(FIRST_SEGMENT)).unwrap();
+    fs::remove_file(directory.join("inventory")).unwrap();
+    fixture.start_all_nodes();
+    fixture.assert_height(4);
+    fixture.submit_prefix(5);
+}
+
+#[test]
 fn old_host_without_the_move_does_not_start_the_replica_that_it_released() {
     for is_running in [false, true] {
         let (mut fixture, _) = start_cluster();

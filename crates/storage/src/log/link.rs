@@ -1,0 +1,178 @@
+//! Second names for a sole replica's log segments, which an older copy of its directory lacks.
+//!
+//! Such a copy can replace every other file, and would then open without the later blocks. The
+//! name of a link shows that they existed, and its content has them unless the copy wrote in place.
+//! See `journal/repeated-copy-over-a-started-replica.md`.
+
+use super::{BlockLocation, format_segment_name, parse_segment_name, scan::read_frame};
+use crate::{
+    StorageError,
+    directory::{Directory, NamedFile},
+    error::Result,
+};
+
+const LINK_PREFIX: &str = "link-";
+
+/// A hard link to the segment at position `segment`, which has a synced block at position `frame`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentLink {
+    frame: u64,
+    segment: u64,
+}
+
+impl From<&BlockLocation> for SegmentLink {
+    fn from(block: &BlockLocation) -> Self {
+        let (frame, segment) = (block.frame, block.segment);
+        Self { frame, segment }
+    }
+}
+
+impl SegmentLink {
+    fn format_name(self) -> String {
+        let segment_name = format_segment_name(self.segment);
+        format!("{LINK_PREFIX}{:016x}-{segment_name}", self.frame)
+    }
+
+    /// Returns the link that has the file name `name`, or `None` for another kind of file.
+    pub(crate) fn parse_name(name: &str) -> Option<Self> {
+        let (frame, segment_name) = name.strip_prefix(LINK_PREFIX)?.split_once('-')?;
+        let link = Self {
+            frame: u64::from_str_radix(frame, 16).ok()?,
+            segment: parse_segment_name(segment_name)?,
+        };
+        (link.segment <= link.frame && link.format_name() == name).then_some(link)
+    }
+
+    /// Returns whether the file `name` is readable and has this link's frame.
+    fn is_frame_in(self, directory: &Directory, name: &str) -> bool {
+        let result = (directory.open_read_only(name)).and_then(|file| file.read_all());
+        result.is_ok_and(|bytes| {
+            (bytes.get((self.frame - self.segment) as usize..))
+                .is_some_and(|rest| read_frame(rest, self.frame).is_some())
+        })
+    }
+}
+
+/// Lists the links of `directory` in ascending order.
+fn list_links(directory: &Directory) -> Result<Vec<SegmentLink>> {
+    let names = directory.list_files()?;
+    let links = (names.iter()).filter_map(|name| SegmentLink::parse_name(name));
+    Ok(links.collect())
+}
+
+fn remove_links(directory: &Directory, is_selected: impl Fn(&SegmentLink) -> bool) -> Result<()> {
+    (list_links(directory)?.into_iter().filter(is_selected))
+        .try_for_each(|link| directory.remove_file(&link.format_name()))
+}
+
+/// Removes the links to the segments before `log_start`. An older copy of those leaves a gap in
+/// the log, which is damage.
+pub(crate) fn remove_expired_links(directory: &Directory, log_start: u64) -> Result<()> {
+    remove_links(directory, |link| link.segment < log_start)
+}
+
+/// Reports damage if a link names a block that the log, which ends at position `end`, lacks.
+pub(crate) fn check_links(directory: &Directory, end: u64) -> Result<()> {
+    match list_links(directory)?.pop() {
+        Some(link) if link.frame >= end => Err(directory.report_damage(format!(
+            "the log ends at position {end}, but {} records a later block, so the log is an older \
+             or incomplete copy; to give up the later blocks, move every `{LINK_PREFIX}*` away",
+            link.format_name()
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Adds the repair to the damage in `error`, if a link has a block that its segment lacks.
+pub(crate) fn append_repair_advice(directory: &Directory, mut error: StorageError) -> StorageError {
+    if let StorageError::Damaged { reason, .. } = &mut error {
+        for link in list_links(directory).unwrap_or_default().into_iter().rev() {
+            let (name, segment_name) = (link.format_name(), format_segment_name(link.segment));
+            if !link.is_frame_in(directory, &segment_name) && link.is_frame_in(directory, &name) {
+                *reason += &format!(
+                    "; a link has the missing blocks, so instead of any other remedy, let the copy \
+                     finish, rename {name} to {segment_name}, and delete `inventory`"
+                );
+                break;
+            }
+        }
+    }
+    error
+}
+
+/// Maintains the links of a log that is being written.
+pub(super) struct LinkWriter {
+    directory: Directory,
+    /// The end of the log when it was opened. No copy from before then has a frame at or after it.
+    initial_end: u64,
+    last_link: Option<SegmentLink>,
+    last_written_block: Option<SegmentLink>,
+    /// The last block that may have been acknowledged.
+    last_synced_block: Option<SegmentLink>,
+}
+
+impl LinkWriter {
+    /// Continues a durable log that has `last_block` and ends at position `end`.
+    pub(super) fn open(
+        directory: &Directory,
+        last_block: Option<SegmentLink>,
+        end: u64,
+    ) -> Result<Self> {
+        Ok(Self {
+            directory: directory.clone(),
+            initial_end: end,
+            last_link: list_links(directory)?.pop(),
+            last_written_block: last_block,
+            last_synced_block: last_block,
+        })
+    }
+
+    pub(super) fn record_block(&mut self, block: &BlockLocation) {
+        self.last_written_block = Some(block.into());
+    }
+
+    /// Records a sync of `file`, the segment at position `segment`. It durably links the segment of
+    /// the last block, unless a link already names that block or one from `initial_end` on.
+    pub(super) fn record_sync(&mut self, segment: u64, file: &NamedFile) -> Result<()> {
+        self.check_segment(segment, file)?;
+        if let Some(link) = self.last_written_block
+            && (self.last_link).is_none_or(|last| last.frame < link.frame.min(self.initial_end))
+        {
+            let directory = &self.directory;
+            let (name, segment_name) = (link.format_name(), format_segment_name(link.segment));
+            if directory.link_file(&segment_name, &name).is_err() {
+                // On a file system without hard links, the name still shows the loss.
+                directory.create_file(&name)?;
+            }
+            directory.sync_entries()?;
+            // The segment may have been replaced just before it was linked.
+            self.check_segment(segment, file)?;
+            remove_links(directory, |old| old.segment == link.segment && *old < link)?;
+            self.last_link = Some(link);
+        }
+        self.last_synced_block = self.last_written_block;
+        Ok(())
+    }
+
+    /// Fails if another file has replaced `file`, the segment at position `segment`. It first saves
+    /// `file` as a link, because the copy may have deleted the links too.
+    pub(super) fn check_segment(&self, segment: u64, file: &NamedFile) -> Result<()> {
+        let directory = &self.directory;
+        if !directory.is_file_replaced(&format_segment_name(segment), file) {
+            return Ok(());
+        }
+        if let Some(link) = (self.last_synced_block).filter(|link| link.segment == segment) {
+            let copy = directory.create_file(&link.format_name())?;
+            if copy.get_length()? == 0 {
+                copy.write_at(0, &file.read_all()?)?;
+                copy.sync_data()?;
+                directory.sync_entries()?;
+            }
+        }
+        Err(StorageError::Io {
+            operation: "continue",
+            path: file.get_path(),
+            cause: std::io::Error::other("the file was replaced while the node was running"),
+        })
+    }
+}

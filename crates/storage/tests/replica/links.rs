@@ -1,0 +1,217 @@
+//! P3: an older copy that replaces a sole replica's files never opens without the later blocks.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
+
+use kiroa_storage::*;
+
+use crate::harness::*;
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+const FIRST_SEGMENT: &str = "log-0000000000000000";
+
+/// A directory of the real file system, which has hard links.
+struct DataDirectory {
+    root: tempfile::TempDir,
+    options: Options,
+}
+
+impl DataDirectory {
+    /// Returns a directory at `height`, and its files after a clean stop.
+    fn create(options: Options, height: u64) -> (Self, Files) {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Self { root, options };
+        write_bootstrap_marker(directory.lock_disk(), &CHAIN.identity).unwrap();
+        let replica = directory.start_replica(height);
+        replica.0.storage.write_inventory().unwrap();
+        let files = directory.read_files();
+        (directory, files)
+    }
+
+    fn create_with_one_segment(height: u64) -> (Self, Files) {
+        let options = Options {
+            log_segment_bytes: 1 << 20,
+            ..create_options(true)
+        };
+        Self::create(options, height)
+    }
+
+    fn lock_disk(&self) -> Arc<FileDisk> {
+        Arc::new(FileDisk::open(self.root.path()).unwrap())
+    }
+
+    fn open_replica(&self) -> Result<Replica> {
+        Replica::open_with(self.lock_disk(), &self.options)
+    }
+
+    fn start_replica(&self, height: u64) -> Replica {
+        let replica = self.open_replica().unwrap();
+        replica.commit_through(height).unwrap();
+        replica
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn read_files(&self) -> Files {
+        let entries = fs::read_dir(self.root.path()).unwrap();
+        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        (names.map(|name| (name.clone(), fs::read(self.get_path(&name)).unwrap()))).collect()
+    }
+
+    /// Writes each of `files` under a temporary name and renames it, as `rsync` does.
+    fn replace_files(&self, files: &Files) {
+        for (name, bytes) in files {
+            fs::write(self.get_path(".copy"), bytes).unwrap();
+            fs::rename(self.get_path(".copy"), self.get_path(name)).unwrap();
+        }
+    }
+
+    fn remove_links(&self) {
+        for name in list_link_names(&self.read_files()) {
+            fs::remove_file(self.get_path(&name)).unwrap();
+        }
+    }
+
+    /// Returns the error of a start, which must change no file.
+    #[track_caller]
+    fn assert_refused(&self) -> String {
+        let expected_files = self.read_files();
+        let error = self.open_replica().map(|it| it.get_height()).unwrap_err();
+        assert!(error.is_damage(), "{error}");
+        assert!(self.read_files() == expected_files);
+        error.to_string()
+    }
+
+    /// Follows the advice in the error of a start, and returns the height after it.
+    #[track_caller]
+    fn restore_blocks(&self) -> u64 {
+        let error = self.assert_refused();
+        let names = (error.split_once("rename "))
+            .and_then(|(_, rest)| rest.strip_suffix(", and delete `inventory`"))
+            .and_then(|names| names.split_once(" to "));
+        let (from, to) = names.unwrap_or_else(|| panic!("{error}"));
+        fs::rename(self.get_path(from), self.get_path(to)).unwrap();
+        fs::remove_file(self.get_path("inventory")).unwrap();
+        self.open_replica().unwrap().get_height()
+    }
+}
+
+fn list_link_names(files: &Files) -> Vec<String> {
+    let names = files.keys().filter(|name| name.starts_with("link-"));
+    names.cloned().collect()
+}
+
+#[test]
+fn blocks_survive_an_older_copy_across_restarts_rotations_and_checkpoints() {
+    let options = Options {
+        retained_block_count: 1024,
+        max_retained_bytes: 1 << 30,
+        ..create_options(true)
+    };
+    for copied_height in 0..=3 {
+        for added_counts in [&[1][..], &[1, 1], &[1, 2], &[12], &[6, 12]] {
+            let (directory, old_files) = DataDirectory::create(options, copied_height);
+            let mut expected_height = copied_height;
+            for added_count in added_counts {
+                expected_height = copied_height + added_count;
+                directory.start_replica(expected_height);
+            }
+            directory.replace_files(&old_files);
+            // The copy of a full segment lacks no frame.
+            let height = (directory.open_replica().map(|it| it.get_height()))
+                .unwrap_or_else(|_| directory.restore_blocks());
+            assert_eq!(height, expected_height);
+        }
+    }
+}
+
+#[test]
+fn older_copy_of_expired_segments_never_opens_at_a_lower_height() {
+    for expected_height in (10..=30).step_by(4) {
+        let (directory, old_files) = DataDirectory::create(create_options(true), 3);
+        directory.start_replica(expected_height);
+        directory.replace_files(&old_files);
+        match directory.open_replica() {
+            Ok(replica) => assert_eq!(replica.get_height(), expected_height),
+            Err(_) => drop(directory.assert_refused()),
+        }
+    }
+}
+
+#[test]
+fn running_replica_saves_its_replaced_segment_and_acknowledges_nothing_more() {
+    let operations: [fn(&Storage) -> Result<()>; 3] = [
+        |storage| storage.append(&[create_block_entry(6)], true),
+        |storage| storage.step_scrub(ScrubCursor::default()).map(drop),
+        |storage| storage.write_inventory(),
+    ];
+    for run_operation in operations {
+        for should_remove_links in [false, true] {
+            let (directory, old_files) = DataDirectory::create_with_one_segment(2);
+            let replica = directory.start_replica(5);
+            replica.0.storage.append(&[], true).unwrap();
+            if should_remove_links {
+                directory.remove_links();
+            }
+            directory.replace_files(&old_files);
+            let error = run_operation(&replica.0.storage).unwrap_err().to_string();
+            assert!(error.contains("was replaced"), "{error}");
+            drop(replica);
+            let files = directory.read_files();
+            assert!(old_files.iter().all(|(name, bytes)| files[name] == *bytes));
+            assert_eq!(directory.restore_blocks(), 5);
+        }
+    }
+}
+
+#[test]
+fn older_copy_that_is_written_in_place_is_refused_until_the_links_are_removed() {
+    let (directory, old_files) = DataDirectory::create_with_one_segment(2);
+    directory.start_replica(3);
+    for (name, bytes) in &old_files {
+        fs::write(directory.get_path(name), bytes).unwrap();
+    }
+    let error = directory.assert_refused();
+    assert!(error.ends_with("move every `link-*` away"), "{error}");
+    directory.remove_links();
+    assert_eq!(directory.open_replica().unwrap().get_height(), 2);
+}
+
+#[test]
+fn copy_with_every_block_opens_over_a_log_with_more_promises() {
+    for current_height in [2, 3] {
+        let (directory, _) = DataDirectory::create_with_one_segment(2);
+        let (_, current_files) = DataDirectory::create_with_one_segment(current_height);
+        for epoch in 1..=5 {
+            let storage = directory.start_replica(2).0.storage;
+            (storage.append(&[LogEntry::PromisedEpoch(epoch)], true)).unwrap();
+        }
+        directory.replace_files(&current_files);
+        let replica = directory.open_replica().unwrap();
+        assert_eq!(replica.get_height(), current_height);
+    }
+}
+
+#[test]
+fn block_that_was_synced_without_its_link_is_linked_by_the_next_sync() {
+    let (directory, old_files) = DataDirectory::create_with_one_segment(2);
+    directory.start_replica(3);
+    directory.remove_links();
+    let storage = directory.start_replica(3).0.storage;
+    storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+    drop(storage);
+    directory.replace_files(&old_files);
+    assert_eq!(directory.restore_blocks(), 3);
+}
+
+#[test]
+fn each_segment_has_at_most_one_link_until_it_leaves_the_log() {
+    let (directory, _) = DataDirectory::create_with_one_segment(1);
+    directory.start_replica(2);
+    assert_eq!(list_link_names(&directory.read_files()).len(), 1);
+    let (_, files) = DataDirectory::create(create_options(true), 30);
+    assert!(!files.contains_key(FIRST_SEGMENT));
+    assert_eq!(list_link_names(&files), [""; 0]);
+}
