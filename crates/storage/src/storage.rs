@@ -440,6 +440,7 @@ impl Storage {
         self.guard_write(|| {
             writer.sync_frames()?;
             writer.check_current_segment()?;
+            writer.restore_file_length()?;
             // The length of a segment that a repair has begun is unsynced until its first frame.
             let segment = writer.get_current_segment();
             (directory.open_file(&log::format_segment_name(segment))?).sync_data()?;

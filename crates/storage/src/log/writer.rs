@@ -194,6 +194,23 @@ impl LogWriter {
         (self.links.as_ref()).map_or(Ok(()), |it| it.check_segment(self.segment, &self.file))
     }
 
+    /// Durably restores the length that the log's extent requires of the current segment's file, if
+    /// that was truncated after its last frame. Returns whether it was.
+    pub(crate) fn restore_file_length(&mut self) -> Result<bool> {
+        let used_length = self.end - self.segment;
+        if self.extent_file.is_none()
+            || !(used_length..self.file_length).contains(&self.file.get_length()?)
+        {
+            return Ok(false);
+        }
+        // Part of a sector of the file's earlier use would have a wrong checksum.
+        self.file.set_length(used_length)?;
+        self.written_end = self.end;
+        self.file.set_length(self.file_length)?;
+        self.file.sync_data()?;
+        Ok(true)
+    }
+
     /// Replaces the file of the log's extent, if it has one.
     pub(crate) fn rewrite_extent(&mut self) -> Result<()> {
         if let Some(extent) = self.extent_file.as_ref().map(ExtentFile::get_extent) {

@@ -129,6 +129,9 @@ impl Storage {
                     self.scrub_sealed_file(&*salvage)?;
                 }
                 self.scrub_extent()?;
+                if self.guard_write(|| self.writer.lock().restore_file_length())? {
+                    self.damage.lock().found_count += 1;
+                }
                 self.scrub_required_headers(required_headers)?;
                 Some(self.scrub_salvage(0)?)
             }

@@ -99,6 +99,34 @@ fn extent_is_restored_by_a_scrub_and_ignored_if_it_is_corrupt() {
 }
 
 #[test]
+fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_clean_stop() {
+    let operations: [fn(&Storage) -> Result<()>; 2] = [
+        |storage| storage.step_scrub(ScrubCursor::default()).map(drop),
+        Storage::write_inventory,
+    ];
+    for run_operation in operations {
+        // The later segments are reused files, of which the truncation leaves part of a sector.
+        for height in 1..=30 {
+            let disk = create_marked_disk();
+            let replica = open_sole_replica(&disk).unwrap();
+            let storage = &replica.0.storage;
+            replica.commit_through(height).unwrap();
+            let initial_name = find_last_segment(&disk.export_files());
+            while find_last_segment(&disk.export_files()) == initial_name {
+                storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+            }
+            let name = find_last_segment(&disk.export_files());
+            let segment = disk.open_file(&name, false).unwrap();
+            segment.set_length(4096 + 100).unwrap();
+            segment.sync_data().unwrap();
+            run_operation(storage).unwrap();
+            let files = disk.copy_synced_contents().export_files();
+            assert!(!is_refused(&files, height));
+        }
+    }
+}
+
+#[test]
 fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_outdated_extent() {
     let later_disk = create_marked_disk();
     (open_sole_replica(&later_disk).unwrap().commit_through(30)).unwrap();
