@@ -165,7 +165,8 @@ impl Cluster {
         if stored_count > move_count || self.is_released(node, move_count.saturating_add(1))? {
             return Err(ConfigError::InvalidParameter(format!(
                 "{} belongs to a move of {node} that this cluster.toml lacks; copy the current bundle \
-                 to this host",
+                 to this host (the file `move_count` has {stored_count}, and cluster.toml has \
+                 {move_count})",
                 self.get_data_directory(node).display()
             )));
         }

@@ -1,6 +1,7 @@
 //! The handle of a replica that has state.
 
 mod export;
+mod move_count;
 mod salvage;
 mod scrub;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use kiroa_trie::Store;
 use parking_lot::{Mutex, RwLock};
 
+use move_count::MoveCountFile;
 use scrub::KnownDamage;
 pub use scrub::ScrubCursor;
 
@@ -63,6 +65,7 @@ pub struct Storage {
     pub(crate) context: Context,
     pub(crate) fragments: FragmentCache,
     header_file: HeaderFile,
+    move_count_file: Option<MoveCountFile>,
     // Locks are taken in this order. `index` and `damage` are never held during I/O.
     checkpoints: Mutex<Checkpoints>,
     writer: Mutex<LogWriter>,
@@ -111,6 +114,7 @@ impl Storage {
     ) -> Self {
         let due_position = compute_due_position(&manifest.checkpoint, &context.options);
         Self {
+            move_count_file: MoveCountFile::open(&context.directory),
             context,
             header_file,
             checkpoint_due_position: due_position.into(),

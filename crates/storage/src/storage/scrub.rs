@@ -132,6 +132,11 @@ impl Storage {
                 if self.guard_write(|| self.writer.lock().restore_file_length())? {
                     self.damage.lock().found_count += 1;
                 }
+                if let Some(file) = &self.move_count_file
+                    && self.guard_write(|| file.restore_content())?
+                {
+                    self.damage.lock().found_count += 1;
+                }
                 self.scrub_required_headers(required_headers)?;
                 Some(self.scrub_salvage(0)?)
             }

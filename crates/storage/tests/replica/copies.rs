@@ -127,6 +127,27 @@ fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_cl
 }
 
 #[test]
+fn scrub_repairs_a_damaged_move_count_and_keeps_a_replaced_one() {
+    let disk = create_marked_disk();
+    let replace_move_count = |bytes| {
+        let file = disk.open_file(".copy", true).unwrap();
+        file.write_at(0, bytes).unwrap();
+        disk.rename_file(".copy", "move_count").unwrap();
+    };
+    replace_move_count(b"1\n");
+    let storage = open_sole_replica(&disk).unwrap().0.storage;
+    disk.corrupt_bit("move_count", 1);
+    storage.step_scrub(ScrubCursor::default()).unwrap();
+    let synced_files = disk.copy_synced_contents().export_files();
+    assert_eq!(synced_files["move_count"], b"1\n");
+    // A node behind NAT records its move after the recovery.
+    replace_move_count(b"2\n");
+    storage.step_scrub(ScrubCursor::default()).unwrap();
+    assert_eq!(disk.export_files()["move_count"], b"2\n");
+    assert_eq!(storage.count_found_damage(), 1);
+}
+
+#[test]
 fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_outdated_extent() {
     let later_disk = create_marked_disk();
     (open_sole_replica(&later_disk).unwrap().commit_through(30)).unwrap();
