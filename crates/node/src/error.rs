@@ -94,6 +94,14 @@ pub enum NodeError {
     Stopped(Box<dyn Error + Send + Sync>),
 }
 
+/// Returns whether `cause` is a full disk or a device error, which a later start may not get.
+pub(crate) fn is_disk_failure(cause: &io::Error) -> bool {
+    matches!(
+        cause.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    ) || cause.raw_os_error() == Some(libc::EIO)
+}
+
 impl NodeError {
     /// Returns [`STARTUP_EXIT_CODE`] if an operator must act before a restart can succeed,
     /// [`UNAVAILABLE_EXIT_CODE`] if the start may succeed later, else 1.
@@ -104,10 +112,8 @@ impl NodeError {
                 return UNAVAILABLE_EXIT_CODE;
             }
             Self::Config(ConfigError::Io { cause, .. })
-                if matches!(
-                    cause.kind(),
-                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-                ) =>
+            | Self::Storage(StorageError::Io { cause, .. })
+                if is_disk_failure(cause) =>
             {
                 return UNAVAILABLE_EXIT_CODE;
             }
@@ -131,6 +137,36 @@ impl NodeError {
                 | ReplicaError::AbandonedHistory { .. },
             ) => STARTUP_EXIT_CODE,
             _ => 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unit_restarts_a_node_whose_disk_is_full_or_fails_at_its_start() {
+        for (errno, expected_code) in [
+            (libc::ENOSPC, UNAVAILABLE_EXIT_CODE),
+            (libc::EDQUOT, UNAVAILABLE_EXIT_CODE),
+            (libc::EIO, UNAVAILABLE_EXIT_CODE),
+            (libc::EACCES, STARTUP_EXIT_CODE),
+        ] {
+            let create_cause = || io::Error::from_raw_os_error(errno);
+            let config_error = ConfigError::Io {
+                action: "write",
+                path: "data".into(),
+                cause: create_cause(),
+            };
+            let storage_error = StorageError::Io {
+                operation: "open",
+                path: "data".to_owned(),
+                cause: create_cause(),
+            };
+            for error in [config_error.into(), NodeError::Storage(storage_error)] {
+                assert_eq!(error.get_exit_code(), expected_code, "{error}");
+            }
         }
     }
 }

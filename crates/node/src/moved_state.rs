@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use kiroa_config::{Cluster, format_release_name};
-use kiroa_storage::{FileDisk, check_inventory, has_manifest, has_state_source};
+use kiroa_storage::{FileDisk, StorageError, check_inventory, has_manifest, has_state_source};
 use kiroa_types::NodeId;
 
-use crate::NodeError;
+use crate::{NodeError, error::is_disk_failure};
 
 fn report_incomplete_copy(cluster: &Cluster, node: NodeId, cause: impl ToString) -> NodeError {
     NodeError::IncompleteCopy {
@@ -46,8 +46,11 @@ pub(crate) fn compare_inventory(
         return Ok(());
     }
     let release_name = format_release_name(cluster.config.get_move_count(node));
-    let has_inventory = check_inventory(disk, Some(&release_name))
-        .map_err(|error| report_incomplete_copy(cluster, node, error))?;
+    let has_inventory =
+        check_inventory(disk, Some(&release_name)).map_err(|error| match &error {
+            StorageError::Io { cause, .. } if is_disk_failure(cause) => NodeError::Storage(error),
+            _ => report_incomplete_copy(cluster, node, error),
+        })?;
     // Recovery removes the inventory, and a node behind NAT records its move only later.
     if has_inventory {
         cluster.record_verified_copy(node)?;

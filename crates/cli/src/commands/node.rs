@@ -62,7 +62,8 @@ fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infa
         is_fault_control_enabled: arguments.enable_fault_control,
         is_disk_trusted: arguments.trust_disk,
     };
-    let genesis = load_genesis(&Cluster::open(&arguments.directory)?, arguments.name)?;
+    let cluster = Cluster::open(&arguments.directory).map_err(NodeError::Config)?;
+    let genesis = load_genesis(&cluster, arguments.name)?;
     Ok(run_node(
         &arguments.directory,
         arguments.name,
