@@ -10,13 +10,13 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use kiroa_config::{Cluster, Identity, RevocationsIntegrity};
+use kiroa_config::{Cluster, Identity, RevocationsIntegrity, format_release_name};
 use kiroa_coordinator::Coordinator;
 use kiroa_ed25519::Backend;
 use kiroa_protocol::Endpoint;
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
-use kiroa_storage::{FileDisk, StorageError};
+use kiroa_storage::{FileDisk, StorageError, remove_outdated_inventory};
 use kiroa_transport::{Faults, Transport, create_listener};
 use kiroa_types::{GenesisSource, NodeId, Runtime};
 use rustix::process::{self, Resource, Rlimit};
@@ -112,7 +112,9 @@ pub struct Node {
     query_runtime: Executor,
     handshake_runtime: Executor,
     _upload_runtime: Option<Executor>,
-    _disk: Arc<FileDisk>,
+    disk: Arc<FileDisk>,
+    /// The file that releases the data directory for the next move.
+    release_name: String,
     reloader_guard: Option<mpsc::Sender<()>>,
     /// `None` unless the node is a replica.
     clean_stop: Option<Arc<CleanStop>>,
@@ -274,7 +276,8 @@ impl Node {
             query_runtime,
             handshake_runtime,
             _upload_runtime: upload_runtime,
-            _disk: disk.clone(),
+            disk: disk.clone(),
+            release_name: format_release_name(config.get_move_count(node).saturating_add(1)),
             reloader_guard: None,
             clean_stop: None,
             has_sole_replicas: config.topology.replica_count == 1,
@@ -398,6 +401,10 @@ impl Node {
             let task =
                 (self.api_runtime.handle).spawn(async move { clean_stop.stop_replica().await });
             drop(futures::executor::block_on(task));
+            // A replica that is still loading writes none, and has that of its previous stop.
+            if let Err(error) = remove_outdated_inventory(self.disk.clone(), &self.release_name) {
+                tracing::warn!(%error, "cannot check the inventory for the move");
+            }
         }
         NodeError::Stopped(cause)
     }

@@ -111,6 +111,18 @@ pub fn complete_inventory(disk: Arc<dyn Disk>, release_name: &str) -> Result<()>
     inventory.write_to(&directory)
 }
 
+/// Durably removes the inventory of `disk` if it omits the existing file `release_name`. Unlike
+/// [`complete_inventory`], it may overlap a recovery, which changes the listed files.
+pub fn remove_outdated_inventory(disk: Arc<dyn Disk>, release_name: &str) -> Result<()> {
+    let directory = Directory::new(disk);
+    if directory.contains_file(release_name)?
+        && Inventory::read_from(&directory)?.is_some_and(|it| !it.contains_file(release_name))
+    {
+        directory.remove_files(|name| name == Inventory::NAME)?;
+    }
+    Ok(())
+}
+
 /// Compares the files of `disk` with their inventory, and returns false if there is none. It reports
 /// as damage a difference, and an inventory that omits the file `release_name`, because that one
 /// may be part of an earlier copy. It writes nothing.
@@ -122,7 +134,10 @@ pub fn check_inventory(disk: Arc<dyn Disk>, release_name: Option<&str>) -> Resul
     (inventory.files.iter()).try_for_each(|entry| entry.check_file(&directory))?;
     if let Some(name) = release_name.filter(|name| !inventory.contains_file(name)) {
         let file = directory.open_read_only(Inventory::NAME)?;
-        return Err(file.report_damage(format!("it predates {name}")));
+        return Err(file.report_damage(format!(
+            "it predates {name} (if that of the original does too, run `kiroa cluster release` on \
+             the old host)"
+        )));
     }
     Ok(true)
 }

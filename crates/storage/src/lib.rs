@@ -30,7 +30,7 @@ pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
 pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
 pub use identity::{DIRECTORY_VERSION, Identity};
-pub use inventory::{check_inventory, complete_inventory};
+pub use inventory::{check_inventory, complete_inventory, remove_outdated_inventory};
 pub use log::{BlockRecord, LogEntry};
 pub use options::Options;
 pub use recovery::{RECOVERED_HEADER_COUNT, REQUIRED_HEADER_COUNT, Recovered, UncommittedBlock};

@@ -26,13 +26,17 @@ impl Fixture {
         self.cluster = editor.commit_changes().unwrap();
     }
 
-    /// Moves the running replica, and returns the files that its process leaves.
-    fn move_running_replica(&mut self) -> Files {
-        self.move_to_new_host(NODE);
+    fn wait_for_replica_exit(&mut self) {
         wait_until("the replica exits", || {
             self.supervisor.collect_exits().unwrap();
             self.supervisor.get_pid(NODE).is_none()
         });
+    }
+
+    /// Moves the running replica, and returns the files that its process leaves.
+    fn move_running_replica(&mut self) -> Files {
+        self.move_to_new_host(NODE);
+        self.wait_for_replica_exit();
         self.stop_and_read_files(NODE)
     }
 }
@@ -159,6 +163,29 @@ fn moved_replica_refuses_an_earlier_copy_that_has_received_only_the_release_mark
     fixture.stop_and_replace_files(NODE, &earlier_files);
     fixture.assert_start_refused(NODE, "it predates released-1");
     fixture.restart_with_files(NODE, &files);
+    fixture.submit_prefix(5);
+}
+
+/// A replica that is still loading stops without writing an inventory too.
+#[test]
+fn departing_replica_that_writes_no_inventory_leaves_no_earlier_one() {
+    let (mut fixture, _) = start_cluster();
+    fixture.supervisor.kill_node(NODE).unwrap();
+    let disk = FileDisk::open(fixture.cluster.get_data_directory(NODE)).unwrap();
+    complete_inventory(Arc::new(disk), "released-1").unwrap();
+    let [path, temporary_path] =
+        ["inventory", "inventory.tmp"].map(|name| fixture.get_data_path(NODE, name));
+    let earlier_inventory = fs::read(&path).unwrap();
+    fixture.supervisor.start_node(NODE).unwrap();
+    fixture.submit_prefix(4);
+    fs::write(&path, earlier_inventory).unwrap();
+    fs::create_dir(&temporary_path).unwrap();
+    fixture.move_to_new_host(NODE);
+    fixture.wait_for_replica_exit();
+    assert!(!path.exists());
+    fs::remove_dir(temporary_path).unwrap();
+    run_successfully(&mut fixture.create_command("cluster release state-0-0"));
+    fixture.supervisor.start_node(NODE).unwrap();
     fixture.submit_prefix(5);
 }
 
