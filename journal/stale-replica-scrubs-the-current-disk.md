@@ -12,6 +12,7 @@ replica checks that `extent` is not beyond its own log. Either failure ends the 
 
 **Limit.** Files that are copied in before their `extent`, or whose log is no longer than the running one, still count as damage.
 Their source is untouched: stop the node and copy them again.
+`current_files_that_a_stale_replica_scrubs_during_their_copy_never_open_at_a_lower_height` scrubs after each file of such a copy.
 
 **Tests.** `stale_replica_changes_no_current_directory_that_replaces_its_own` and `stale_replica_scrubs_no_current_files_that_replace_its_own`.
 

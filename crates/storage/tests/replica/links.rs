@@ -215,3 +215,35 @@ fn each_segment_has_at_most_one_link_until_it_leaves_the_log() {
     assert!(!files.contains_key(FIRST_SEGMENT));
     assert_eq!(list_link_names(&files), [""; 0]);
 }
+
+#[test]
+fn current_files_that_a_stale_replica_scrubs_during_their_copy_never_open_at_a_lower_height() {
+    for expected_height in [3, 10, 30] {
+        let (_, current_files) = DataDirectory::create(create_options(true), expected_height);
+        for first_late_name in current_files.keys() {
+            let (directory, _) = DataDirectory::create(create_options(true), 2);
+            let replica = directory.start_replica(2);
+            let mut early_files = current_files.clone();
+            let late_files = early_files.split_off(first_late_name);
+            let storage = &replica.0.storage;
+            for files in [early_files, late_files] {
+                directory.replace_files(&files);
+                let mut cursor = ScrubCursor::default();
+                while let Ok(Some(next_cursor)) = storage.step_scrub(cursor) {
+                    cursor = next_cursor;
+                }
+                while storage.is_checkpoint_due()
+                    && storage.step_checkpoint(&replica.0.store).is_ok()
+                {}
+            }
+            drop(replica);
+            match directory.open_replica() {
+                Ok(replica) => assert_eq!(replica.get_height(), expected_height),
+                Err(_) => drop(directory.assert_refused()),
+            }
+            directory.replace_files(&current_files);
+            let replica = directory.open_replica().unwrap();
+            assert_eq!(replica.get_height(), expected_height);
+        }
+    }
+}
