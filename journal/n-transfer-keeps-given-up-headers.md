@@ -10,4 +10,4 @@
 
 **Test.** `transfer_restarts_if_a_recovery_has_given_up_a_stored_header`.
 
-**Cost.** None. By the code, the transfer still waits until the chain has passed the height of its stored headers.
+**Cost.** None. A chain below the stored headers needed [another fix](n-transfer-waits-for-given-up-heights.md).

@@ -10,7 +10,7 @@ mod transfer;
 
 use std::time::Duration;
 
-use kiroa_protocol::{Backlogs, Message, Metrics, Timestamp};
+use kiroa_protocol::{Backlogs, Message, Metrics, Timestamp, precedes_recovery};
 use kiroa_storage::{AcceptOutcome, Identity, StorageError, TransferReceiver, TransferRequest};
 use kiroa_types::{NodeId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
@@ -148,6 +148,9 @@ impl CatchUp {
 
     /// Forgets the outstanding request, whose target `next_epoch` may not adopt.
     pub(crate) fn end_epoch(&mut self, next_epoch: u64) {
+        if precedes_recovery(self.epoch, next_epoch) {
+            self.transfer.record_recovery();
+        }
         self.epoch = next_epoch;
         self.peers.cancel_request();
     }
@@ -422,9 +425,9 @@ impl CatchUp {
 
     /// Continues the transfer of a replica without state.
     pub(crate) fn advance_empty(&mut self, deadlines: &mut Deadlines, epochs: &Epochs) {
-        let job = self
-            .transfer
-            .poll_write(epochs.promise())
+        let job = (epochs.leader().filter(|it| it.admission_height.is_some()))
+            .and_then(|leader| self.transfer.poll_restart(leader.get_target().height))
+            .or_else(|| self.transfer.poll_write(epochs.promise()))
             .or_else(|| self.transfer.poll_finish(self.base.height));
         self.run_transfer_job(job);
         // A blank disk waits for a leader's target: any source could be an old disk, which would

@@ -89,6 +89,9 @@ pub(super) struct Transfer {
     predicted_cursor: Option<TransferCursor>,
     /// The version of the last header on the disk.
     stored_version: Option<StateVersion>,
+    /// The required height before the first piece since the load or the last recovery; `None` until
+    /// that piece arrives. Later pieces may be ahead of the leader's last heartbeat.
+    inherited_height: Option<u64>,
 }
 
 impl Transfer {
@@ -153,6 +156,7 @@ impl Transfer {
                     None => return false,
                 }
             }
+            self.inherited_height = Some(self.get_inherited_height());
             self.predicted_cursor = self
                 .predicted_cursor
                 .and_then(|cursor| cursor.advance_over(&piece));
@@ -176,6 +180,15 @@ impl Transfer {
     pub(super) fn get_required_height(&self) -> u64 {
         let header_height = self.stored_version.map_or(0, |version| version.height);
         (self.predicted_cursor).map_or(header_height, |cursor| cursor.last_height())
+    }
+
+    fn get_inherited_height(&self) -> u64 {
+        self.inherited_height.unwrap_or(self.get_required_height())
+    }
+
+    /// Records that a recovery may have given up the blocks of the pieces so far.
+    pub(super) fn record_recovery(&mut self) {
+        self.inherited_height = None;
     }
 
     /// Returns the version of a transfer that has received everything.
@@ -215,6 +228,21 @@ impl Transfer {
             }
             let outcome =
                 piece.map_or(Ok(AcceptOutcome::Accepted), |piece| receiver.accept(piece))?;
+            Ok(TransferStep::Continued(receiver, outcome))
+        }))
+    }
+
+    /// Returns the job that restarts the transfer if it has inherited blocks above `leader_height`.
+    /// That is the target of a leader that admits this replica, so a recovery has given them up.
+    pub(super) fn poll_restart(&mut self, leader_height: u64) -> Option<TransferJob> {
+        let is_given_up = self.get_inherited_height() > leader_height;
+        let mut receiver = self.take_receiver(|_| is_given_up)?;
+        *self = Self {
+            receiver: Receiver::Busy,
+            ..Self::default()
+        };
+        Some(Box::new(move || {
+            let outcome = receiver.restart_transfer()?;
             Ok(TransferStep::Continued(receiver, outcome))
         }))
     }

@@ -194,7 +194,7 @@ fn empty_replica_copies_nothing_without_a_leader() {
 }
 
 /// Runs the deferred jobs of replica 0 and those that follow, up to `count` of them.
-fn run_deferred_jobs(cluster: &mut Cluster, count: usize) {
+pub(crate) fn run_deferred_jobs(cluster: &mut Cluster, count: usize) {
     for _ in 0..count {
         let (now, job) = (cluster.now, cluster.nodes[0].deferred_jobs.remove(0));
         cluster.get_endpoint(0).handle_completion(now, job());

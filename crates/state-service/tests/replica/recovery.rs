@@ -3,7 +3,7 @@
 use kiroa_protocol::{JobClass, RECOVERY_EPOCH_STEP, ReadRefusal, VotingStatus};
 use kiroa_state_service::ReplicaRequest;
 
-use crate::{cluster::Cluster, leader::create_epoch};
+use crate::{catch_up::run_deferred_jobs, cluster::Cluster, leader::create_epoch};
 
 const OLD_EPOCH: u64 = create_epoch(2);
 const RECOVERY_EPOCH: u64 = OLD_EPOCH + RECOVERY_EPOCH_STEP;
@@ -120,6 +120,53 @@ fn copy_of_given_up_blocks_takes_no_epoch_and_does_not_vote() {
     cluster.leader.is_admitting = false;
     cluster.restart_node(0);
     assert_eq!(cluster.probe_status(0).log_epoch, 0);
+}
+
+/// Empties replica 0, and runs `job_count` jobs of its transfer.
+fn begin_transfer(cluster: &mut Cluster, job_count: usize) {
+    cluster.nodes[0].disk.wipe_contents();
+    cluster.restart_node(0);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.run_heartbeats(300);
+    run_deferred_jobs(cluster, job_count);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
+}
+
+#[test]
+fn transfer_of_given_up_blocks_restarts_although_the_chain_stays_below_them() {
+    for (is_restarted, rival_count) in [(false, 0), (true, 0), (false, 2), (true, 2)] {
+        for job_count in 1..=5 {
+            let mut cluster = create_recovered_cluster(|cluster| {
+                cluster.commit_blocks(5);
+                begin_transfer(cluster, job_count);
+            });
+            commit_rival_blocks(&mut cluster, rival_count);
+            if is_restarted {
+                cluster.restart_node(0);
+            }
+            connect_leader(&mut cluster);
+            cluster.release_jobs(0);
+            connect_peers(&mut cluster);
+            assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
+            cluster.assert_current(0);
+        }
+    }
+}
+
+#[test]
+fn transfer_continues_while_its_source_is_ahead_of_the_last_heartbeat() {
+    let mut cluster = create_recovered_cluster(|_| ());
+    cluster.peer_filter = Box::new(|_, message| *message = None);
+    cluster.nodes[0].is_isolated = false;
+    begin_transfer(&mut cluster, 0);
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(5);
+    cluster.advance_time(100);
+    cluster.release_jobs(0);
+    cluster.nodes[0].is_isolated = false;
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.advance_time(3000);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 8);
 }
 
 #[test]

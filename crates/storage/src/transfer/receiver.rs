@@ -236,6 +236,14 @@ impl TransferReceiver {
         }
     }
 
+    /// Discards everything that was received. After an error the receiver is closed.
+    pub fn restart_transfer(&mut self) -> Result<AcceptOutcome> {
+        if matches!(self.phase, Phase::Closed) {
+            return Err(self.context.report_closed(CLOSE_CAUSE));
+        }
+        (self.restart_headers()).inspect_err(|_| self.phase = Phase::Closed)
+    }
+
     fn get_header_end(&self) -> u64 {
         let base_height = self.context.get_base_height();
         base_height.saturating_add(self.manifest.header_count)
