@@ -10,4 +10,6 @@
 
 **Test.** `p3_admitted_replica_votes_only_after_its_disk_proves_the_commit` fails without the fix. `p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission` covers the fallback to the old state. No test reaches the fallback to an empty directory.
 
+One of the original cases needed an admission while the other partition was down, which [is unsafe](n-admission-by-another-partition.md). A variant restarts that partition first. It lost the block in 4 of 4 runs of `d1c0908`, and in 0 of 4 of `40eeb65`.
+
 **Cost.** At most one more fsync for each admission, and one heartbeat after a load.

@@ -613,6 +613,30 @@ fn leader_without_a_verified_quorum_admits_no_replica_until_every_partition_has_
     }
 }
 
+/// The voter may have been cut off with this leader while its peers followed a successor.
+#[test]
+fn complete_partition_with_one_voter_admits_no_replica_while_another_has_no_quorum() {
+    use VotingStatus::{Loading, Unverified};
+    let mut fixture = Fixture::new(VOTERS);
+    fixture.run_seconds(1);
+    let voter = fixture.statuses.pop_first();
+    fixture.restart_replicas(RESTARTED);
+    fixture.statuses.extend(voter);
+    for (loaded_count, expected_voter_count) in [(0, 1), (2, 1), (3, 6)] {
+        for (index, status) in fixture.statuses.values_mut().skip(3).enumerate() {
+            status.voting_status = if index < loaded_count {
+                Unverified
+            } else {
+                Loading
+            };
+        }
+        fixture.run_seconds(10);
+        let voters = fixture.statuses.values().filter(|it| is_voter(it));
+        assert_eq!(voters.count(), expected_voter_count);
+    }
+    assert_eq!(fixture.election.election_count(), 1);
+}
+
 #[test]
 fn verified_quorum_of_one_partition_admits_the_replicas_of_a_partition_without_a_quorum() {
     let mut fixture = Fixture::new(VOTERS);
