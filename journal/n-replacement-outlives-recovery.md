@@ -6,8 +6,8 @@
 
 **Cause.** The installation checks only that the copy is consistent in itself.
 
-**Fix.** A replacement stores the epoch in which it began, and the replica discards it once a recovery separates that epoch from its promise.
+**Fix.** A replacement stores the epoch in which it began, and the replica discards it once a recovery separates that epoch from its promise, unless [its blocks are still committed](n-recovery-discards-current-replacements.md).
 
-**Test.** `replacement_that_began_before_a_recovery_is_not_installed`.
+**Test.** `replacement_that_began_before_a_recovery_is_installed_only_if_its_blocks_are_committed`.
 
-**Cost.** Each recovery restarts the replacements in progress.
+**Cost.** A recovery restarts the replacements during which blocks have committed.

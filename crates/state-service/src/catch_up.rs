@@ -461,7 +461,9 @@ impl CatchUp {
         let job = self.transfer.poll_write(0);
         self.run_transfer_job(job);
         let leader = epochs.leader()?;
-        if self.transfer.is_superseded(epochs.promise()) {
+        if self.transfer.is_superseded(epochs.promise())
+            && !(self.transfer).renew_replacement(state.chain().headers(), epochs.promise())
+        {
             let job = self.transfer.poll_discard(state.storage());
             self.run_transfer_job(job);
         }

@@ -14,7 +14,7 @@ use kiroa_storage::{
 };
 use kiroa_types::{NodeId, StateVersion};
 
-use crate::startup::Loaded;
+use crate::{headers::Headers, startup::Loaded};
 
 /// Bound on the received pieces that wait for the disk.
 const MAX_QUEUED_PIECES: usize = 2;
@@ -264,6 +264,17 @@ impl Transfer {
         // An earlier release stored no epoch.
         matches!(&self.receiver, Receiver::Idle(receiver)
             if precedes_recovery(receiver.get_log_epoch().max(1), epoch))
+    }
+
+    /// Dates the idle replacement to `epoch` if its highest version is committed in that epoch, as
+    /// `headers` show. Returns whether it is.
+    pub(super) fn renew_replacement(&mut self, headers: &Headers, epoch: u64) -> bool {
+        let is_committed = (self.stored_version)
+            .is_some_and(|it| it.height == self.get_required_height() && headers.is_committed(it));
+        if is_committed && let Receiver::Idle(receiver) = &mut self.receiver {
+            receiver.set_log_epoch(epoch);
+        }
+        is_committed
     }
 
     /// Returns the job that opens a replacement beside the state in `storage`, unless one is open.

@@ -230,11 +230,15 @@ fn has_replacement(cluster: &Cluster) -> bool {
 /// Returns a cluster whose replica 0, at height 2, has received part of a replacement.
 fn create_replacing_cluster() -> Cluster {
     let mut cluster = create_lagging_cluster(300, true);
+    begin_replacement(&mut cluster);
+    cluster
+}
+
+fn begin_replacement(cluster: &mut Cluster) {
     cluster.nodes[0].deferred_classes = vec![JobClass::Background];
     cluster.run_heartbeats(300);
-    run_deferred_jobs(&mut cluster, 3);
-    assert!(has_replacement(&cluster));
-    cluster
+    run_deferred_jobs(cluster, 3);
+    assert!(has_replacement(cluster));
 }
 
 #[test]
@@ -348,25 +352,57 @@ fn p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission() {
     cluster.assert_current(0);
 }
 
+/// Begins a replacement of replica 0 at height 305. A recovery then returns the others to height 302,
+/// and they commit one block of each of `variants`. Returns its height once the replacement has ended.
+fn recover_during_replacement(has_restart: bool, variants: &[u64]) -> u64 {
+    let mut cluster = create_lagging_cluster(300, true);
+    cluster.nodes[0].is_isolated = true;
+    let old_disks = [1, 2].map(|index| (index, cluster.nodes[index].disk.copy_contents()));
+    cluster.commit_blocks(3);
+    cluster.advance_time(100);
+    cluster.nodes[0].is_isolated = false;
+    begin_replacement(&mut cluster);
+    cluster.nodes[0].is_isolated = true;
+    if has_restart {
+        cluster.nodes[0].deferred_classes.clear();
+        cluster.restart_node(0);
+        cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    }
+    for (index, disk) in old_disks {
+        cluster.nodes[index].disk = disk;
+        cluster.restart_node(index);
+    }
+    cluster.leader.headers.truncate(303);
+    let epoch = create_epoch(2) + RECOVERY_EPOCH_STEP;
+    cluster.start_epoch(epoch, cluster.leader.get_committed());
+    for &variant in variants {
+        let attempt = cluster.execute_block(cluster.leader.get_committed(), variant, true);
+        cluster.commit_block(&attempt);
+    }
+    cluster.nodes[0].is_isolated = false;
+    cluster.run_heartbeats(600);
+    while has_replacement(&cluster) {
+        run_deferred_jobs(&mut cluster, 1);
+    }
+    let height = cluster.get_metric(0, "committed_height");
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(3000);
+    cluster.assert_current(0);
+    height
+}
+
 #[test]
-fn replacement_that_began_before_a_recovery_is_not_installed() {
+fn replacement_that_began_before_a_recovery_is_installed_only_if_its_blocks_are_committed() {
     for has_restart in [false, true] {
-        let mut cluster = create_replacing_cluster();
-        if has_restart {
-            cluster.nodes[0].deferred_classes.clear();
-            cluster.restart_node(0);
-            cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+        for (variants, expected_height) in
+            [(&[][..], 2), (&[0, 0, 1], 2), (&[1; 5], 2), (&[0; 3], 305)]
+        {
+            assert_eq!(
+                recover_during_replacement(has_restart, variants),
+                expected_height,
+                "{has_restart}, {variants:?}"
+            );
         }
-        let epoch = create_epoch(2) + RECOVERY_EPOCH_STEP;
-        cluster.start_epoch(epoch, cluster.leader.get_committed());
-        cluster.run_heartbeats(600);
-        while has_replacement(&cluster) {
-            run_deferred_jobs(&mut cluster, 1);
-        }
-        assert_eq!(cluster.get_metric(0, "committed_height"), 2);
-        cluster.release_jobs(0);
-        cluster.run_heartbeats(3000);
-        cluster.assert_current(0);
     }
 }
 
