@@ -1,12 +1,14 @@
 //! The latest status of every replica, and the quorum rules.
 
 mod generations;
+mod quorums;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{ReplicaStatus, Timestamp, VersionReport, VotingStatus};
 use kiroa_types::{NodeId, SessionId, StateVersion, Topology};
 
+pub(crate) use self::quorums::{QuorumKind, classify_quorums, find_weakest_quorum};
 use crate::{
     heartbeats::to_sequence,
     timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
@@ -103,6 +105,11 @@ pub(crate) fn has_state(status: &ReplicaStatus) -> bool {
 
 pub(crate) fn is_voter(status: &ReplicaStatus) -> bool {
     status.voting_status == VotingStatus::Voting && has_state(status)
+}
+
+/// Returns whether the replica votes, and is known to hold all that it has acknowledged.
+pub(crate) fn is_verified_voter(status: &ReplicaStatus) -> bool {
+    is_voter(status) && !status.is_vote_assumed
 }
 
 pub(crate) fn get_watermark(status: &ReplicaStatus) -> u64 {
@@ -302,16 +309,6 @@ impl Replicas {
             || (count_statuses(|status| status.voting_status != VotingStatus::Loading)
                 == partition.len()
                 && count_statuses(has_state) >= majority)
-    }
-
-    /// Returns whether no epoch above `epoch` had been granted when heartbeat `sequence` was issued.
-    /// One partition suffices, because an election needs them all.
-    pub(crate) fn confirms_epoch(&self, epoch: u64, sequence: u64) -> bool {
-        self.iter_partitions().any(|partition| {
-            self.has_quorum(partition, |replica| {
-                replica.get_confirmation(epoch, sequence)
-            })
-        })
     }
 
     /// Lists the slices of attempt `sequence` whose output the most complete majority of some

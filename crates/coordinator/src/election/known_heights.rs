@@ -3,71 +3,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus, precedes_recovery};
+use kiroa_protocol::{Timestamp, precedes_recovery};
 use kiroa_types::{NodeId, StateVersion};
 
 use crate::{
-    replicas::{Replica, Replicas, is_voter},
+    replicas::{QuorumKind, Replica, Replicas},
     timeouts::{HEARTBEAT_INTERVAL, HEIGHT_REPORT_TIMEOUT},
 };
-
-/// What shows that a quorum has every committed block, from the strongest to the weakest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum QuorumKind {
-    /// A majority votes without the operator's trust.
-    Verified,
-    /// Every replica has state. The operator may have restored all of them on purpose.
-    Complete,
-    /// Every replica has state, but none has followed a leader. This is the first start, or the
-    /// replicas have loaded the base state again by unused markers.
-    Initial,
-    /// The quorum needs a replica that is trusted, is empty, or has not caught up since it was.
-    Assumed,
-}
 
 impl QuorumKind {
     /// Returns whether a quorum of this kind must hold the version that `node` knows.
     fn is_bound_by(self, node: NodeId) -> bool {
         self >= Self::Initial || matches!(node, NodeId::Coordinator(_))
     }
-}
-
-/// Yields the kind and the index of each partition in which the statuses from `select` are a quorum.
-pub(super) fn classify_quorums<'a>(
-    replicas: &'a Replicas,
-    select: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
-) -> impl Iterator<Item = (QuorumKind, u16)> {
-    let is_verified = |status: &&ReplicaStatus| is_voter(status) && !status.is_vote_assumed;
-    let classify_partition = move |(partition, index): (&'a [Replica], u16)| {
-        let statuses = || partition.iter().filter_map(&select);
-        let has_had_leader = statuses().any(|status| status.log_epoch > 0);
-        let is_assumed = |status: &ReplicaStatus| {
-            status.is_vote_assumed
-                || status.voting_status == VotingStatus::Empty
-                || (has_had_leader && status.log_epoch == 0)
-        };
-        let kind = if statuses().filter(is_verified).count() >= replicas.topology().majority() {
-            QuorumKind::Verified
-        } else if statuses().any(is_assumed) {
-            QuorumKind::Assumed
-        } else if has_had_leader {
-            QuorumKind::Complete
-        } else {
-            QuorumKind::Initial
-        };
-        (replicas.has_quorum(partition, &select)).then_some((kind, index))
-    };
-    (replicas.iter_partitions().zip(0..)).filter_map(classify_partition)
-}
-
-/// Returns the weakest result of [`classify_quorums`], or `None` if some partition has no quorum.
-pub(super) fn find_weakest_quorum<'a>(
-    replicas: &'a Replicas,
-    select: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
-) -> Option<(QuorumKind, u16)> {
-    let quorums = Vec::from_iter(classify_quorums(replicas, select));
-    let has_all_quorums = quorums.len() == replicas.iter_partitions().len();
-    quorums.into_iter().max().filter(|_| has_all_quorums)
 }
 
 /// A version that another node knows to be committed.

@@ -21,9 +21,7 @@ use kiroa_protocol::{
 use kiroa_types::{BuildId, Hash, NodeId, SessionId, StateVersion};
 
 use self::{
-    known_heights::{
-        KnownHeights, KnownVersion, QuorumKind, classify_quorums, find_weakest_quorum,
-    },
+    known_heights::{KnownHeights, KnownVersion},
     lease::Lease,
     prefix::{
         contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
@@ -35,7 +33,10 @@ use self::{
 use crate::{
     commits::Commits,
     heartbeats::Heartbeats,
-    replicas::{Replica, Replicas, get_watermark, has_state, holds_version, is_voter},
+    replicas::{
+        QuorumKind, Replica, Replicas, classify_quorums, find_weakest_quorum, get_watermark,
+        has_state, holds_version, is_verified_voter, is_voter,
+    },
     timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
 
@@ -637,8 +638,10 @@ impl Election {
                 )) = missing
                 {
                     // Until a later round excludes it, a newer epoch may have committed `version`.
-                    let refusal = (replicas.confirms_epoch(epoch, sequence))
-                        .then(|| describe_missing_version(&quorums, node, version));
+                    let refusal =
+                        classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence))
+                            .next()
+                            .map(|_| describe_missing_version(&quorums, node, version));
                     if refusal.is_some() && self.get_refusal().is_none() {
                         tracing::error!(%node, %version, "the quorum lacks a committed version");
                     }
@@ -745,7 +748,7 @@ impl Election {
     ///
     /// A minority that alone holds the end of `start` may answer heartbeats and still not serve its
     /// peers. Those blocks cannot be committed, so the other replicas may elect without it: any
-    /// voting majority is a quorum.
+    /// verified majority has every commit.
     fn is_adoption_stuck(
         &mut self,
         now: Timestamp,
@@ -796,12 +799,8 @@ impl Election {
     }
 
     /// A restarted replica may have forgotten a promise to a newer epoch, so it is admitted only
-    /// after a round that began later shows that no such epoch was granted. A verified majority of
-    /// one partition shows that, because an election needs them all.
-    ///
-    /// Without one, the rules of an election apply: every partition needs a quorum, and the weakest
-    /// decides. If that is assumed, a missing disk may have the blocks of a newer epoch, so a
-    /// recovery replaces the admission (P3).
+    /// after a round that began later shows that no such epoch was granted. If its quorum is assumed,
+    /// a missing disk may have the blocks of a newer epoch, so a recovery replaces the admission (P3).
     fn admit_replicas(&mut self, context: &mut ElectionContext<'_>) {
         let (epoch, replicas) = (self.epoch, context.replicas);
         for replica in replicas.iter() {
@@ -809,12 +808,7 @@ impl Election {
             if self.is_admitted(replica) || replica.get_status_since(sequence).is_none() {
                 continue;
             }
-            let quorum = classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence))
-                .find(|&(kind, _)| kind == QuorumKind::Verified)
-                .or_else(|| {
-                    find_weakest_quorum(replicas, |it| it.get_confirmation(epoch, sequence))
-                });
-            match quorum {
+            match replicas.find_confirming_quorum(epoch, sequence) {
                 Some((QuorumKind::Assumed, _)) => {
                     return self.repeat_election(context.commits.history().committed_height());
                 }
@@ -842,14 +836,16 @@ fn is_clock_awaited(epoch: u64, unix_time: Duration) -> bool {
 }
 
 /// Returns the replicas that `is_selected` accepts, in each partition whose other `is_present`
-/// replicas are a voting majority.
+/// replicas are a verified majority. Trusted voters may lack committed blocks.
 fn select_exclusions(
     replicas: &Replicas,
     is_selected: impl Fn(&Replica) -> bool,
     is_present: impl Fn(&Replica) -> bool,
 ) -> BTreeSet<NodeId> {
     let is_remaining_voter = |replica: &Replica| {
-        !is_selected(replica) && is_present(replica) && replica.status().is_some_and(is_voter)
+        !is_selected(replica)
+            && is_present(replica)
+            && replica.status().is_some_and(is_verified_voter)
     };
     (replicas.iter_partitions())
         .filter(|partition| replicas.has_majority(partition, is_remaining_voter))

@@ -650,6 +650,51 @@ fn verified_quorum_of_one_partition_admits_the_replicas_of_a_partition_without_a
     assert_eq!(fixture.election.election_count(), 1);
 }
 
+#[test]
+fn epoch_is_confirmed_by_one_verified_majority_or_by_every_replica() {
+    use VotingStatus::Loading;
+    for (standings, is_vote_assumed, is_other_partition_up, expected) in [
+        (VOTERS, false, false, true),
+        (VOTERS, true, false, false),
+        (VOTERS, true, true, false),
+        (ONE_EMPTY, false, true, false),
+        (RESTARTED, false, false, false),
+        (RESTARTED, false, true, true),
+    ] {
+        let mut fixture = Fixture::new(standings);
+        for (index, status) in fixture.statuses.values_mut().enumerate() {
+            status.is_vote_assumed = is_vote_assumed;
+            if index >= 3 && !is_other_partition_up {
+                status.voting_status = Loading;
+            }
+        }
+        fixture.run_rounds(HEARTBEAT_INTERVAL);
+        assert_eq!(
+            fixture.replicas.confirms_epoch(EPOCH, 0),
+            expected,
+            "{standings:?}, {is_vote_assumed}, {is_other_partition_up}"
+        );
+    }
+}
+
+#[test]
+fn slow_adoption_excludes_its_only_source_only_beside_a_verified_majority() {
+    for is_vote_assumed in [false, true] {
+        let mut fixture = Fixture::new(VOTERS);
+        for (index, status) in fixture.statuses.values_mut().enumerate() {
+            match index % 3 {
+                0 => status.versions.push(create_report(&[1])),
+                _ => status.is_vote_assumed = is_vote_assumed,
+            }
+        }
+        fixture.run_seconds(10);
+        let (Role::Adopting { start, .. } | Role::Active { start }) = fixture.election.role else {
+            panic!("the coordinator does not lead");
+        };
+        assert_eq!(start.height, u64::from(is_vote_assumed));
+    }
+}
+
 /// Returns a recovered cluster at the genesis, in which the first replica is a peer's copy of height
 /// 1 without a log epoch. It appears after `second_count` seconds.
 fn return_copy_after_recovery(standings: [VotingStatus; 3], second_count: u64) -> Fixture {
