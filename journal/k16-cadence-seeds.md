@@ -10,6 +10,7 @@
 | 7024802 at `d1c0908` | The leader's only route to the only usable shard has 500 kbit/s. Each block takes up to 160 ms, and they do not overlap. | Open; 8 of 400 timings fail. |
 | 7036583 at `d1c0908` | The leader has 2 Mbit/s, and forwards the runs of a burst of proposals. | Open; 25 of 400 timings fail. |
 | 63040889 at `fc40054` | The leader has 2 Mbit/s. After an evicted batch, four blocks arrive at once. Each change of the live attempts goes to every replica, and the 90 heartbeats of those 300 ms delay assignments and programs by up to 50 ms each. | Open; 7 of the first 112 timings fail. |
+| 67008011 at `b3218b2` | The leader has 2 Mbit/s and forwards the runs of a burst of 20 blocks. The assignments of the late block arrive after up to 309 ms, and two of four shards are 16 times slower. | Open, as a case of 7036583 and its scenario. 14 of 40 timings fail; without the rate limit the seed passes, and 1 of 40 fails. None stalls. |
 
 A further open case is in the same file. If four shards all drop each other's data but pass probes, blocks find the pairs one
 retry at a time.
@@ -17,7 +18,7 @@ retry at a time.
 - **Fix.** The return probe of the control channel has the size of the largest control message, as that of the bulk
   channel already had padding. With the faults of 52000717, failures fell from 86 of 301 timings to none.
 - **Tests.** `small_messages_do_not_return_to_a_link_with_a_low_rate` and `statuses_bypass_a_link_with_a_low_rate` fail
-  without it. The open cases are expected to fail. In the last three the leader keeps its role, and a stricter rule for replacing it
+  without it. The open cases are expected to fail. In the last four the leader keeps its role, and a stricter rule for replacing it
   has deposed healthy leaders before.
 - **Cost.** Each return probe of a relayed link has 4 KiB, once a second for a lasting fault.
 - **Failed attempts.** Ignoring the peer's lag when a relay answers on time only halved the failures of 52000717, and was

@@ -144,15 +144,16 @@ struct Waiter {
     stream: Option<u64>,
     /// Whether later blocks of `stream` wait for this request.
     is_undecided: bool,
-    /// The committed height when the request arrived.
+    /// The height of the last final block before the request arrived. Statuses from before the
+    /// request can commit any block up to it.
     arrival_height: u64,
     /// The lowest heartbeat sequence whose answers confirm the epoch for this request.
     min_confirmation_sequence: u64,
 }
 
 impl Waiter {
-    /// Returns whether `answer` depends on a commit from before the request, and no quorum has
-    /// confirmed the epoch for it. A recovery under another coordinator may have given that commit up.
+    /// Returns whether `answer` depends on a block from before the request, and no quorum has
+    /// confirmed the epoch for it. A recovery under another coordinator may have given that block up.
     fn needs_confirmation(&self, answer: &Answer, context: &RequestContext<'_>) -> bool {
         let height = match answer {
             Ok(Response::Result(BlockResult { header, .. }) | Response::Records { header, .. }) => {
@@ -242,6 +243,7 @@ impl Requests {
             Request::Submit { stream, .. } => (context.request_timeout, stream),
             _ => (context.request_timeout, None),
         };
+        let arrival_height = context.pipeline.get_final_tip(context.commits).height;
         let min_confirmation_sequence = match request {
             Request::GetResult {
                 is_continuation: true,
@@ -273,7 +275,7 @@ impl Requests {
             is_query,
             stream,
             is_undecided: stream.is_some(),
-            arrival_height: context.commits.history().committed_height(),
+            arrival_height,
             min_confirmation_sequence,
         });
     }
@@ -307,7 +309,9 @@ impl Requests {
             } => finalize_proposal(version, acknowledged_height, context),
             Request::Abandon { height } => {
                 let count = context.pipeline.abandon_proposals(height);
-                answer_with(Response::Abandoned(count))
+                // If this coordinator was deposed, its successor holds the live proposals.
+                let answer = Ok(Response::Abandoned(count));
+                Ok(Condition::confirm_answer(answer, context))
             }
             Request::GetPlacement { known_revision } => {
                 Ok(Condition::PlacementChanged(known_revision))

@@ -9,7 +9,9 @@ use kiroa_types::BlockContext;
 use super::*;
 use crate::{
     CoordinatorOptions,
-    test_support::{EPOCH, create_genesis, create_replicas, create_status, create_topology},
+    test_support::{
+        EPOCH, create_genesis, create_replicas, create_report, create_status, create_topology,
+    },
 };
 
 fn create_submission(height: u64, stream: u64) -> Request {
@@ -67,16 +69,22 @@ impl Components {
     }
 }
 
+/// Returns replicas that have answered every heartbeat.
+fn create_confirming_replicas() -> Replicas {
+    let mut replicas = Replicas::new(create_topology());
+    for node in create_topology().list_state_nodes() {
+        let mut status = create_status(None);
+        status.heartbeat.sequence = u64::MAX;
+        replicas.record_status(node, status, 1);
+    }
+    replicas
+}
+
 /// Block 2 is refused as a gap, but only after a round of heartbeats. Block 1 arrives meanwhile.
 #[test]
 fn block_is_accepted_neither_before_nor_after_an_earlier_refusal_on_its_stream() {
     let unconfirmed = create_replicas(Default::default());
-    let mut confirmed = Replicas::new(create_topology());
-    for node in create_topology().list_state_nodes() {
-        let mut status = create_status(None);
-        status.heartbeat.sequence = u64::MAX;
-        confirmed.record_status(node, status, 1);
-    }
+    let confirmed = create_confirming_replicas();
     let mut components = Components::new();
     let context = &mut components.create_context(&unconfirmed);
     let mut requests = Requests::new(0);
@@ -139,6 +147,57 @@ fn only_a_continuation_uses_an_earlier_confirmation_and_only_a_recent_one() {
         };
         requests.handle_request(1, request, context);
         requests.resolve_waiters(context);
+        assert_eq!(requests.count_waiters(), waiter_count);
+    }
+}
+
+/// A paused leader reads statuses from before a recovery only after requests from after it.
+#[test]
+fn request_for_a_block_that_was_already_final_needs_a_confirmation() {
+    let idle = create_replicas(Default::default());
+    let (mut components, mut requests) = (Components::new(), Requests::new(0));
+    let context = &mut components.create_context(&idle);
+    requests.handle_request(1, create_submission(1, 7), context);
+    let session = context.pipeline.sessions().find_final(1).unwrap().id();
+    let later_requests = [
+        create_submission(1, 8),
+        Request::Finalize {
+            version: session.derive_version(),
+            acknowledged_height: 0,
+        },
+        Request::GetResult {
+            height: 1,
+            is_waiting: true,
+            is_every_replica_required: false,
+            is_continuation: false,
+        },
+    ];
+    for (id, request) in (2..).zip(later_requests) {
+        requests.handle_request(id, request, context);
+    }
+    let mut report = create_report(&[1]);
+    (report.session, report.receipts) = (session, Some(Default::default()));
+    report.outcome.as_mut().unwrap().receipts_root = Hash::digest(b"");
+    for node in create_topology().list_state_nodes() {
+        let mut status = create_status(Some(report.clone()));
+        context.commits.observe_status(node, &mut status, true);
+    }
+    let logged = create_replicas(std::array::from_fn(|_| Some(report.clone())));
+    assert!(context.commits.commit_session(&logged, EPOCH, session));
+    for (replicas, waiter_count) in [(logged, 3), (create_confirming_replicas(), 0)] {
+        requests.resolve_waiters(&mut components.create_context(&replicas));
+        assert_eq!(requests.count_waiters(), waiter_count);
+    }
+}
+
+#[test]
+fn abandonment_is_answered_only_after_a_confirmation() {
+    let unconfirmed = create_replicas(Default::default());
+    let (mut components, mut requests) = (Components::new(), Requests::new(0));
+    let context = &mut components.create_context(&unconfirmed);
+    requests.handle_request(1, Request::Abandon { height: 1 }, context);
+    for (replicas, waiter_count) in [(unconfirmed, 1), (create_confirming_replicas(), 0)] {
+        requests.resolve_waiters(&mut components.create_context(&replicas));
         assert_eq!(requests.count_waiters(), waiter_count);
     }
 }
