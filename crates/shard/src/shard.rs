@@ -456,6 +456,11 @@ impl Machine for Shard {
             "The committed height in the last heartbeat that the shard accepted.",
             self.fence.live_attempts().committed_height,
         );
+        metrics.add_gauge(
+            "announced_epoch",
+            "The epoch of the leader that announced the height.",
+            self.fence.live_attempts().epoch,
+        );
         self.environment.counters.collect_metrics(metrics);
         self.intake.collect_metrics(metrics);
         let pending_count = (self.fence.iter_states())

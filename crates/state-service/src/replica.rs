@@ -559,7 +559,7 @@ impl Machine for Replica {
             "Committed blocks that the replica does not hold durably.",
             lag_blocks,
         );
-        let (_, announced) = self.epochs.announced_version().unwrap_or_default();
+        let (announced_epoch, announced) = self.epochs.announced_version().unwrap_or_default();
         metrics.add_gauge(
             "announced_height",
             "The committed height in the last heartbeat of a leader.",
@@ -569,6 +569,11 @@ impl Machine for Replica {
             "announced_lineage",
             "The first 48 bits of the lineage at the announced height.",
             announced.get_lineage_prefix(),
+        );
+        metrics.add_gauge(
+            "announced_epoch",
+            "The epoch of the leader that announced the height.",
+            announced_epoch,
         );
         metrics.add_gauge(
             "promised_epoch",

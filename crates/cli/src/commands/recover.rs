@@ -265,7 +265,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     {
         bail!("{node} is still loading its disk; run this command again when it has finished");
     }
-    let (mut witnesses, silent_nodes) = collect_witnesses(&client).await;
+    let (mut witnesses, silent_nodes) = collect_witnesses(&client, &replicas).await;
     let partitions = replicas.chunks(topology.replica_count.into());
     let superseded = Vec::from_iter(partitions.flat_map(list_superseded_replicas));
     witnesses.retain(|witness| !superseded.contains(&witness.node));

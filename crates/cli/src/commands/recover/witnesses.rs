@@ -4,7 +4,7 @@ use futures::future::join_all;
 use kiroa_api::proto::DiskEvidence;
 use kiroa_client::{ApiError, Client};
 use kiroa_protocol::precedes_recovery;
-use kiroa_types::{NodeId, StateVersion};
+use kiroa_types::{NodeId, StateVersion, Topology};
 
 use super::silent_peers::is_stopped;
 
@@ -64,7 +64,22 @@ pub(crate) fn describe_silence(node: &NodeId) -> String {
     format!("{node} is not known to be stopped, and may know later blocks")
 }
 
-async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
+/// Returns whether a majority of every partition has logged a recovery after `epoch`. Those `disks`
+/// have every block of `epoch` that the recovery did not give up.
+fn is_epoch_superseded(epoch: u64, topology: &Topology, disks: &[(NodeId, DiskEvidence)]) -> bool {
+    let has_recovered = |node: &&NodeId| {
+        (disks.iter()).any(|(other, it)| other == *node && precedes_recovery(epoch, it.log_epoch))
+    };
+    Vec::from_iter(topology.list_state_nodes())
+        .chunks(topology.replica_count.into())
+        .all(|nodes| nodes.iter().filter(has_recovered).count() >= topology.majority())
+}
+
+async fn ask_node(
+    client: &Client,
+    node: NodeId,
+    disks: &[(NodeId, DiskEvidence)],
+) -> Option<Witness> {
     if let NodeId::Coordinator(index) = node {
         let status = client.get_coordinator_status(index).await.ok()?;
         // A coordinator keeps the version of a node that has become unreachable since.
@@ -80,6 +95,10 @@ async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
         });
     }
     let diagnostics = client.get_diagnostics(node, None).await.ok()?;
+    let epoch = diagnostics.sum_values("announced_epoch");
+    if is_epoch_superseded(epoch, &client.topology(), disks) {
+        return Some(Witness::new(node, StateVersion::default()));
+    }
     Some(Witness {
         height: diagnostics.sum_values("announced_height"),
         node,
@@ -87,12 +106,15 @@ async fn ask_node(client: &Client, node: NodeId) -> Option<Witness> {
     })
 }
 
-/// Asks every node. Returns the versions above height 0, and the coordinators and shards that
-/// neither answer nor are stopped.
-pub(crate) async fn collect_witnesses(client: &Client) -> (Vec<Witness>, Vec<NodeId>) {
+/// Asks every node. Returns the versions above height 0 that no recovery on `disks` has superseded,
+/// and the coordinators and shards that neither answer nor are stopped.
+pub(crate) async fn collect_witnesses(
+    client: &Client,
+    disks: &[(NodeId, DiskEvidence)],
+) -> (Vec<Witness>, Vec<NodeId>) {
     let nodes = client.get_config().list_nodes();
     let inspect_node = async |node| {
-        let witness = ask_node(client, node).await;
+        let witness = ask_node(client, node, disks).await;
         let is_silent = witness.is_none()
             && !matches!(node, NodeId::State { .. })
             && !is_stopped(client, node).await;
@@ -110,9 +132,30 @@ pub(crate) async fn collect_witnesses(client: &Client) -> (Vec<Witness>, Vec<Nod
 
 #[cfg(test)]
 mod tests {
-    use kiroa_types::Hash;
+    use kiroa_protocol::RECOVERY_EPOCH_STEP;
+    use kiroa_types::{Hash, Partitioning};
 
     use super::*;
+
+    #[test]
+    fn epoch_is_superseded_only_by_a_recovery_on_a_majority_of_every_partition() {
+        let topology = Topology {
+            coordinator_count: 1,
+            shard_count: 1,
+            partitioning: Partitioning::new(2).unwrap(),
+            replica_count: 3,
+        };
+        for (step_counts, expected) in [([1, 1, 0, 0, 1, 1], true), ([1, 1, 1, 0, 0, 1], false)] {
+            let evidence = step_counts.map(|step_count| DiskEvidence {
+                log_epoch: 9 + step_count * RECOVERY_EPOCH_STEP,
+                ..DiskEvidence::default()
+            });
+            let disks = Vec::from_iter(topology.list_state_nodes().zip(evidence));
+            assert_eq!(is_epoch_superseded(1, &topology, &disks), expected);
+            // A node of an earlier release reports no epoch.
+            assert!(!is_epoch_superseded(0, &topology, &disks));
+        }
+    }
 
     #[test]
     fn disk_with_a_rival_block_does_not_hold_the_known_version() {

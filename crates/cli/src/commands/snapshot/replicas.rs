@@ -421,7 +421,9 @@ impl Replicas {
             self.fetch_log_tails(partition, grace_deadline)?;
         }
         let disks = self.inspect_disks()?;
-        let (mut witnesses, _) = self.runtime.block_on(collect_witnesses(&self.client));
+        let (mut witnesses, _) = self
+            .runtime
+            .block_on(collect_witnesses(&self.client, &disks));
         witnesses.retain(|witness| !self.is_superseded(witness.node));
         witnesses.extend(list_disk_witnesses(&disks, height));
         (disks.iter())
@@ -548,7 +550,9 @@ impl PieceSource for Replicas {
             highest_disk = unverified
                 .map(|(node, it)| (it.committed_height, *node))
                 .max();
-            (witnesses, silent_nodes) = self.runtime.block_on(collect_witnesses(&self.client));
+            (witnesses, silent_nodes) = self
+                .runtime
+                .block_on(collect_witnesses(&self.client, &disks));
             witnesses.retain(|witness| !self.is_superseded(witness.node));
             // Disks with different histories must not pass as one that lags behind the other.
             witnesses.extend(

@@ -143,6 +143,31 @@ fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag
     }
 }
 
+#[test]
+fn recover_ignores_the_height_that_a_shard_heard_before_an_earlier_recovery() {
+    let (mut fixture, _) = restart_with_old_disks(|_| SHARD);
+    fixture.supervisor.pause_node(SHARD).unwrap();
+    // An open connection could buffer a later heartbeat for the shard.
+    let mut nodes = fixture.list_nodes();
+    nodes.retain(|&node| node != SHARD);
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    fixture.stop_and_replace_files(MISSING, &Files::new());
+    fixture.supervisor.start_nodes(nodes.clone()).unwrap();
+    fixture.wait_for_refusal("shard-0 may know later blocks");
+    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    for node in [RESTORED, LAGGING] {
+        fixture.wait_for_admission(node);
+    }
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    nodes.retain(|&node| node != MISSING);
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    fixture.supervisor.resume_node(SHARD).unwrap();
+    wait_for_known_height(&fixture, SHARD, 8);
+    run_successfully(&mut fixture.create_command("recover --yes"));
+    fixture.submit_prefix(4);
+}
+
 /// Commits empty blocks at `heights`. Each `chain_id` gives other blocks.
 fn submit_empty_blocks(fixture: &Fixture, chain_id: u8, heights: std::ops::RangeInclusive<u64>) {
     let blocks = Vec::from_iter(heights.map(|height| {
