@@ -560,6 +560,31 @@ fn wrong_clock_and_a_lost_disk_drop_no_block_whose_header_is_unlogged() {
     );
 }
 
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "follow different recoveries")]
+fn replica_that_returns_during_the_catch_up_of_a_second_recovery_stops_no_election() {
+    use VotingStatus::{Loading, Unverified, Voting};
+    let mut fixture = Fixture::new([Voting, Voting, Loading]);
+    let first_epoch = EPOCH + RECOVERY_EPOCH_STEP;
+    for status in fixture.statuses.values_mut() {
+        (status.log_epoch, status.promised_epoch) = (first_epoch, first_epoch);
+        status.is_vote_assumed = is_voter(status);
+    }
+    let second_epoch = fixture.complete_election();
+    for (index, status) in fixture.statuses.values_mut().enumerate() {
+        if index % 3 == 0 {
+            status.log_epoch = second_epoch;
+        } else if index % 3 == 2 {
+            (status.voting_status, status.headers) = (Unverified, create_headers(b"block", 1));
+        }
+    }
+    // A slow adoption ends when the available replicas change.
+    fixture.election.repeat_election(0);
+    fixture.run_seconds(2);
+    assert_eq!(fixture.election.get_refusal(), None);
+}
+
 #[test]
 fn leader_recovers_in_a_new_epoch_if_only_an_assumed_quorum_confirms_its_own() {
     for (standings, is_vote_assumed) in [(ONE_EMPTY, false), (VOTERS, true)] {
