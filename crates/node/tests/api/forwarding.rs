@@ -10,7 +10,7 @@ use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_api::{HTTP2_REQUEST_WINDOW_BYTES, decode_status};
 use kiroa_config::{ClientRole, Tuning};
 use kiroa_node::NodeOptions;
-use kiroa_protocol::api::BlockContent;
+use kiroa_protocol::api::{ApiError, BlockContent};
 use kiroa_types::{Block, BlockContext, NodeId, encode_batch};
 use tonic::{Status, transport::Channel};
 use tower::ServiceExt;
@@ -248,12 +248,15 @@ async fn waiting_streams_block_no_other_call_on_their_connection() {
 /// HTTP/2 frame, as with most gRPC libraries.
 async fn fill_windows(stream_count: usize, batches: &[Vec<u8>]) {
     let cluster = start_with_silent_shards().await;
-    // On a slow host an election may end the streams. A closed connection fails the test.
+    // On a slow host an election may end the streams. Any other error fails the test.
     let send_streams = async || {
         let channel = cluster.open_channel(ClientRole::Admin).await;
         grow_request_window(channel.clone()).await;
         let result = send_unpaced_streams(channel, stream_count, batches.to_vec()).await;
-        result.inspect_err(|it| assert!(decode_status(it).is_some(), "the connection closed: {it}"))
+        result.inspect_err(|status| match decode_status(status) {
+            None => panic!("the connection closed: {status}"),
+            Some(error) => assert_eq!(error, ApiError::NotActive),
+        })
     };
     retry_call(send_streams).await.unwrap();
 }

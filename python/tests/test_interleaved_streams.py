@@ -1,0 +1,36 @@
+"""Interleaved block streams that share one connection."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import kiroa
+from kiroa.v1 import kiroa_pb2 as proto
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
+
+STREAM_COUNT, BLOCK_COUNT = 16, 128
+NICENESS_FLAGS = " ".join(f"--set threads.{it}_nice=0" for it in ("critical", "bulk", "background"))
+
+
+def test_waiting_streams_do_not_hold_back_their_predecessor(start_cluster):
+    cluster = start_cluster(NICENESS_FLAGS)
+    batches = [kiroa.encode_batch([b"\xff" * (64 << 10)] * 32)]
+
+    def create_request(height):
+        block = proto.Block(encoded=kiroa.Block(height, bytes(32), batches).encode())
+        return proto.SubmitRequest(block=block, is_interleaved=True)
+
+    requests = {height: create_request(height) for height in range(1, BLOCK_COUNT + 1)}
+
+    def run_stream(first_height):
+        if first_height == 1:
+            # The other streams fill their windows meanwhile.
+            time.sleep(2)
+        heights = range(first_height, BLOCK_COUNT + 1, STREAM_COUNT)
+        results = CoordinatorStub(channel).SubmitBlocks(map(requests.get, heights), timeout=60)
+        assert [result.header.version.height for result in results] == list(heights)
+
+    with (
+        cluster.open_client().open_channel("coordinator-0") as channel,
+        ThreadPoolExecutor(STREAM_COUNT) as executor,
+    ):
+        list(executor.map(run_stream, range(1, STREAM_COUNT + 1)))
