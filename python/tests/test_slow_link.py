@@ -1,5 +1,6 @@
-"""A feed subscriber and an export behind a slow link."""
+"""Submitters, feed subscribers and an export behind a slow link."""
 
+import os
 import shutil
 import socket
 import threading
@@ -10,7 +11,7 @@ from contextlib import ExitStack, suppress
 from itertools import islice
 
 import pytest
-from support import Cluster, run_command
+from support import TIMEOUT_SECONDS, Cluster, run_command
 
 import kiroa
 from kiroa._feed_download import Download
@@ -57,12 +58,12 @@ def start_with_blocks(tmp_path):
     """Returns a function that starts a cluster and commits the blocks of `kiroa generate`."""
     with ExitStack() as resources:
 
-        def start(replica_count, generate_flags):
+        def start(replica_count, generate_flags, init_flags="--partitions 1"):
             genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
             run_command(
                 "generate", "--genesis", genesis, "--blocks", blocks, *generate_flags.split()
             )
-            flags = f"--shards 1 --partitions 1 --replicas {replica_count}"
+            flags = f"--shards 1 {init_flags} --replicas {replica_count}"
             flags += " --set storage.is_feed_enabled=true"
             cluster = Cluster(tmp_path / "cluster", genesis, flags, resources)
             cluster.start_all_nodes()
@@ -92,6 +93,28 @@ def test_subscriber_with_a_backlog_leaves_a_slow_replica(start_with_blocks, monk
         blocks = list(islice(client.stream_changes(1), 200))
     byte_count = sum(33 + len(value) for block in blocks for value in block.records.values())
     assert 0 < bundle.byte_counts.total() < byte_count
+
+
+def test_partitions_share_the_round_trips_of_a_backlog(start_with_blocks, monkeypatch):
+    # An answer has about 8 blocks, and those of different partitions end at different heights.
+    flags = "--accounts 10000 --block-count 100 --transactions 100"
+    cluster = start_with_blocks(1, flags, "--partitions 16 --set storage.step_bytes=10000")
+    create_request, barrier = Download.create_request, threading.Barrier(15)
+    downloads, blocks, awaited_indexes = set(), [], set()
+
+    def record_request(download, node, start_height):
+        # Once the first partition has shown the backlog, the others must start concurrently.
+        if downloads and download not in downloads:
+            barrier.wait(TIMEOUT_SECONDS)
+        downloads.add(download)
+        awaited_indexes.add(len(blocks))
+        return create_request(download, node, start_height)
+
+    monkeypatch.setattr(Download, "create_request", record_request)
+    feed = cluster.open_client().stream_changes(1)
+    while len(blocks) < 100:
+        blocks.append(next(feed))
+    assert len(awaited_indexes) < 30
 
 
 def test_lagging_subscriber_measures_each_replica_and_selects_the_fastest(monkeypatch):
@@ -147,3 +170,26 @@ def test_block_commits_after_its_connection_has_stalled_at_a_proxy(start_cluster
         client.submit_block(dense.blocks[0])
         bundle.stall_time = time.monotonic()
         dense.assert_results([client.submit_block(dense.blocks[1])], range(2, 3))
+
+
+@pytest.fixture
+def large_block():
+    """It takes 28 s at `BYTES_PER_SECOND`, and has no signatures to verify."""
+    transactions = [b"\xff" + os.urandom(1400) for _ in range(2000)]
+    return kiroa.Block.from_transactions(1, bytes(32), transactions)
+
+
+def test_python_commits_a_whole_block_that_takes_half_its_timeout(start_cluster, large_block):
+    bundle = SlowBundle(start_cluster(), "coordinator-")
+    with kiroa.Client(bundle.directory, is_direct_upload_enabled=False) as client:
+        assert client.submit_block(large_block).header.height == 1
+
+
+def test_rust_commits_a_whole_block_that_takes_half_its_timeout(
+    start_cluster, large_block, tmp_path
+):
+    cluster, blocks = start_cluster(), tmp_path / "blocks.bin"
+    kiroa.write_block_file(blocks, [large_block])
+    bundle = SlowBundle(cluster, "coordinator-")
+    run_command("submit", "--dir", bundle.directory, "--blocks", blocks, "--through-coordinator")
+    assert cluster.open_client().get_status().committed.height == 1

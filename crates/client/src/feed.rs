@@ -107,6 +107,10 @@ struct PartitionFeed {
     selection: ReplicaSelection,
     /// The highest committed height of the peers that confirmed the last answer.
     peer_height: u64,
+    /// The committed height of the replica that supplied the last answer.
+    committed_height: u64,
+    /// The number of blocks in the last answer, or 0 after a failed read-ahead.
+    answer_block_count: usize,
     /// The probe of each silent peer, by replica index.
     probes: BTreeMap<u16, JoinSet<()>>,
 }
@@ -129,6 +133,11 @@ impl PartitionFeed {
         let (client, node) = (client.clone(), self.get_node(replica));
         let probe = async move { drop(request_version(&client, node, None, PROBE_TIMEOUT).await) };
         self.probes.entry(replica).or_default().spawn(probe);
+    }
+
+    fn rotate_replicas(&mut self, client: &Client) {
+        self.replica = (self.replica + 1) % client.topology().replica_count;
+        self.probes.clear();
     }
 
     /// Changes to a replica that answers, and that is or may be faster than the current one.
@@ -239,7 +248,7 @@ impl PartitionFeed {
     ) -> Result<(), ClientError> {
         let node = self.get_node(self.replica);
         let min_timeout = timeout.min(CALL_TIMEOUT_STEP);
-        let (blocks, log_epoch) = loop {
+        let (blocks, log_epoch, committed_height) = loop {
             let (request, sent_at) = (
                 self.download.create_request(self.replica, start_height),
                 Instant::now(),
@@ -250,10 +259,11 @@ impl PartitionFeed {
             }
             let response = result?;
             let (log_epoch, duration) = (response.log_epoch, sent_at.elapsed());
+            let committed_height = response.committed_height;
             if let Some(blocks) =
                 (self.download).accept_response(self.replica, response, duration, min_timeout)?
             {
-                break (blocks, log_epoch);
+                break (blocks, log_epoch, committed_height);
             }
         };
         if is_outage || !blocks.is_empty() {
@@ -262,7 +272,42 @@ impl PartitionFeed {
                 .and_then(|it| it.result.clone()?.header?.version);
             self.check_history(client, log_epoch, version).await?;
         }
-        self.blocks = blocks.into();
+        (self.committed_height, self.answer_block_count) = (committed_height, blocks.len());
+        self.blocks.extend(blocks);
+        Ok(())
+    }
+
+    /// Measures the wait since `started_at` for the last answer, which began at `height`.
+    async fn record_answer(&mut self, client: &Client, height: u64, started_at: Instant) {
+        let (wait_time, block_count) = (started_at.elapsed(), self.answer_block_count as u32);
+        let lag = (self.peer_height).saturating_sub(height + u64::from(block_count) - 1);
+        if (self.selection).record_answer(self.replica, wait_time, block_count, lag) {
+            self.select_replica(client).await;
+        }
+    }
+
+    /// Waits for `height`. If that has arrived, makes one attempt to read ahead. Otherwise partitions
+    /// whose answers end at different heights would be read in turn.
+    async fn fill_buffer(&mut self, client: &Client, height: u64) -> Result<(), ClientError> {
+        if self.blocks.is_empty() {
+            return self.wait_for_block(client, height).await;
+        }
+        let (next_height, started_at) = (
+            height.saturating_add(self.blocks.len() as u64),
+            Instant::now(),
+        );
+        if self.blocks.len() < self.answer_block_count && next_height <= self.committed_height {
+            self.answer_block_count = 0;
+            let timeout = client.shared.options.timeout.min(CALL_TIMEOUT_STEP);
+            let result = self
+                .request_blocks(client, next_height, timeout, false)
+                .await;
+            if result.is_err() {
+                self.rotate_replicas(client);
+            } else if self.answer_block_count > 0 {
+                self.record_answer(client, next_height, started_at).await;
+            }
+        }
         Ok(())
     }
 
@@ -295,16 +340,7 @@ impl PartitionFeed {
             }
             match result {
                 Ok(()) if !self.blocks.is_empty() => {
-                    let (wait_time, block_count) = (started_at.elapsed(), self.blocks.len() as u32);
-                    let lag = self
-                        .peer_height
-                        .saturating_sub(height + u64::from(block_count) - 1);
-                    if self
-                        .selection
-                        .record_answer(self.replica, wait_time, block_count, lag)
-                    {
-                        self.select_replica(client).await;
-                    }
+                    self.record_answer(client, height, started_at).await;
                     break;
                 }
                 Ok(()) => {
@@ -339,8 +375,7 @@ impl PartitionFeed {
                 }
             }
             if empty_count % MAX_EMPTY_POLLS == 0 {
-                self.replica = (self.replica + 1) % replica_count;
-                self.probes.clear();
+                self.rotate_replicas(client);
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -393,8 +428,10 @@ struct ChangeFeed {
 impl ChangeFeed {
     async fn read_block(&mut self) -> Result<BlockChanges, ClientError> {
         let (client, height) = (&self.client, self.height);
-        try_join_all((self.partitions.iter_mut()).map(|feed| feed.wait_for_block(client, height)))
-            .await?;
+        if self.partitions.iter().any(|feed| feed.blocks.is_empty()) {
+            try_join_all((self.partitions.iter_mut()).map(|feed| feed.fill_buffer(client, height)))
+                .await?;
+        }
         let parts = (self.partitions.iter_mut()).filter_map(|feed| feed.blocks.pop_front());
         let result = join_partitions(parts.collect(), height, self.parent);
         match &result {
@@ -424,6 +461,8 @@ impl Client {
             download: Download::default(),
             selection: ReplicaSelection::default(),
             peer_height: 0,
+            committed_height: 0,
+            answer_block_count: 0,
             probes: BTreeMap::new(),
         };
         let partitions = 0..self.topology().partitioning.partition_count();

@@ -2,6 +2,7 @@
 
 import math
 import random
+import threading
 import time
 from collections import deque
 from collections.abc import Generator, Iterator, Sequence
@@ -70,6 +71,10 @@ class _PartitionFeed:
         self._download, self._selection = Download(), ReplicaSelection()
         # The highest committed height of the peers that confirmed the last answer.
         self._peer_height = 0
+        self.committed_height = 0
+        """That of the replica which supplied the last answer."""
+        # The number of blocks in the last answer, or 0 after a failed read-ahead.
+        self._answer_block_count = 0
         self._probes: dict[str, grpc.Future[proto.GetChangesResponse]] = {}
 
     def _ask_replicas(
@@ -102,6 +107,13 @@ class _PartitionFeed:
                     probe = stub.GetChanges.future(request, _PROBE_TIMEOUT_SECONDS)
                     self._probes[route.node] = probe
                 yield self._cluster.handle_failure(route, error)
+
+    def _compute_call_timeout(self, failure_count: int) -> float:
+        return min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
+
+    def _rotate_replicas(self) -> None:
+        self._nodes.rotate()
+        self._probes.clear()
 
     def _select_replica(self) -> None:
         """Changes to a replica that answers, and that is or may be faster than the current one."""
@@ -177,7 +189,15 @@ class _PartitionFeed:
         if (is_outage or blocks) and (refusal := self._check_history(response.log_epoch, version)):
             return refusal
         self._blocks.extend(blocks)
+        self.committed_height, self._answer_block_count = response.committed_height, len(blocks)
         return None
+
+    def _record_answer(self, height: int, started_at: float) -> None:
+        """Measures the wait since `started_at` for the last answer, which began at `height`."""
+        wait_time, block_count = time.monotonic() - started_at, self._answer_block_count
+        lag = self._peer_height - (height + block_count - 1)
+        if self._selection.record_answer(self._nodes[0], wait_time, block_count, lag):
+            self._select_replica()
 
     def _select_error(
         self, refusals: dict[str, KiroaError], outage: KiroaError | None
@@ -189,7 +209,7 @@ class _PartitionFeed:
                 return refusal
         return ClusterTimeoutError(f"no answer within {self._timeout} s; last cause: {outage}")
 
-    def read_block(self, height: int) -> proto.PartitionChanges:
+    def wait_for_block(self, height: int) -> None:
         """Waits for `height`.
 
         Fails once every replica has refused, or each was asked and the timeout has passed.
@@ -201,13 +221,10 @@ class _PartitionFeed:
         self._cluster.lifetime.check_open()
         while not self._blocks:
             node = self._nodes[0]
-            call_timeout = min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
+            call_timeout = self._compute_call_timeout(failure_count)
             cause = self._request_blocks(height, call_timeout, failure_count > 0)
             if self._blocks:
-                wait_time, block_count = time.monotonic() - started_at, len(self._blocks)
-                lag = self._peer_height - (height + block_count - 1)
-                if self._selection.record_answer(node, wait_time, block_count, lag):
-                    self._select_replica()
+                self._record_answer(height, started_at)
                 break
             # A peer's refusal shows that `height` is committed, unless a majority lacks it.
             if cause is None and any(isinstance(it, ApiError) for it in refusals.values()):
@@ -233,11 +250,57 @@ class _PartitionFeed:
                 if is_late or len(refusals) == replica_count:
                     raise self._select_error(refusals, outage)
             if empty_count % _MAX_EMPTY_POLLS == 0:
-                self._nodes.rotate()
-                self._probes.clear()
+                self._rotate_replicas()
             time.sleep(_POLL_INTERVAL_SECONDS)
             self._cluster.lifetime.check_open()
+
+    def fill_buffer(self, height: int) -> None:
+        """Waits for `height`. If that has arrived, makes one attempt to read ahead.
+
+        Otherwise partitions whose answers end at different heights would be read in turn.
+        """
+        if not self._blocks:
+            self.wait_for_block(height)
+            return
+        next_height, started_at = height + len(self._blocks), time.monotonic()
+        if len(self._blocks) < self._answer_block_count and next_height <= self.committed_height:
+            self._answer_block_count = 0
+            if self._request_blocks(next_height, self._compute_call_timeout(0), is_outage=False):
+                self._rotate_replicas()
+            elif self._answer_block_count:
+                self._record_answer(next_height, started_at)
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._blocks
+
+    def pop_block(self) -> proto.PartitionChanges:
         return self._blocks.popleft()
+
+
+def _fill_buffers(feeds: Sequence[_PartitionFeed], height: int, channels: ExitStack) -> None:
+    """Fills the buffers concurrently. The first error closes `channels`, which ends the threads."""
+    errors: SimpleQueue[Exception | None] = SimpleQueue()
+
+    def fill_buffer(feed: _PartitionFeed) -> None:
+        try:
+            feed.fill_buffer(height)
+            errors.put(None)
+        except Exception as error:  # noqa: BLE001 - the calling thread raises it
+            errors.put(error)
+
+    with ExitStack() as threads:
+        try:
+            for feed in feeds:
+                thread = threading.Thread(target=fill_buffer, args=[feed], daemon=True)
+                thread.start()
+                threads.callback(thread.join)
+            for _ in feeds:
+                if error := errors.get():
+                    raise error
+        except BaseException:
+            channels.close()
+            raise
 
 
 def _iter_records(packed: bytes) -> Iterator[tuple[bytes, bytes]]:
@@ -281,6 +344,10 @@ def stream_changes(
         ]
         height, parent = start_height, None
         while True:
-            block = _join_partitions([feed.read_block(height) for feed in feeds], height, parent)
+            for feed in feeds:
+                if feed.is_empty and any(it.committed_height > height for it in feeds):
+                    _fill_buffers(feeds, height, channels)
+                feed.wait_for_block(height)
+            block = _join_partitions([feed.pop_block() for feed in feeds], height, parent)
             yield block
             height, parent = height + 1, block.header

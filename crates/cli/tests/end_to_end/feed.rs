@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, future::join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all};
 use kiroa_client::{ApiError, BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
@@ -157,9 +157,14 @@ async fn empty_answers_of_a_lagging_replica_do_not_hide_a_refusal() {
 
 /// Starts a cluster, and commits the blocks that `kiroa generate` writes for `block_flags`.
 fn start_with_blocks(replica_count: u16, block_flags: &str) -> Fixture {
-    let layout = format!(
-        "--shards 1 --partitions 1 --replicas {replica_count} --set storage.is_feed_enabled=true"
-    );
+    start_layout_with_blocks(
+        &format!("--partitions 1 --replicas {replica_count}"),
+        block_flags,
+    )
+}
+
+fn start_layout_with_blocks(init_flags: &str, block_flags: &str) -> Fixture {
+    let layout = format!("--shards 1 {init_flags} --set storage.is_feed_enabled=true");
     let directory = TempDir::new().unwrap();
     let files = "--genesis genesis.json --blocks blocks.bin";
     let mut generate = create_command(&format!("generate {files} --accounts 10000 {block_flags}"));
@@ -263,4 +268,23 @@ async fn subscriber_with_a_backlog_leaves_a_slow_replica() {
         slow_byte_count.load(Relaxed) < byte_count,
         "{slow_byte_count:?} of {byte_count}"
     );
+}
+
+/// An answer has about 8 blocks, and those of different partitions end at different heights.
+#[tokio::test]
+async fn partitions_share_the_round_trips_of_a_backlog() {
+    let init_flags = "--partitions 16 --replicas 1 --set storage.step_bytes=10000";
+    let fixture = start_layout_with_blocks(init_flags, "--block-count 100 --transactions 100");
+    let (mut feed, mut wait_count) = (Box::pin(fixture.open_client().stream_changes(1)), 0);
+    for _ in 0..100 {
+        let block = match feed.next().now_or_never() {
+            Some(block) => block,
+            None => {
+                wait_count += 1;
+                feed.next().await
+            }
+        };
+        block.unwrap().unwrap();
+    }
+    assert!(wait_count < 30, "{wait_count}");
 }

@@ -1,0 +1,13 @@
+# A distant subscriber read the partitions in turn
+
+**Found by.** A model-run test of the feed.
+
+**Symptom.** At a round-trip time of 600 ms, a Python subscriber with a backlog was slower than the chain. With 8 partitions, its first block took 40 s on a busy host.
+
+**Cause.** An answer and its check take two round trips. Python paid them for each partition in turn. Rust did too, once the partitions' answers ended at different heights.
+
+**Fix.** When one partition has no block left, each other one with a backlog reads one answer ahead at the same time. Every answer gets the same check as before. A failed read-ahead only changes the replica.
+
+**Tests.** `partitions_share_the_round_trips_of_a_backlog`, in both clients.
+
+**Cost.** A subscriber holds up to two answers of each partition. Python uses a thread for each partition while it reads a backlog.
