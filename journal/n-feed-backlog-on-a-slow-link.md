@@ -12,4 +12,4 @@
 
 **Tests.** `feed_returns_a_block_whose_transfer_outlasts_the_timeout`, `test_subscriber_with_a_backlog_gets_blocks_over_a_slow_link`, `fragments_of_different_blocks_are_not_joined`.
 
-**Cost.** About two more round trips at the start and after a failure. The replica reads a block again for each fragment.
+**Cost.** About two more round trips at the start and after a failure.

@@ -6,6 +6,7 @@ mod body_limits;
 mod commit_watch;
 mod coordinator;
 mod diagnostics;
+mod fragment_cache;
 mod http2;
 mod message_budget;
 mod moves;
@@ -27,7 +28,10 @@ use tokio::sync::{Semaphore, oneshot};
 use tonic::{Status, service::Routes};
 use tonic_health::server::HealthReporter;
 
-use self::{admission::QueryLimits, commit_watch::CommitWatch, message_budget::MessageBudget};
+use self::{
+    admission::QueryLimits, commit_watch::CommitWatch, fragment_cache::FragmentCache,
+    message_budget::MessageBudget,
+};
 use crate::driver::Driver;
 
 /// Bound on the blocks of streams that a machine has not answered; further ones wait.
@@ -54,6 +58,7 @@ pub(crate) struct Service<M: Machine> {
     block_buffers: MessageBudget,
     /// For the content of the unary commands that the machine has not answered.
     command_budget: MessageBudget,
+    fragment_cache: Arc<FragmentCache>,
 }
 
 impl<M: Machine> Clone for Service<M> {
@@ -65,6 +70,7 @@ impl<M: Machine> Clone for Service<M> {
             byte_permits: self.byte_permits.clone(),
             block_buffers: self.block_buffers.clone(),
             command_budget: self.command_budget.clone(),
+            fragment_cache: self.fragment_cache.clone(),
         }
     }
 }
@@ -78,6 +84,7 @@ impl<M: Machine> Service<M> {
             byte_permits: Semaphore::new(MAX_PENDING_BYTES).into(),
             block_buffers: MessageBudget::default(),
             command_budget: MessageBudget::default(),
+            fragment_cache: Arc::default(),
         }
     }
 

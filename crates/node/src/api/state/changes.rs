@@ -1,6 +1,7 @@
 //! `GetChanges`, the call of the change feed.
 
-use bytes::Bytes;
+use std::sync::Arc;
+
 use kiroa_api::{
     encode_status,
     proto::{self, GetChangesRequest, GetChangesResponse},
@@ -8,11 +9,12 @@ use kiroa_api::{
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_state_service::{DiskEvidence, Replica, ReplicaRequest, ReplicaResponse};
 use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
-use kiroa_types::{Hash, StateVersion, limits::MAX_QUERY_KEYS};
+use kiroa_types::{StateVersion, limits::MAX_QUERY_KEYS};
 use prost::Message;
 use tonic::{Response, Status};
 
 use super::{Service, convert_refusal, report_mismatch};
+use crate::api::fragment_cache::{BlockKey, FragmentCache};
 
 /// Converts the logged blocks from `start_height` on, up to the first that lacks full changes.
 fn convert_changes(
@@ -42,24 +44,27 @@ fn convert_changes(
     }
 }
 
-/// Cuts the blocks of `response` to the size that `request` permits.
-fn limit_response(response: &mut GetChangesResponse, request: &GetChangesRequest) {
+fn get_max_bytes(request: &GetChangesRequest) -> usize {
+    match request.max_bytes {
+        0 => usize::MAX,
+        max_bytes => max_bytes as usize,
+    }
+}
+
+/// Cuts the blocks of `response` to the size that `request` permits. `cache` gets a fragmented one.
+fn limit_response(
+    response: &mut GetChangesResponse,
+    request: &GetChangesRequest,
+    cache: &Arc<FragmentCache>,
+) {
     let Some(first_block) = response.blocks.first() else {
         return;
     };
-    let max_bytes = match request.max_bytes {
-        0 => usize::MAX,
-        max_bytes => max_bytes as usize,
-    };
-    if request.fragment_offset > 0 || first_block.encoded_len() > max_bytes {
-        let encoded = first_block.encode_to_vec();
-        let start = encoded.len().min(request.fragment_offset as usize);
-        let end = encoded.len().min(start.saturating_add(max_bytes));
-        response.fragment = Some(proto::ChangesFragment {
-            digest: Hash::digest(&encoded).0.to_vec().into(),
-            data: Bytes::copy_from_slice(&encoded[start..end]),
-            is_last: end == encoded.len(),
-        });
+    let (offset, max_bytes) = (request.fragment_offset as usize, get_max_bytes(request));
+    if offset > 0 || first_block.encoded_len() > max_bytes {
+        let (log_epoch, height) = (response.log_epoch, request.start_height);
+        let block = cache.insert_block(BlockKey { log_epoch, height }, first_block);
+        response.fragment = Some(block.copy_fragment(offset, max_bytes));
         response.blocks.clear();
     }
     let mut byte_count = 0;
@@ -114,12 +119,32 @@ impl Service<Replica> {
         // A usual response is about as large as that of the largest query.
         let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;
         let evidence = self.read_evidence().await?;
-        let response = self.run_admitted_query(query, MAX_QUERY_KEYS).await?;
+        let (log_epoch, height) = (evidence.log_epoch, request.start_height);
+        let mut response = Response::new(GetChangesResponse {
+            log_epoch,
+            committed_height: evidence.committed_height,
+            ..GetChangesResponse::default()
+        });
+        // The first fragment always comes from the log, so the replica can refuse the block.
+        if request.fragment_offset > 0
+            && height <= evidence.committed_height
+            && let Some(block) = self
+                .fragment_cache
+                .find_block(BlockKey { log_epoch, height })
+        {
+            let fragment =
+                block.copy_fragment(request.fragment_offset as usize, get_max_bytes(&request));
+            let permit = self.limits.admit_response(permit, fragment.data.len())?;
+            response.get_mut().fragment = Some(fragment);
+            response.extensions_mut().insert(permit);
+            return Ok(response);
+        }
+        let piece = self.run_admitted_query(query, MAX_QUERY_KEYS).await?;
         let ReplicaResponse::Piece(TransferPiece::Blocks {
             retained_height,
             blocks,
             ..
-        }) = response.map_err(convert_refusal)?
+        }) = piece.map_err(convert_refusal)?
         else {
             return Err(report_mismatch());
         };
@@ -129,13 +154,8 @@ impl Service<Replica> {
             .sum();
         let permit = self.limits.admit_response(permit, byte_count)?;
         let changes = convert_changes(request.start_height, retained_height, &blocks);
-        let mut response = Response::new(GetChangesResponse {
-            blocks: changes.map_err(encode_status)?,
-            log_epoch: evidence.log_epoch,
-            committed_height: evidence.committed_height,
-            ..GetChangesResponse::default()
-        });
-        limit_response(response.get_mut(), &request);
+        response.get_mut().blocks = changes.map_err(encode_status)?;
+        limit_response(response.get_mut(), &request, &self.fragment_cache);
         response.extensions_mut().insert(permit);
         Ok(response)
     }

@@ -1,0 +1,102 @@
+//! The blocks that feed subscribers are reading in fragments.
+//!
+//! Reading, encoding and hashing a large block for each fragment would take quadratic time.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kiroa_api::proto::{ChangesFragment, PartitionChanges};
+use kiroa_types::Hash;
+use parking_lot::Mutex;
+use prost::Message;
+
+/// Bound on the cached bytes beside the newest block.
+const MAX_CACHED_BYTES: usize = 128 << 20;
+const ENTRY_LIFETIME: Duration = Duration::from_secs(30);
+
+/// A replica's committed block at one height changes only with its log epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct BlockKey {
+    pub(super) log_epoch: u64,
+    pub(super) height: u64,
+}
+
+pub(super) struct EncodedBlock {
+    bytes: Vec<u8>,
+    digest: Hash,
+}
+
+impl EncodedBlock {
+    /// Copies the bytes, so that an unread response does not retain the block.
+    pub(super) fn copy_fragment(&self, offset: usize, max_bytes: usize) -> ChangesFragment {
+        let start = self.bytes.len().min(offset);
+        let end = self.bytes.len().min(start.saturating_add(max_bytes));
+        ChangesFragment {
+            digest: self.digest.0.to_vec().into(),
+            data: Bytes::copy_from_slice(&self.bytes[start..end]),
+            is_last: end == self.bytes.len(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FragmentCache {
+    /// The newest entry is the first.
+    entries: Mutex<VecDeque<(BlockKey, Arc<EncodedBlock>)>>,
+}
+
+impl FragmentCache {
+    pub(super) fn find_block(&self, key: BlockKey) -> Option<Arc<EncodedBlock>> {
+        let entries = self.entries.lock();
+        Some(entries.iter().find(|entry| entry.0 == key)?.1.clone())
+    }
+
+    /// Encodes `changes`, and keeps the result for at most [`ENTRY_LIFETIME`].
+    pub(super) fn insert_block(
+        self: &Arc<Self>,
+        key: BlockKey,
+        changes: &PartitionChanges,
+    ) -> Arc<EncodedBlock> {
+        let bytes = changes.encode_to_vec();
+        let digest = Hash::digest(&bytes);
+        let block = Arc::new(EncodedBlock { bytes, digest });
+        let (mut entries, mut byte_count) = (self.entries.lock(), 0);
+        entries.retain(|entry| entry.0 != key);
+        entries.retain(|entry| {
+            byte_count += entry.1.bytes.len();
+            byte_count <= MAX_CACHED_BYTES
+        });
+        entries.push_front((key, block.clone()));
+        drop(entries);
+        let (cache, expired_block) = (self.clone(), Arc::downgrade(&block));
+        tokio::spawn(async move {
+            tokio::time::sleep(ENTRY_LIFETIME).await;
+            (cache.entries.lock()).retain(|entry| Arc::as_ptr(&entry.1) != expired_block.as_ptr());
+        });
+        block
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn block_is_kept_for_its_log_epoch_until_its_eviction_or_expiry() {
+        let cache = Arc::<FragmentCache>::default();
+        let keys =
+            [(1, 1), (1, 2), (2, 2)].map(|(log_epoch, height)| BlockKey { log_epoch, height });
+        let list_hits = || keys.map(|key| cache.find_block(key).is_some());
+        for (key, byte_count, expected_hits) in [
+            (keys[0], MAX_CACHED_BYTES, [true, false, false]),
+            (keys[1], 1, [false, true, false]),
+            (keys[2], 1, [false, true, true]),
+        ] {
+            let (result, records) = (None, vec![0; byte_count].into());
+            cache.insert_block(key, &PartitionChanges { result, records });
+            assert_eq!(list_hits(), expected_hits);
+        }
+        tokio::time::sleep(ENTRY_LIFETIME * 2).await;
+        assert_eq!(list_hits(), [false; 3]);
+    }
+}
