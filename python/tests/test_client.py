@@ -171,6 +171,8 @@ def test_neither_a_result_stream_nor_a_resubmitter_continues_on_another_chain(tm
         assert submitter.submit_block(dense.blocks[0]) == next(results)
         for index in (1, 0):
             submitter.submit_block(dense.blocks[index])
+        replayer = cluster.open_client()
+        replayer.submit_block(dense.blocks[1])
         for node in cluster.nodes:
             cluster.kill_node(node)
         cluster.directory = unused_copy
@@ -179,6 +181,9 @@ def test_neither_a_result_stream_nor_a_resubmitter_continues_on_another_chain(tm
         assert len(list(cluster.open_client().submit_blocks(other_chain))) == 2
         assert_refused("unknown_version", next, results)
         assert_refused("unknown_version", submitter.submit_block, dense.blocks[2])
+        # Both chains have an equal block at height 2.
+        assert_refused("unknown_version", list, replayer.submit_blocks(dense.blocks[1:3]))
+        assert_refused("unknown_version", replayer.submit_block, dense.blocks[2])
 
 
 def test_block_at_the_size_limit_commits(start_cluster):

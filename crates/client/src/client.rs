@@ -13,7 +13,7 @@ use std::{
 use hyper_util::rt::TokioIo;
 use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
-use kiroa_types::{Hash, NodeId, StateVersion, Topology};
+use kiroa_types::{Block, Hash, Header, NodeId, Topology};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::transport::{Channel, Endpoint};
@@ -106,9 +106,9 @@ pub(crate) struct Shared {
     directory: Arc<Directory>,
     channels: Mutex<BTreeMap<(NodeId, Connection), CachedChannel>>,
     acknowledged_height: AtomicU64,
-    /// The last and the highest version that this client committed. Its block at the next height of
+    /// The last and the highest block that this client committed. Its block at the next height of
     /// either must follow that one.
-    expected_parents: Mutex<Option<[StateVersion; 2]>>,
+    expected_parents: Mutex<Option<[Header; 2]>>,
 }
 
 impl Client {
@@ -190,18 +190,46 @@ impl Client {
         }
     }
 
-    /// Records `version`, which must be committed, as the parent of this client's next block.
-    pub(crate) fn set_expected_parent(&self, version: StateVersion) {
+    /// Records `header`, which must be committed, as the parent of this client's next block.
+    pub(crate) fn set_expected_parent(&self, header: Header) {
         let mut parents = self.shared.expected_parents.lock();
-        let highest = (parents.map(|[_, highest]| highest)).filter(|it| it.height > version.height);
-        *parents = Some([version, highest.unwrap_or(version)]);
+        let highest = (parents.map(|[_, highest]| highest))
+            .filter(|it| it.version.height > header.version.height);
+        *parents = Some([header, highest.unwrap_or(header)]);
+    }
+
+    /// Like [`Self::set_expected_parent`], but a resubmission of the highest block keeps its first
+    /// lineage: a rival chain can have an equal block.
+    pub(crate) fn record_submission(&self, header: Header) {
+        let original = self
+            .get_highest_parent()
+            .filter(|it| it.block_hash == header.block_hash);
+        self.set_expected_parent(original.unwrap_or(header));
+    }
+
+    fn get_highest_parent(&self) -> Option<Header> {
+        self.shared
+            .expected_parents
+            .lock()
+            .map(|[_, highest]| highest)
     }
 
     /// Returns the lineage that this client's block at `height` must follow, if it is known.
-    pub(crate) fn find_parent_lineage(&self, height: u64) -> Option<Hash> {
-        let mut parents = (*self.shared.expected_parents.lock())?.into_iter();
-        let parent = parents.find(|parent| height.checked_sub(1) == Some(parent.height))?;
-        Some(parent.lineage)
+    /// `pending_parent` is the unacknowledged block that precedes it on its stream.
+    pub(crate) fn find_parent_lineage(
+        &self,
+        height: u64,
+        pending_parent: Option<&Block>,
+    ) -> Option<Hash> {
+        let is_parent = |header: &Header| height.checked_sub(1) == Some(header.version.height);
+        let parent = match pending_parent {
+            Some(block) => (self.get_highest_parent().filter(is_parent))
+                .filter(|it| it.block_hash == block.compute_hash()),
+            None => (*self.shared.expected_parents.lock())?
+                .into_iter()
+                .find(is_parent),
+        };
+        Some(parent?.version.lineage)
     }
 
     /// Marks this client as one that submits blocks, and returns its sender unless direct uploads

@@ -99,7 +99,7 @@ impl Client {
         });
         let result = parse_result(call.await?, version.height)?;
         self.acknowledge_height(version.height);
-        self.set_expected_parent(version);
+        self.set_expected_parent(result.header);
         Ok(result)
     }
 
@@ -117,9 +117,9 @@ impl Client {
             return Err(ApiError::InvalidRequest(reason).into());
         }
         let parent_height = height.saturating_sub(1);
-        let mut committed = self.wait_for_leader().await?.committed.version;
+        let mut committed = self.wait_for_leader().await?.committed;
         // The status of a deposed leader may lag, but its refusal of a query needs a quorum.
-        if committed.height != parent_height {
+        if committed.version.height != parent_height {
             let parent = match is_parent_due {
                 true => self.wait_for_result(parent_height).await,
                 false => self.get_result(parent_height).await,
@@ -135,9 +135,9 @@ impl Client {
                 }
                 .into());
             }
-            committed = parent?.header.version;
+            committed = parent?.header;
         }
-        if committed.derive_child(&block.compute_hash()) != version {
+        if committed.version.derive_child(&block.compute_hash()) != version {
             return Err(ApiError::UnknownVersion {
                 version,
                 has_final_rival: true,

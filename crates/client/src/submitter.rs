@@ -247,8 +247,10 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
                 "block {height} has `is_interleaved` but no `parent_lineage`, so it could follow a rival of its parent; set it with `Client::start_chain_submitter`"
             )));
         }
+        let pending_parent = self.pending.back().map(|it| &it.submission.block);
+        parent_lineage =
+            parent_lineage.or_else(|| self.client.find_parent_lineage(height, pending_parent));
         if self.pending.is_empty() {
-            parent_lineage = parent_lineage.or(self.client.find_parent_lineage(height));
             self.restart_timeout();
         }
         let (accepted_at, block) = (Instant::now(), &submission.block);
@@ -370,7 +372,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
         };
         let version = commit.result.header.version;
         self.client.acknowledge_height(height);
-        self.client.set_expected_parent(version);
+        self.client.record_submission(commit.result.header);
         // After a failure the child is the first block of a stream, so no other ties it to `version`.
         if let Some(child) = self.pending.front_mut()
             && child.submission.get_height().checked_sub(1) == Some(height)

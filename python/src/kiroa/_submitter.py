@@ -39,6 +39,18 @@ class ExpectedParents:
         with self._lock:
             self.headers = (header, max((header, *self.headers), key=lambda it: it.height))
 
+    def record_submission(self, header: Header) -> None:
+        """A resubmitted highest block keeps its lineage: a rival chain can have an equal block."""
+        originals = (it for it in self.headers[-1:] if it.block_hash == header.block_hash)
+        self.record_commit(next(originals, header))
+
+    def list_parents(self, pending_parent: Block | None) -> list[Header]:
+        """Lists the candidates for a block that follows the unacknowledged `pending_parent`."""
+        if pending_parent is None:
+            return list(self.headers)
+        headers = [it for it in self.headers[-1:] if it.height == pending_parent.height]
+        return [it for it in headers if it.block_hash == pending_parent.compute_hash()]
+
 
 @dataclass
 class _PendingBlock:
@@ -47,8 +59,8 @@ class _PendingBlock:
     parent_lineage: bytes | None = None
 
     def attach_parent(self, header: Header) -> None:
-        """Names `header` as the parent if it has the previous height."""
-        if header.height + 1 == self.block.height:
+        """Names `header` as the parent if it has the previous height, and none is named yet."""
+        if self.parent_lineage is None and header.height + 1 == self.block.height:
             self.parent_lineage = header.lineage
 
     def encode_request(self, acknowledged_height: int) -> bytes:
@@ -124,9 +136,9 @@ class Submitter:
             for block in self._iter_consecutive_blocks(source):
                 entry = _PendingBlock(block, self._uploader.upload_block(block))
                 with self._condition:
-                    if not self._pending:
-                        for header in self._parents.headers:
-                            entry.attach_parent(header)
+                    pending_parent = self._pending[-1].block if self._pending else None
+                    for header in self._parents.list_parents(pending_parent):
+                        entry.attach_parent(header)
                     self._pending.append(entry)
                     self._pending_bytes += sum(map(len, block.batches))
                     self._unsent.append(entry)
@@ -179,7 +191,7 @@ class Submitter:
                 self._uploader.release_runs()
                 with self._condition:
                     self._pending_bytes -= sum(map(len, self._pending.popleft().block.batches))
-                    self._parents.record_commit(result.header)
+                    self._parents.record_submission(result.header)
                     if self._pending:
                         self._pending[0].attach_parent(result.header)
                     self._condition.notify_all()
