@@ -9,8 +9,10 @@ import tomllib
 from collections import Counter
 from contextlib import ExitStack, suppress
 from itertools import islice
+from pathlib import Path
 
 import pytest
+from given_up_blocks import FLAGS, OLD_HEIGHT, start_with_two_histories
 from support import TIMEOUT_SECONDS, Cluster, run_command
 
 import kiroa
@@ -193,3 +195,51 @@ def test_rust_commits_a_whole_block_that_takes_half_its_timeout(
     bundle = SlowBundle(cluster, "coordinator-")
     run_command("submit", "--dir", bundle.directory, "--blocks", blocks, "--through-coordinator")
     assert cluster.open_client().get_status().committed.height == 1
+
+
+class ResettingBundle(SlowBundle):
+    """Its proxies close each connection from before `reset_time` at its next call."""
+
+    reset_time = 0.0
+
+    def forward_bytes(self, port, source, destination):
+        accepted_at = time.monotonic()
+        with suppress(OSError), source, destination:
+            while chunk := source.recv(8192):
+                # Pings and window updates are shorter.
+                if accepted_at < self.reset_time and len(chunk) > 80:
+                    break
+                destination.sendall(chunk)
+            source.shutdown(socket.SHUT_RDWR)
+            destination.shutdown(socket.SHUT_RDWR)
+
+
+def test_peers_whose_channels_fail_are_asked_on_new_connections(dense, tmp_path, monkeypatch):
+    with ExitStack() as resources:
+        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
+        start_with_two_histories(cluster, dense, is_rival_later=False, has_recoveries=False)
+        # The feed starts at the rival, and each answer has at most one block.
+        monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes, reverse=True))
+        monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 200)
+        monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
+        bundle = ResettingBundle(cluster, ("state-0-0", "state-0-1"))
+        client = resources.enter_context(kiroa.Client(bundle.directory, timeout=TIMEOUT_SECONDS))
+        feed = client.stream_changes(OLD_HEIGHT - 1)
+        blocks = [next(feed), next(feed)]
+        bundle.reset_time = time.monotonic()
+        dense.assert_results([*blocks, next(feed)], range(OLD_HEIGHT - 1, OLD_HEIGHT + 2))
+
+
+def test_replica_does_not_read_a_block_again_for_each_fragment(start_with_blocks, monkeypatch):
+    cluster = start_with_blocks(1, "--accounts 10000 --block-count 1 --transactions 4000")
+    monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 1000)
+    monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
+
+    def count_read_bytes():
+        return int(Path(f"/proc/{cluster.processes['state-0-0'].pid}/io").read_text().split()[1])
+
+    initial_bytes = count_read_bytes()
+    block = next(cluster.open_client().stream_changes(1))
+    block_bytes = sum(33 + len(value) for value in block.records.values())
+    fragment_count = block_bytes / 1000
+    assert count_read_bytes() - initial_bytes < block_bytes * fragment_count / 4

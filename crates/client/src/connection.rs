@@ -17,14 +17,21 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::directory::{Directory, Revision};
+use crate::{
+    directory::{Directory, Revision},
+    task::run_in_task,
+};
 
 /// Timeout of the TCP handshake, and of the TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection attempt that failed longer ago is repeated.
+const MAX_ERROR_AGE: Duration = Duration::from_millis(50);
+/// Begins the message of a failed connection attempt, unlike that of a broken connection.
+pub(crate) const CONNECT_ERROR_PREFIX: &str = "cannot connect to";
 /// A bulk connection ends when TCP's data or keepalives are unacknowledged for this long.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,9 +67,32 @@ pub(crate) struct NodeStream {
 }
 
 impl NodeStream {
+    /// Like [`Self::connect_once`], but returns no outdated result. A channel stops polling this
+    /// future when its call is cancelled, and gives the result to the next call, however late.
+    pub(crate) async fn connect(
+        node: NodeId,
+        directory: Arc<Directory>,
+        is_bulk: bool,
+        meter: Arc<TransferMeter>,
+    ) -> io::Result<Self> {
+        loop {
+            let attempt = Self::connect_once(node, directory.clone(), is_bulk, meter.clone());
+            let (result, finished_at) =
+                run_in_task(async { (attempt.await, Instant::now()) }).await;
+            let max_age = if result.is_ok() {
+                CONNECT_TIMEOUT
+            } else {
+                MAX_ERROR_AGE
+            };
+            if finished_at.elapsed() <= max_age {
+                return result;
+            }
+        }
+    }
+
     /// Connects to `node` with the address and the credentials that `directory` has now. With
     /// `is_bulk`, TCP detects a peer that vanished.
-    pub(crate) async fn connect(
+    async fn connect_once(
         node: NodeId,
         directory: Arc<Directory>,
         is_bulk: bool,
@@ -101,7 +131,7 @@ impl NodeStream {
             stream.check_revocation().map(|()| stream)
         };
         (connect.await)
-            .map_err(|cause| io::Error::other(format!("cannot connect to {address}: {cause}")))
+            .map_err(|cause| io::Error::other(format!("{CONNECT_ERROR_PREFIX} {address}: {cause}")))
     }
 
     /// Fails if the directory refuses the node's certificate, or has replaced and revoked the

@@ -24,7 +24,10 @@ use tokio::{
 use tonic::Code;
 
 use self::{download::Download, selection::ReplicaSelection};
-use crate::{Client, ClientError, error::parse_response, nodes::call_node, task::run_in_task};
+use crate::{
+    Client, ClientError, connection::CONNECT_ERROR_PREFIX, error::parse_response, nodes::call_node,
+    task::run_in_task,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After this many empty answers the next replica is asked, because this one may be cut off.
@@ -75,7 +78,8 @@ async fn request_changes(
     run_in_task(call).await
 }
 
-/// Repeats a call that fails slowly, because a connection attempt can time out before `timeout`.
+/// Repeats a call that fails slowly, because a connection attempt can time out before `timeout`. Also
+/// repeats one whose connection broke, because `node` may accept a new one.
 async fn request_version(
     client: &Client,
     node: NodeId,
@@ -91,10 +95,15 @@ async fn request_version(
     loop {
         let sent_at = Instant::now();
         let result = request_changes(client, node, request.clone(), deadline - sent_at).await;
-        let can_retry = (sent_at + SHORT_CHECK_TIMEOUT..deadline).contains(&Instant::now());
-        if !(can_retry && matches!(result, Err(ClientError::Call { .. }))) {
+        let Err(error @ ClientError::Call { detail, .. }) = &result else {
+            return result;
+        };
+        let is_broken = error.is_retryable() && !detail.starts_with(CONNECT_ERROR_PREFIX);
+        let can_retry = is_broken || sent_at.elapsed() >= SHORT_CHECK_TIMEOUT;
+        if !can_retry || Instant::now() >= deadline {
             return result;
         }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -76,36 +76,69 @@ class _PartitionFeed:
         # The number of blocks in the last answer, or 0 after a failed read-ahead.
         self._answer_block_count = 0
         self._probes: dict[str, grpc.Future[proto.GetChangesResponse]] = {}
+        # For each node, the channel of its last probe, which must not get an earlier error.
+        self._probe_channels: dict[str, grpc.Channel] = {}
+
+    def close(self) -> None:
+        for channel in list(self._probe_channels.values()):
+            channel.close()
+
+    def _start_probe(self, route: Route, request: proto.GetChangesRequest) -> None:
+        if previous := self._probe_channels.get(route.node):
+            previous.close()
+        channel = self._probe_channels[route.node] = route.open_channel()
+        self._cluster.lifetime.add_resource(channel)
+        self._probes[route.node] = StateStub(channel).GetChanges.future(
+            request, _PROBE_TIMEOUT_SECONDS
+        )
 
     def _ask_replicas(
         self, nodes: list[str], version: proto.StateVersion | None, timeout: float
     ) -> Iterator[proto.GetChangesResponse | KiroaError]:
         """Asks `nodes` whether they have `version`, and yields the results as they arrive.
 
-        A node with a pending probe has the short timeout instead of `timeout`.
+        A node with a pending probe has the short timeout instead of `timeout`. One whose channel
+        fails is asked last, on a new channel: the old one may repeat the error of an earlier
+        connection attempt, or have had a connection that the node no longer knows.
         """
         request = proto.GetChangesRequest(start_height=_MAX_HEIGHT, checked_version=version)
+        failed_nodes, channels = [], [self._channels[it].get_channel_with_route() for it in nodes]
+        for answer in self._call_replicas(channels, request, timeout):
+            if isinstance(answer, CallError) and answer.code != grpc.StatusCode.DEADLINE_EXCEEDED:
+                failed_nodes.append(answer.node)
+            else:
+                yield answer
+        routes = [self._channels[node].get_channel_with_route()[1] for node in failed_nodes]
+        with ExitStack() as resources:
+            channels = [(resources.enter_context(it.open_channel()), it) for it in routes]
+            for channel, _ in channels:
+                self._cluster.lifetime.add_resource(channel)
+            yield from self._call_replicas(channels, request, timeout)
+
+    def _call_replicas(
+        self,
+        channels: list[tuple[grpc.Channel, Route]],
+        request: proto.GetChangesRequest,
+        timeout: float,
+    ) -> Iterator[proto.GetChangesResponse | KiroaError]:
         finished_calls: SimpleQueue[grpc.Future[proto.GetChangesResponse]] = SimpleQueue()
-        calls: dict[object, tuple[StateStub, Route, float]] = {}
-        for node in nodes:
-            channel, route = self._channels[node].get_channel_with_route()
-            is_silent = node in self._probes and not self._probes[node].done()
+        calls: dict[object, tuple[Route, float]] = {}
+        for channel, route in channels:
+            is_silent = route.node in self._probes and not self._probes[route.node].done()
             call_timeout = _SHORT_CHECK_TIMEOUT_SECONDS if is_silent else timeout
-            stub = StateStub(channel)
-            call = stub.GetChanges.future(request, call_timeout)
-            calls[call] = stub, route, call_timeout
+            call = StateStub(channel).GetChanges.future(request, call_timeout)
+            calls[call] = route, call_timeout
             call.add_done_callback(finished_calls.put)
-        for _ in nodes:
+        for _ in channels:
             finished_call = finished_calls.get()
             self._cluster.lifetime.check_open()
             try:
                 yield finished_call.result()
             except grpc.RpcError as error:
-                stub, route, call_timeout = calls[finished_call]
+                route, call_timeout = calls[finished_call]
                 is_expired = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
                 if is_expired and call_timeout >= _CHECK_TIMEOUT_SECONDS:
-                    probe = stub.GetChanges.future(request, _PROBE_TIMEOUT_SECONDS)
-                    self._probes[route.node] = probe
+                    self._start_probe(route, request)
                 yield self._cluster.handle_failure(route, error)
 
     def _compute_call_timeout(self, failure_count: int) -> float:
@@ -342,6 +375,8 @@ def stream_changes(
             _PartitionFeed(cluster, {node: open_channel(node) for node in nodes}, timeout)
             for nodes in cluster.partition_replicas
         ]
+        for feed in feeds:
+            channels.callback(feed.close)
         height, parent = start_height, None
         while True:
             for feed in feeds:

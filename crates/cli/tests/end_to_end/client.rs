@@ -11,7 +11,7 @@ use futures::{
     future::{select_all, try_join_all},
     poll,
 };
-use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
+use kiroa_api::proto::{GetStatusRequest, SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{
     ApiError, ChainSubmission, Client, ClientError, ClientOptions, Commit, Submission,
     SubmitOptions,
@@ -99,13 +99,13 @@ async fn references_to_other_content_are_refused_after_the_earlier_results() {
     assert_eq!(header.block_hash, valid.block.compute_hash());
 }
 
-/// Opens a client that reaches the coordinator through a proxy. `forward_bytes` serves each pair of
+/// Opens a client that reaches `coordinator` through a proxy. `forward_bytes` serves each pair of
 /// an inbound and an outbound connection.
 fn open_client_with_proxy<F: Future<Output = ()> + Send + 'static>(
     fixture: &Fixture,
+    coordinator: NodeId,
     forward_bytes: impl Fn(TcpStream, TcpStream) -> F + Send + 'static,
 ) -> Client {
-    let coordinator = NodeId::Coordinator(0);
     let port = fixture.cluster.config.nodes[&coordinator].port;
     let listeners = [create_listener(coordinator)];
     let client = open_cut_off_client(fixture, &listeners);
@@ -126,21 +126,25 @@ fn open_client_with_proxy<F: Future<Output = ()> + Send + 'static>(
 /// in the returned channel.
 fn open_proxied_client(fixture: &Fixture) -> (Client, watch::Sender<Instant>) {
     let (pause_cutoff, cutoff_receiver) = watch::channel(Instant::now());
-    let client = open_client_with_proxy(fixture, move |mut inbound, mut outbound| {
-        let (mut cutoff, accepted_at) = (cutoff_receiver.clone(), Instant::now());
-        async move {
-            let mut copy = pin!(copy_bidirectional(&mut inbound, &mut outbound));
-            loop {
-                let is_forwarding = accepted_at >= *cutoff.borrow_and_update();
-                tokio::select! {
-                    biased;
-                    Ok(()) = cutoff.changed() => {}
-                    _ = &mut copy, if is_forwarding => return,
-                    else => return,
+    let client = open_client_with_proxy(
+        fixture,
+        NodeId::Coordinator(0),
+        move |mut inbound, mut outbound| {
+            let (mut cutoff, accepted_at) = (cutoff_receiver.clone(), Instant::now());
+            async move {
+                let mut copy = pin!(copy_bidirectional(&mut inbound, &mut outbound));
+                loop {
+                    let is_forwarding = accepted_at >= *cutoff.borrow_and_update();
+                    tokio::select! {
+                        biased;
+                        Ok(()) = cutoff.changed() => {}
+                        _ = &mut copy, if is_forwarding => return,
+                        else => return,
+                    }
                 }
             }
-        }
-    });
+        },
+    );
     (client, pause_cutoff)
 }
 
@@ -174,19 +178,23 @@ async fn late_ping_response_does_not_close_the_connection_of_a_proposal() {
     let mut fixture = Fixture::start("tiny", CLUSTER);
     fixture.wait_until_healthy();
     // Each connection pauses once, in the middle of the proposal, so a repeated call pauses too.
-    let client = open_client_with_proxy(&fixture, async |mut inbound, mut outbound| {
-        let ((mut requests, mut client), (mut responses, mut node)) =
-            (inbound.split(), outbound.split());
-        let forward_requests = async {
-            copy(&mut (&mut requests).take(32 << 10), &mut node).await?;
-            tokio::time::sleep(Duration::from_secs(8)).await;
-            copy(&mut requests, &mut node).await
-        };
-        tokio::select! {
-            _ = forward_requests => {}
-            _ = copy(&mut responses, &mut client) => {}
-        }
-    });
+    let client = open_client_with_proxy(
+        &fixture,
+        NodeId::Coordinator(0),
+        async |mut inbound, mut outbound| {
+            let ((mut requests, mut client), (mut responses, mut node)) =
+                (inbound.split(), outbound.split());
+            let forward_requests = async {
+                copy(&mut (&mut requests).take(32 << 10), &mut node).await?;
+                tokio::time::sleep(Duration::from_secs(8)).await;
+                copy(&mut requests, &mut node).await
+            };
+            tokio::select! {
+                _ = forward_requests => {}
+                _ = copy(&mut responses, &mut client) => {}
+            }
+        },
+    );
     let context = BlockContext {
         height: 1,
         fee_recipient: [0; 32],
@@ -589,4 +597,48 @@ async fn resubmission_of_an_older_block_keeps_the_parent_of_the_next_one() {
     }
     commit_other_chain(&mut fixture).await;
     assert_final_rival(client.commit_block(blocks[2].clone()).await.unwrap_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resubmission_of_a_block_that_a_rival_chain_shares_keeps_the_parent_of_the_next_one() {
+    let mut fixture = start_replaceable_cluster();
+    let (client, blocks) = (fixture.open_client(), fixture.vector.blocks.clone());
+    for block in &blocks[..2] {
+        client.commit_block(block.clone()).await.unwrap();
+    }
+    commit_other_chain(&mut fixture).await;
+    let (sender, mut commits) = client.start_submitter(SubmitOptions::default());
+    for block in &blocks[1..3] {
+        sender.send(block.clone().into()).await.unwrap();
+    }
+    commits.recv().await.unwrap().unwrap();
+    assert_final_rival(commits.recv().await.unwrap().unwrap_err());
+    assert_final_rival(client.commit_block(blocks[2].clone()).await.unwrap_err());
+}
+
+#[tokio::test]
+async fn call_does_not_get_the_connection_error_of_a_cancelled_call() {
+    let fixture = Fixture::start("tiny", CLUSTER);
+    let (sender, mut held_sockets) = tokio::sync::mpsc::channel(1);
+    let client = open_client_with_proxy(
+        &fixture,
+        NodeId::Coordinator(0),
+        move |inbound, mut outbound| {
+            let forwarded_socket = sender.try_send(inbound).err().map(|it| it.into_inner());
+            async move {
+                if let Some(mut inbound) = forwarded_socket {
+                    copy_bidirectional(&mut inbound, &mut outbound).await.ok();
+                }
+            }
+        },
+    );
+    let mut coordinator =
+        CoordinatorClient::new(client.get_channel(NodeId::Coordinator(0)).unwrap());
+    let socket = tokio::select! {
+        socket = held_sockets.recv() => socket,
+        result = coordinator.get_status(GetStatusRequest {}) => panic!("{result:?}"),
+    };
+    drop((socket, held_sockets));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    coordinator.get_status(GetStatusRequest {}).await.unwrap();
 }

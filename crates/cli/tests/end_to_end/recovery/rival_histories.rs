@@ -6,6 +6,11 @@ use futures::{StreamExt, future::join_all, stream::select_all};
 use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_client::{BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_types::NodeId;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
 
 use super::{REPLICATED, name_replica};
 use crate::{
@@ -162,6 +167,57 @@ fn feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one() 
             }
         }
     }
+}
+
+/// Forwards each connection of `listener` to `port`. After a change of `resets`, it closes each
+/// earlier connection at the client's next use.
+async fn run_resetting_proxy(
+    listener: std::net::TcpListener,
+    port: u16,
+    resets: watch::Sender<()>,
+) -> std::io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        let mut inbound = listener.accept().await?.0;
+        let mut outbound = TcpStream::connect(("127.0.0.1", port)).await?;
+        let mut resets = resets.subscribe();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = resets.changed() => drop(inbound.peek(&mut [0]).await),
+                _ = copy_bidirectional(&mut inbound, &mut outbound) => {}
+            }
+        });
+    }
+}
+
+#[test]
+fn peers_whose_connections_broke_are_asked_on_new_ones() {
+    let fixture = start_with_two_histories(RivalEpoch::Earlier, 4, 6);
+    let listeners = [RESTORED, CURRENT].map(create_listener);
+    let (bundle, resets) = (
+        create_cut_off_bundle(&fixture, &listeners),
+        watch::Sender::new(()),
+    );
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for (node, listener) in listeners {
+            let port = fixture.cluster.config.nodes[&node].port;
+            tokio::spawn(run_resetting_proxy(listener, port, resets.clone()));
+        }
+        // Each feed starts at a random replica.
+        let clients = [(); 16].map(|()| Client::open(&bundle, ClientOptions::default()).unwrap());
+        for client in &clients {
+            for node in [RESTORED, CURRENT] {
+                client.get_diagnostics(node, None).await.ok();
+            }
+        }
+        resets.send_replace(());
+        for client in clients {
+            let block = Box::pin(client.stream_changes(4)).next().await;
+            assert!(!block.unwrap().unwrap().receipts.is_empty());
+        }
+    });
 }
 
 #[test]
