@@ -10,6 +10,6 @@
 
 **Rejected.** Rotating while the lag grows. One slow host makes every partition lag, so all would rotate, and one would always be on that host.
 
-**Tests.** `subscriber_with_a_backlog_leaves_a_slow_replica`, in Rust and Python.
+**Tests.** `subscriber_with_a_backlog_leaves_a_slow_replica`, in Rust and Python. Only the Python test requires the change within the first 50 of 200 blocks, because it can lift the selection timeout of 1 s.
 
 **Cost.** At each expiry, a lagging subscriber spends 2 to 4 s for each partition on a slow replica, or 1 s on a silent one.

@@ -91,10 +91,25 @@ def test_subscriber_with_a_backlog_leaves_a_slow_replica(start_with_blocks, monk
     cluster = start_with_blocks(3, "--accounts 10000 --block-count 200 --transactions 200")
     bundle = SlowBundle(cluster, "state-0-0")
     monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    monkeypatch.setattr("kiroa._feed._SELECTION_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    create_request, nodes, requests = Download.create_request, [], []
+
+    def record_request(download, node, start_height):
+        nodes.append(node)
+        requests.append(create_request(download, node, start_height))
+        return requests[-1]
+
+    monkeypatch.setattr(Download, "create_request", record_request)
     with kiroa.Client(bundle.directory) as client:
         blocks = list(islice(client.stream_changes(1), 200))
     byte_count = sum(33 + len(value) for block in blocks for value in block.records.values())
     assert 0 < bundle.byte_counts.total() < byte_count
+    switch_index = next(index for index, node in enumerate(nodes) if node != "state-0-0")
+    # The first measurement takes about 20 blocks.
+    assert requests[switch_index].start_height < 50
+    # Only a failed call, whose request is then repeated, resets the size.
+    previous, request = requests[switch_index - 1 : switch_index + 1]
+    assert request.max_bytes >= previous.max_bytes or request.start_height == previous.start_height
 
 
 def test_partitions_share_the_round_trips_of_a_backlog(start_with_blocks, monkeypatch):
