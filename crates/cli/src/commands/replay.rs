@@ -115,7 +115,7 @@ async fn check_chain(
 /// are no longer needed. The first height follows `parent`.
 ///
 /// No stream orders the blocks of several feeders, so each names its parent. That takes the hash of
-/// every block.
+/// every block. A single feeder names only `parent`, which a recovery may have replaced since.
 fn read_new_blocks(
     sources: &[Source],
     (mut parent, heights): (StateVersion, RangeInclusive<u64>),
@@ -129,10 +129,10 @@ fn read_new_blocks(
         let is_selected = |height| height > last_height && heights.contains(&height);
         source.visit_blocks(is_selected, |block, offset| {
             progress.set_position(start_position + offset);
-            if std::mem::take(&mut is_skipping) {
+            let is_first_block = std::mem::take(&mut is_skipping);
+            if is_first_block {
                 progress.reset_eta();
-            }
-            if share.feeder_count == 1 {
+            } else if share.feeder_count == 1 {
                 return send_block(block.into());
             }
             let parent_lineage = Some(parent.lineage);
@@ -197,4 +197,32 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     run_interruptible(replay_blocks(arguments))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::RefCell, path::Path};
+
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn first_block_of_a_single_feeder_names_the_checked_version() {
+        let path =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata/vectors/tiny/blocks.bin");
+        let sources = inspect_files(&[path]).unwrap();
+        let lineage = Hash::digest(b"checked");
+        let range = (StateVersion { height: 2, lineage }, 3..=4);
+        let command = ShareArguments::augment_args(clap::Command::new("replay"));
+        let share =
+            ShareArguments::from_arg_matches(&command.get_matches_from(["replay"])).unwrap();
+        let lineages = RefCell::new(Vec::new());
+        read_new_blocks(&sources, range, share, &ProgressBar::hidden(), &|block| {
+            lineages.borrow_mut().push(block.parent_lineage);
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(lineages.into_inner(), [Some(lineage), None]);
+    }
 }
