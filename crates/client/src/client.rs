@@ -232,16 +232,19 @@ impl Client {
         Some(parent?.version.lineage)
     }
 
+    /// Returns a clone for a background task, which must not keep the sender running.
+    pub(crate) fn clone_without_sender(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            sender: Arc::default(),
+        }
+    }
+
     /// Marks this client as one that submits blocks, and returns its sender unless direct uploads
     /// are disabled.
     pub(crate) fn start_sender(&self) -> Option<&Arc<Sender>> {
         self.shared.is_submitting.store(true, Ordering::Relaxed);
-        let start = || {
-            SenderHandle::start(Self {
-                shared: self.shared.clone(),
-                sender: Arc::default(),
-            })
-        };
+        let start = || SenderHandle::start(self.clone_without_sender());
         (self.shared.options.is_direct_upload_enabled)
             .then(|| self.sender.get_or_init(start).sender())
     }

@@ -270,7 +270,11 @@ impl Client {
             .record_failure(leader.index, cause);
         // Otherwise a cut-off leader that answers first would be selected for every retry.
         if let ClientError::Api(ApiError::PartitionUnavailable { .. }) = cause {
-            let _ = timeout(SILENCE_TIMEOUT, self.switch_to_successor(leader.epoch)).await;
+            let client = self.clone_without_sender();
+            let search =
+                tokio::spawn(async move { client.switch_to_successor(leader.epoch).await });
+            // The search outlives this wait, so a later retry uses a distant successor.
+            let _ = timeout(SILENCE_TIMEOUT, search).await;
         }
         if (self.shared.leader).send_if_modified(|it| it.take_if(|it| *it == leader).is_some()) {
             sleep(POLL_INTERVAL).await;

@@ -205,16 +205,18 @@ async fn late_ping_response_does_not_close_the_connection_of_a_proposal() {
     assert_eq!(result.header.block_hash, block.compute_hash());
 }
 
-#[tokio::test]
-async fn status_comes_from_the_higher_of_two_active_epochs() {
-    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1 --coordinators 2");
-    let (client, nodes) = (fixture.open_client(), fixture.list_nodes());
+const CLUSTER_WITH_STANDBY: &str = "--shards 1 --partitions 1 --coordinators 2";
+
+/// Commits block 1 with `client`, cuts coordinator 0 off from the other nodes, and then
+/// commits block 2 under coordinator 1.
+async fn start_and_depose_leader(fixture: &mut Fixture, client: &Client) {
+    let nodes = fixture.list_nodes();
     let [leader, successor] = [0, 1].map(NodeId::Coordinator);
     for &node in nodes.iter().filter(|&&node| node != successor) {
         let result = (fixture.supervisor).start_node_with(node, &["--enable-fault-control"]);
         result.unwrap();
     }
-    commit_block(&client, fixture.vector.blocks[0].clone().into()).await;
+    commit_block(client, fixture.vector.blocks[0].clone().into()).await;
     let isolate_leader = async {
         while client.block_peers(leader, &nodes, &nodes).await.is_err() {}
         loop {
@@ -229,8 +231,43 @@ async fn status_comes_from_the_higher_of_two_active_epochs() {
     fixture.supervisor.start_nodes([successor]).unwrap();
     let block = fixture.vector.blocks[1].clone();
     commit_block(&fixture.open_client(), block.into()).await;
+}
+
+#[tokio::test]
+async fn submitter_leaves_a_deposed_leader_for_a_distant_successor() {
+    let mut fixture = Fixture::create("tiny", CLUSTER_WITH_STANDBY);
+    let client = open_client_with_proxy(
+        &fixture,
+        NodeId::Coordinator(1),
+        async |mut inbound, mut outbound| {
+            let ((mut requests, mut client), (mut responses, mut node)) =
+                (inbound.split(), outbound.split());
+            let forward_responses = async {
+                let mut buffer = vec![0; 64 << 10];
+                while let byte_count @ 1.. = responses.read(&mut buffer).await? {
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                    copy(&mut &buffer[..byte_count], &mut client).await?;
+                }
+                std::io::Result::Ok(())
+            };
+            tokio::select! {
+                _ = copy(&mut requests, &mut node) => {}
+                _ = forward_responses => {}
+            }
+        },
+    );
+    start_and_depose_leader(&mut fixture, &client).await;
+    let commit = commit_block(&client, fixture.vector.blocks[2].clone().into()).await;
+    assert_eq!(commit.result.header.version.height, 3);
+}
+
+#[tokio::test]
+async fn status_comes_from_the_higher_of_two_active_epochs() {
+    let mut fixture = Fixture::create("tiny", CLUSTER_WITH_STANDBY);
+    let client = fixture.open_client();
+    start_and_depose_leader(&mut fixture, &client).await;
     let status = client.wait_for_leader().await.unwrap();
-    assert_eq!(get_epoch_owner(status.epoch), successor);
+    assert_eq!(get_epoch_owner(status.epoch), NodeId::Coordinator(1));
 }
 
 #[tokio::test]
