@@ -38,6 +38,8 @@ const STARTUP_GRACE: Duration = Duration::from_secs(2);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const TRUST_REMEDY: &str = "start and trust every replica that has its disk";
+const ELECTION_REMEDY: &str =
+    "start a coordinator, run `kiroa recover` if a partition then has no quorum";
 const STOP_REMEDY: &str = "stop the nodes that the last recovery left out";
 
 /// What the operator asked for.
@@ -338,7 +340,9 @@ impl Replicas {
             }
             let cause = match loading_node {
                 None if voter_count >= min_voter_count => return Ok(tails),
-                None => "no replica is voting or runs with --trust-disk".to_owned(),
+                None => {
+                    format!("no replica is voting or runs with --trust-disk; {ELECTION_REMEDY}")
+                }
                 Some(node) => format!("{node} is still loading"),
             };
             if min_voter_count == 1 && start.elapsed() >= self.options.timeout {
@@ -609,7 +613,7 @@ impl PieceSource for Replicas {
                         "{node} has committed height {height} but does not vote, and the voting \
                          replicas lack the blocks above height {committed_height}"
                     );
-                    self.check_loss(&loss, "start a coordinator, run `kiroa recover` if a partition then has no quorum")?;
+                    self.check_loss(&loss, ELECTION_REMEDY)?;
                 }
                 eprintln!(
                     "warning: no coordinator is active and a partition has no replica restarted with \

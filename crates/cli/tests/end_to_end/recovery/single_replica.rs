@@ -1,12 +1,13 @@
 //! A partition without another replica is stale, lost or damaged. Every test proves P3: the
 //! cluster refuses blocks instead of starting a second history.
 
+use kiroa_api::proto::Standing;
 use kiroa_types::NodeId;
 
 use super::{FIRST_SEGMENT, Files, count_written_bytes, name_replica};
 use crate::{
-    fixture::{Fixture, assert_refused, encode_block_file},
-    snapshot::ExportedFile,
+    fixture::{Fixture, assert_refused, encode_block_file, run_successfully, wait_until},
+    snapshot::{ExportedFile, create_export_command},
 };
 
 const LAYOUT: &str = "--shards 1 --partitions 2";
@@ -118,4 +119,28 @@ fn copy_of_a_killed_replica_is_refused_until_its_log_has_arrived() {
     fixture.restart_with_files(NODE, &complete_files);
     fixture.wait_until_healthy();
     fixture.submit_prefix(fixture.vector.blocks.len());
+}
+
+#[test]
+fn export_of_restarted_sole_replicas_advises_a_coordinator_and_succeeds_with_one() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    fixture.submit_prefix(8);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.supervisor.start_nodes([OTHER_NODE, NODE]).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { fixture.open_client() });
+    for node in [OTHER_NODE, NODE] {
+        wait_until("the restarted replica has loaded its state", || {
+            let evidence = runtime.block_on(client.get_disk_evidence(node));
+            evidence.is_ok_and(|it| it.standing() == Standing::Unverified)
+        });
+    }
+    let mut export = create_export_command(&fixture);
+    assert_refused(export.args(["--timeout", "1s"]), "start a coordinator");
+    fixture
+        .supervisor
+        .start_nodes([NodeId::Coordinator(0), NodeId::Shard(0)])
+        .unwrap();
+    run_successfully(&mut fixture.create_command("status --wait 120s"));
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
 }
