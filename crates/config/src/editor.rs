@@ -75,11 +75,15 @@ impl ClusterEditor {
         let text = self.cluster.config.to_toml();
         ClusterConfig::parse(&text).or_else(|error| reject(error.to_string()))?;
         self.write_authority_marker()?;
+        self.write_client_markers()?;
         update_file(&self.cluster.directory.join(CONFIG_FILE), text, PUBLIC_MODE)?;
         self.write_new_files()?;
         remove_file(&self.get_authority_marker_path())?;
         let completion = self.issue_missing_certificates();
         self.write_new_files()?;
+        if completion.is_ok() {
+            self.remove_client_markers()?;
+        }
         let cluster = self.cluster;
         for node in cluster.config.topology.list_nodes() {
             if !cluster.config.nodes.contains_key(&node) {

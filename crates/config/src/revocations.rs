@@ -6,7 +6,7 @@ use kiroa_types::{Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, ConfigError,
+    Cluster, ConfigError, CredentialRecord,
     cluster::DATA_DIRECTORY,
     files::{PUBLIC_MODE, update_file},
 };
@@ -15,6 +15,9 @@ use crate::{
 struct RevocationsFile {
     cluster_id: Hash,
     min_generations: BTreeMap<String, u32>,
+    /// The latest generation of each name that has a record, which a later revocation must cover.
+    #[serde(default)]
+    generations: BTreeMap<String, u32>,
 }
 
 /// Returns the first line of a file whose remaining content is `body`.
@@ -49,6 +52,21 @@ impl Cluster {
         &mut self,
         node: NodeId,
     ) -> Result<RevocationsIntegrity, ConfigError> {
+        self.merge_stored_values(node, |it| it.min_generations, |it| &mut it.min_generation)
+    }
+
+    /// Adds the generations that `node` has stored, so that a file without them is no successor.
+    /// Load the credentials first: they must not send a moved peer's generation to its old address.
+    pub fn restore_generations(&mut self, node: NodeId) -> Result<(), ConfigError> {
+        (self.merge_stored_values(node, |it| it.generations, |it| &mut it.generation)).map(drop)
+    }
+
+    fn merge_stored_values(
+        &mut self,
+        node: NodeId,
+        select_values: fn(RevocationsFile) -> BTreeMap<String, u32>,
+        select_field: fn(&mut CredentialRecord) -> &mut u32,
+    ) -> Result<RevocationsIntegrity, ConfigError> {
         let path = self.get_revocations_path(node);
         let file = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -61,25 +79,28 @@ impl Cluster {
             return Ok(RevocationsIntegrity::Damaged);
         };
         if file.cluster_id == self.config.cluster_id {
-            for (name, min_generation) in file.min_generations {
-                let record = self.config.credentials.entry(name).or_default();
-                record.min_generation = record.min_generation.max(min_generation);
+            for (name, value) in select_values(file) {
+                let field = select_field(self.config.credentials.entry(name).or_default());
+                *field = value.max(*field);
             }
         }
         Ok(RevocationsIntegrity::Intact)
     }
 
-    /// Durably stores the revocations of the configuration for `node`, if there are any. They must
-    /// include those of [`Self::restore_revocations`].
+    /// Durably stores the revocations and generations of the configuration for `node`, if there are
+    /// any. They must include those of [`Self::restore_revocations`] and [`Self::restore_generations`].
     pub fn store_revocations(&self, node: NodeId) -> Result<(), ConfigError> {
         let records = self.config.credentials.iter();
         let file = RevocationsFile {
             cluster_id: self.config.cluster_id,
+            generations: (records.clone())
+                .map(|(name, record)| (name.clone(), record.generation))
+                .collect(),
             min_generations: (records.filter(|(_, record)| record.min_generation > 0))
                 .map(|(name, record)| (name.clone(), record.min_generation))
                 .collect(),
         };
-        if file.min_generations.is_empty() {
+        if file.generations.is_empty() {
             return Ok(());
         }
         let body = toml::to_string(&file).expect("every field has a TOML representation");

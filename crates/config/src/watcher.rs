@@ -92,6 +92,7 @@ impl Cluster {
             {
                 let record = next.config.credentials.entry(node.to_string()).or_default();
                 record.min_generation = record.min_generation.max(loaded.min_generation);
+                record.generation = record.generation.max(loaded.generation);
             }
         }
         check_successor(&self.config, &next.config).map_err(|detail| {
@@ -111,6 +112,10 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
     let is_restored = |(name, record): &(&String, &CredentialRecord)| {
         next.get_credential_record(name).min_generation < record.min_generation
     };
+    // A revocation covers only the names and generations that its file has.
+    let is_omitted = |(name, record): &(&String, &CredentialRecord)| {
+        (next.credentials.get(*name)).is_none_or(|it| it.generation < record.generation)
+    };
     if list_constants(loaded) != list_constants(next) {
         Err("its cluster_id, runtime, genesis_digest, base, partitions or replicas changed".into())
     } else if next.revision < loaded.revision {
@@ -124,6 +129,12 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
         Err(format!(
             "it lacks the revocation of the credentials of {name} below generation {}",
             record.min_generation
+        ))
+    } else if let Some((name, record)) = loaded.credentials.iter().find(is_omitted) {
+        Err(format!(
+            "it lacks generation {} of {name}, so it is from an older copy of the cluster directory \
+             (see \"Rotate or revoke credentials\" in docs/operations.md)",
+            record.generation
         ))
     } else {
         Ok(())

@@ -562,3 +562,88 @@ fn revocation_of_previous_keys_fails_if_the_directory_lacks_the_latest_certifica
     let verifier = cluster.load_credentials(ADMIN).unwrap();
     verifier.verify_certificate(&old_certificate).unwrap_err();
 }
+
+#[test]
+fn older_copy_that_lacks_an_issued_key_is_refused_until_it_has_that_generation() {
+    let cases: [(Change, _); 3] = [
+        (|it| it.rotate_credentials("admin"), "1 of admin"),
+        (|it| it.rotate_credentials("ca"), "1 of ca"),
+        (
+            |it| it.add_client("indexer", ClientRole::Query),
+            "0 of indexer",
+        ),
+    ];
+    for (issue_key, expected) in cases {
+        let (directory, older) = create_cluster();
+        let running = apply_change(directory.path(), issue_key).unwrap();
+        running.store_revocations(REPLICA).unwrap();
+        let path = directory.path().join("cluster.toml");
+        fs::write(path, older.config.to_toml()).unwrap();
+        let mut restarted =
+            apply_change(directory.path(), |it| it.revoke_credentials("admin")).unwrap();
+        let records = restarted.config.credentials.clone();
+        restarted.restore_revocations(REPLICA).unwrap();
+        assert_eq!(restarted.config.credentials, records);
+        restarted.restore_generations(REPLICA).unwrap();
+        for loaded in [&running, &restarted] {
+            let message = loaded.open_successor().unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+        apply_change(directory.path(), issue_key).unwrap();
+        for loaded in [running, restarted] {
+            loaded.open_successor().unwrap();
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the other copy's key is still valid")]
+fn rotation_in_an_older_copy_replaces_the_key_that_another_copy_issued() {
+    let (directory, older) = create_cluster();
+    let rotate_key: Change = |it| it.rotate_credentials("admin");
+    let revoke_keys: Change = |it| it.revoke_previous_credentials("admin");
+    let loaded = apply_change(directory.path(), rotate_key).unwrap();
+    let certificate = read_certificate(&loaded, "admin");
+    let path = directory.path().join("cluster.toml");
+    fs::write(path, older.config.to_toml()).unwrap();
+    for change in [rotate_key, revoke_keys] {
+        apply_change(directory.path(), change).unwrap();
+    }
+    let is_valid = loaded.open_successor().is_ok_and(|successor| {
+        let verifier = successor.load_credentials(ADMIN).unwrap();
+        verifier.verify_certificate(&certificate).is_ok()
+    });
+    assert!(!is_valid, "the other copy's key is still valid");
+}
+
+#[test]
+fn next_change_issues_an_interrupted_client_certificate_but_none_for_a_removed_bundle() {
+    let changes: [Change; 2] = [
+        |it| it.add_client("indexer", ClientRole::Admin),
+        |it| it.rotate_credentials("indexer"),
+    ];
+    for name in ["admin.key.partial", "admin.crt.partial"] {
+        let (directory, cluster) = create_cluster();
+        let bundle_path = cluster.get_client_bundle("indexer");
+        let key_path = cluster.get_credentials_directory().join("ca.key");
+        let offline_path = directory.path().join("offline.key");
+        for change in changes {
+            let blocking_path = bundle_path.join("credentials").join(name);
+            fs::create_dir_all(&blocking_path).unwrap();
+            apply_change(directory.path(), change).unwrap_err();
+            fs::remove_dir(blocking_path).unwrap();
+            fs::rename(&key_path, &offline_path).unwrap();
+            apply_change(directory.path(), |_| Ok(())).unwrap_err();
+            fs::rename(&offline_path, &key_path).unwrap();
+
+            apply_change(directory.path(), |_| Ok(())).unwrap();
+            let bundle = Cluster::open(&bundle_path).unwrap();
+            let credentials = bundle.load_credentials(ADMIN).unwrap();
+            bundle.check_credentials_current(&credentials).unwrap();
+
+            fs::remove_dir_all(&bundle_path).unwrap();
+            apply_change(directory.path(), |_| Ok(())).unwrap();
+            assert!(!bundle.has_credentials(ADMIN));
+        }
+    }
+}

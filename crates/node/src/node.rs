@@ -179,7 +179,6 @@ impl Node {
                 "the node's file in data/revocations is damaged; using the revocations of cluster.toml"
             );
         }
-        let cluster = &cluster;
         let (config, address) = (&cluster.config, cluster.get_address(node)?);
         if config.runtime != runtime.name() {
             return Err(NodeError::WrongRuntime {
@@ -189,6 +188,9 @@ impl Node {
         }
         let settings = Settings::parse(&config.tuning)?;
         let credentials = cluster.load_credentials(Identity::Node(node))?;
+        let mut restored_cluster = cluster.clone();
+        restored_cluster.restore_generations(node)?;
+        let cluster = &restored_cluster;
         let versions = list_versions(&*runtime).map_err(NodeError::Resource)?;
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let threads = settings.threads.resolve_counts(

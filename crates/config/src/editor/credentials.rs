@@ -9,7 +9,7 @@ use crate::{
     ClientRole, ConfigError, CredentialRecord, Credentials, Holder, Identity,
     authority::{AUTHORITY_KEY_FILE, Authority},
     cluster::CREDENTIALS_DIRECTORY,
-    files::{PRIVATE_MODE, PUBLIC_MODE, read_file, update_file},
+    files::{PRIVATE_MODE, PUBLIC_MODE, read_file, remove_file, update_file},
     holder::check_client_name,
     tls::{AUTHORITY_FILE, check_key_mode, read_pem, verify_issuer},
 };
@@ -149,15 +149,46 @@ impl ClusterEditor {
         Err(ConfigError::reject_file(&path, detail))
     }
 
+    /// Returns the path of an empty file that exists until the new certificate of the added client
+    /// `name` is written.
+    fn get_client_marker_path(&self, name: &str) -> PathBuf {
+        (self.cluster.get_credentials_directory()).join(format!("{name}.pending"))
+    }
+
+    fn list_added_clients(&self) -> impl Iterator<Item = Holder> {
+        let holders = self.cluster.config.list_holders().into_iter();
+        holders.filter(|holder| self.get_record(&holder.name).role.is_some())
+    }
+
+    /// Records, before `cluster.toml` does, which added clients get a certificate.
+    pub(super) fn write_client_markers(&self) -> Result<(), ConfigError> {
+        for holder in self.list_added_clients() {
+            let path = self.get_file_path(&holder, "crt");
+            if self.new_files.iter().any(|file| file.0 == path) {
+                update_file(&self.get_client_marker_path(&holder.name), "", PUBLIC_MODE)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_client_markers(&self) -> Result<(), ConfigError> {
+        (self.list_added_clients())
+            .try_for_each(|holder| remove_file(&self.get_client_marker_path(&holder.name)))
+    }
+
     /// Issues the certificates that an interrupted change has recorded in `cluster.toml` only. The
-    /// bundle of an added client may have been handed over, so its absence is no evidence.
+    /// bundle of an added client may have been handed over, so its absence counts only with a marker.
     pub(super) fn issue_missing_certificates(&mut self) -> Result<(), ConfigError> {
         for holder in self.cluster.config.list_holders() {
             let path = self.get_file_path(&holder, "crt");
             let is_outdated = match self.read_certificate(&holder) {
                 Ok(certificate) => Holder::from_certificate(&certificate)
                     .is_some_and(|stored| stored.generation < holder.generation),
-                Err(_) => matches!(holder.identity, Identity::Node(_)) && !path.exists(),
+                Err(_) if path.exists() => false,
+                Err(_) => {
+                    matches!(holder.identity, Identity::Node(_))
+                        || self.get_client_marker_path(&holder.name).exists()
+                }
             };
             if is_outdated && !self.get_record(&holder.name).is_revoked() {
                 self.issue_certificate(&holder)?;
