@@ -10,4 +10,4 @@
 
 **Tests.** `replicas_share_a_size_limit_until_their_calls_fail` and `lagging_subscriber_measures_each_replica_and_selects_the_fastest`, in both clients. `test_subscriber_with_a_backlog_leaves_a_slow_replica` checks the size across a real change of replica; Rust has no such test.
 
-**Cost.** The first call to a slow replica can take the call's timeout of 5 s. The size still has to grow at the start: in its first 15 s, that subscriber reads 5.4 blocks/s, and at 600 ms 2.0 instead of 5.7.
+**Cost.** The first call to a slow replica can take the call's timeout of 5 s. The size still has to grow at the start, which [delays a distant subscriber](n-feed-reads-partitions-in-turn.md).
