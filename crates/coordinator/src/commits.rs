@@ -190,13 +190,23 @@ impl Commits {
         }
     }
 
-    /// Takes the headers of a quorum's best log, or of a copy whose watermark the best logs hold. If
-    /// a best log precedes a recovery, that did not reach a majority of this partition, so it has
-    /// given up nothing yet.
-    pub(crate) fn merge_best_log(&mut self, status: &ReplicaStatus) {
-        if self.may_be_given_up(status) {
-            self.history.merge_headers(&status.headers);
+    /// Returns the history with the headers of `logs`: each quorum's best log, and the copies whose
+    /// watermark those hold. If a best log precedes a recovery, a missing replica may still have
+    /// logged that. So only an election that is won may keep the result.
+    pub(crate) fn merge_best_logs<'a>(
+        &self,
+        logs: impl Iterator<Item = &'a ReplicaStatus>,
+    ) -> History {
+        let mut history = self.history.clone();
+        for status in logs.filter(|it| self.may_be_given_up(it)) {
+            history.merge_headers(&status.headers);
         }
+        history
+    }
+
+    /// Keeps a result of [`Self::merge_best_logs`].
+    pub(crate) fn set_history(&mut self, history: History) {
+        self.history = history;
     }
 
     /// Takes the receipts from any `status`, also an overtaken one, and checks its watermark. A

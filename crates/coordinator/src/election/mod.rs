@@ -606,10 +606,9 @@ impl Election {
         let copies = quorums.iter().flatten().filter(|(_, status)| {
             status.log_epoch == 0 && status.headers.last().is_some_and(|it| is_held(it.version))
         });
-        for (_, status) in best_logs.iter().chain(copies) {
-            context.commits.merge_best_log(status);
-        }
-        let history = context.commits.history();
+        let logs = best_logs.iter().chain(copies).map(|&(_, status)| status);
+        let merged_history = context.commits.merge_best_logs(logs);
+        let history = &merged_history;
         let (committed, majority) = (history.committed(), replicas.topology().majority());
         let has_unused_partition = list_best_log_epochs(&quorums).contains(&0);
         let prefix = select_prefix(committed, &quorums);
@@ -652,6 +651,7 @@ impl Election {
                 {
                     return self.wait_for_promises(Some(quorum_since), None);
                 }
+                context.commits.set_history(merged_history);
                 if let Some(roots) = roots {
                     context.commits.set_partition_roots(roots);
                 }

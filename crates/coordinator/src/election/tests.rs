@@ -367,6 +367,25 @@ fn stored_commit_of_a_standby_binds_only_replicas_that_never_followed_a_leader()
 
 /// Only the first partition has followed the recovery, and it has not logged the last header.
 #[test]
+fn refused_election_keeps_no_watermark_that_a_recovery_has_given_up() {
+    let mut fixture = Fixture::new(VOTERS);
+    // The second partition has a recovered log, a lagging one and one with a given-up block.
+    for (index, status) in fixture.statuses.values_mut().enumerate() {
+        status.promised_epoch += RECOVERY_EPOCH_STEP;
+        match index {
+            0..=3 => status.log_epoch += RECOVERY_EPOCH_STEP,
+            4 => status.is_vote_assumed = true,
+            _ => status.headers = create_headers(b"block", 1),
+        }
+    }
+    fixture.statuses.values_mut().nth(3).unwrap().voting_status = VotingStatus::Loading;
+    fixture.assert_stale_refusal();
+    fixture.statuses.values_mut().nth(3).unwrap().voting_status = VotingStatus::Unverified;
+    fixture.complete_election();
+    assert_eq!(fixture.commits.history().committed_height(), 0);
+}
+
+#[test]
 fn election_after_an_interrupted_recovery_takes_the_watermark_of_each_best_log() {
     let mut fixture = Fixture::new(VOTERS);
     let header = Header {
