@@ -10,6 +10,9 @@
 it is left alone, including the one that a node behind NAT writes after its recovery. Damage that no pass has seen still looks like a
 later move, so the error now names the file and both counts.
 
+A deleted file is not recreated, because it would confirm whichever files an operator has put there. The next start then asks for
+that confirmation.
+
 **Test.** `scrub_repairs_a_damaged_move_count_and_keeps_a_replaced_one`.
 
 **Cost.** One file descriptor, and one read for each pass.

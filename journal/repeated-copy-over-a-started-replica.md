@@ -25,6 +25,8 @@ one erased a current disk that was mounted late, and another recreated the delet
 - A copy that writes in place, as `cp` does, overwrites the link's content too. A copy after the linked segment has left the log
   replaces the only checkpoint that the log continues. In both cases the next start refuses the directory, but the later blocks are gone,
   unless the scrubber has saved the state from memory.
+- A replica that has begun another segment keeps running. Its scrubber saves the state from memory, but drops the replaced segment
+  and its link, with their retained blocks. A checkpoint that completes before that pass leaves the copied `headers` invalid until the pass.
 - `rsync --delete` over a stopped replica, or one that is killed before its next check, leaves exactly the files of the first copy.
   Those must open, so no format can refuse them. `test_repeated_copy_that_deletes_other_files_loses_no_block` is expected to fail.
 

@@ -59,14 +59,17 @@ impl FileEntry {
 }
 
 impl Inventory {
-    /// Reports damage if `directory` has a readable inventory, and another last log segment.
-    pub(crate) fn check_last_segment(directory: &Directory) -> Result<()> {
+    /// Reports damage if `directory` has a readable inventory, and another last log segment. One
+    /// whose last segment is before `log_start` is from an older copy, and is ignored.
+    pub(crate) fn check_last_segment(directory: &Directory, log_start: u64) -> Result<()> {
         let inventory = match Self::read_from(directory) {
             Err(error) if error.is_unreadable() => None,
             result => result?,
         };
         (inventory.iter().flat_map(|inventory| &inventory.files))
-            .filter(|entry| entry.digest.is_some() && parse_segment_name(&entry.name).is_some())
+            .filter(|entry| {
+                entry.digest.is_some() && parse_segment_name(&entry.name) >= Some(log_start)
+            })
             .try_for_each(|entry| entry.check_file(directory))
     }
 

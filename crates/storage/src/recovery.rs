@@ -85,7 +85,7 @@ pub(crate) fn recover(
     if let Some(min_extent) = min_extent {
         tail.check_extent(directory, min_extent)?;
     }
-    log::check_links(directory, index.end)?;
+    log::check_links(directory, index.end, min_extent.is_some())?;
     let committed = index.get_committed();
     let first_height = (committed.get_height())
         .saturating_sub(REQUIRED_HEADER_COUNT - 1)
@@ -123,6 +123,7 @@ pub(crate) fn recover(
     if directory.contains_file(Inventory::NAME)? {
         directory.remove_files(|name| name == Inventory::NAME)?;
     }
+    log::remove_ignored_links(directory, index.end)?;
     let writer = tail.repair(directory, options, &salvage)?;
     let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
     let storage = Storage::new(

@@ -17,39 +17,55 @@ const LINK_PREFIX: &str = "link-";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SegmentLink {
     frame: u64,
+    /// [`LinkWriter::initial_end`] of its creator. A file that a copy delivers late must have
+    /// another name, because it would overwrite the segment.
+    initial_end: u64,
     segment: u64,
 }
 
-impl From<&BlockLocation> for SegmentLink {
-    fn from(block: &BlockLocation) -> Self {
-        let (frame, segment) = (block.frame, block.segment);
-        Self { frame, segment }
-    }
-}
-
 impl SegmentLink {
+    pub(super) fn new(block: &BlockLocation, initial_end: u64) -> Self {
+        Self {
+            frame: block.frame,
+            initial_end,
+            segment: block.segment,
+        }
+    }
+
     fn format_name(self) -> String {
         let segment_name = format_segment_name(self.segment);
-        format!("{LINK_PREFIX}{:016x}-{segment_name}", self.frame)
+        let (frame, initial_end) = (self.frame, self.initial_end);
+        format!("{LINK_PREFIX}{frame:016x}-{initial_end:016x}-{segment_name}")
     }
 
     /// Returns the link that has the file name `name`, or `None` for another kind of file.
     pub(crate) fn parse_name(name: &str) -> Option<Self> {
-        let (frame, segment_name) = name.strip_prefix(LINK_PREFIX)?.split_once('-')?;
+        let (frame, rest) = name.strip_prefix(LINK_PREFIX)?.split_once('-')?;
+        let (initial_end, segment_name) = rest.split_once('-')?;
         let link = Self {
             frame: u64::from_str_radix(frame, 16).ok()?,
+            initial_end: u64::from_str_radix(initial_end, 16).ok()?,
             segment: parse_segment_name(segment_name)?,
         };
         (link.segment <= link.frame && link.format_name() == name).then_some(link)
     }
 
-    /// Returns whether the file `name` is readable and has this link's frame.
-    fn is_frame_in(self, directory: &Directory, name: &str) -> bool {
-        let result = (directory.open_read_only(name)).and_then(|file| file.read_all());
-        result.is_ok_and(|bytes| {
-            (bytes.get((self.frame - self.segment) as usize..))
-                .is_some_and(|rest| read_frame(rest, self.frame).is_some())
-        })
+    /// Returns whether this link has every frame of its segment, and its own frame after them.
+    fn is_longer_than_segment(self, directory: &Directory) -> bool {
+        let [link_bytes, segment_bytes] = [self.format_name(), format_segment_name(self.segment)]
+            .map(|name| (directory.open_read_only(&name)).and_then(|file| file.read_all()))
+            .map(Result::unwrap_or_default);
+        let find_frame = |bytes: &[u8], offset: usize| {
+            Some(read_frame(bytes.get(offset..)?, self.segment + offset as u64)?.0)
+        };
+        let mut used_length = 0;
+        while let Some(header) = find_frame(&segment_bytes, used_length) {
+            used_length += header.compute_frame_bytes();
+        }
+        let offset = (self.frame - self.segment) as usize;
+        link_bytes.starts_with(&segment_bytes[..used_length])
+            && find_frame(&segment_bytes, offset).is_none()
+            && find_frame(&link_bytes, offset).is_some()
     }
 }
 
@@ -71,15 +87,23 @@ pub(crate) fn remove_expired_links(directory: &Directory, log_start: u64) -> Res
     remove_links(directory, |link| link.segment < log_start)
 }
 
+/// Removes the links that [`check_links`] has ignored for a log that ends at position `end`.
+pub(crate) fn remove_ignored_links(directory: &Directory, end: u64) -> Result<()> {
+    remove_links(directory, |link| link.frame >= end)
+}
+
 /// Reports damage if a link names a block that the log, which ends at position `end`, lacks.
-pub(crate) fn check_links(directory: &Directory, end: u64) -> Result<()> {
-    match list_links(directory)?.pop() {
-        Some(link) if link.frame >= end => Err(directory.report_damage(format!(
+/// Without `has_extent`, an earlier release may have written the log since, so only a link that
+/// continues its segment counts.
+pub(crate) fn check_links(directory: &Directory, end: u64, has_extent: bool) -> Result<()> {
+    let mut links = (list_links(directory)?.into_iter()).filter(|link| link.frame >= end);
+    match links.rfind(|link| has_extent || link.is_longer_than_segment(directory)) {
+        Some(link) => Err(directory.report_damage(format!(
             "the log ends at position {end}, but {} records a later block, so the log is an older \
              or incomplete copy; to give up the later blocks, move every `{LINK_PREFIX}*` away",
             link.format_name()
         ))),
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 
@@ -88,7 +112,7 @@ pub(crate) fn append_repair_advice(directory: &Directory, mut error: StorageErro
     if let StorageError::Damaged { reason, .. } = &mut error {
         for link in list_links(directory).unwrap_or_default().into_iter().rev() {
             let (name, segment_name) = (link.format_name(), format_segment_name(link.segment));
-            if !link.is_frame_in(directory, &segment_name) && link.is_frame_in(directory, &name) {
+            if link.is_longer_than_segment(directory) {
                 *reason += &format!(
                     "; a link has the missing blocks, so instead of any other remedy, let the copy \
                      finish, rename {name} to {segment_name}, and delete `inventory`"
@@ -128,7 +152,7 @@ impl LinkWriter {
     }
 
     pub(super) fn record_block(&mut self, block: &BlockLocation) {
-        self.last_written_block = Some(block.into());
+        self.last_written_block = Some(SegmentLink::new(block, self.initial_end));
     }
 
     /// Records a sync of `file`, the segment at position `segment`. It durably links the segment of

@@ -74,7 +74,9 @@ pub(crate) fn scan_log(
         segment,
         synced_end: synced_end.clamp(segment, index.end),
         end: index.end,
-        last_block: index.get_last_block().map(SegmentLink::from),
+        last_block: index
+            .get_last_block()
+            .map(|block| SegmentLink::new(block, index.end)),
     };
     Ok((index, tail))
 }

@@ -5,13 +5,17 @@ use std::ops::Range;
 use super::{
     extent::{ExtentFile, LogExtent},
     format_segment_name,
-    frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame},
+    frame::{
+        FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame,
+        extract_contents,
+    },
     index::IndexEntry,
     link::{LinkWriter, SegmentLink},
 };
 use crate::{
     LogEntry, Options,
     directory::{Directory, NamedFile},
+    disk::SECTOR_BYTES,
     error::Result,
     sealed::append_encoding,
 };
@@ -200,6 +204,12 @@ impl LogWriter {
         let used_length = self.end - self.segment;
         if self.extent_file.is_none()
             || !(used_length..self.file_length).contains(&self.file.get_length()?)
+        {
+            return Ok(false);
+        }
+        // A longer log that was copied over the file must stay.
+        if (self.file.read_range(used_length, SECTOR_BYTES as u64))
+            .is_ok_and(|sector| extract_contents(&sector, self.end).is_some())
         {
             return Ok(false);
         }

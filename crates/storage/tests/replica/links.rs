@@ -247,3 +247,59 @@ fn current_files_that_a_stale_replica_scrubs_during_their_copy_never_open_at_a_l
         }
     }
 }
+
+#[test]
+fn link_that_is_copied_after_the_start_overwrites_no_segment() {
+    let (directory, files) = DataDirectory::create_with_one_segment(1);
+    directory.remove_links();
+    let replica = directory.start_replica(1);
+    (replica.0.storage.append(&[LogEntry::LogEpoch(1)], true)).unwrap();
+    let name = list_link_names(&files).pop().unwrap();
+    fs::write(directory.get_path(&name), &files[&name]).unwrap();
+    replica.commit_through(3).unwrap();
+    drop(replica);
+    assert_eq!(directory.open_replica().unwrap().get_height(), 3);
+}
+
+#[test]
+fn link_of_another_history_is_not_advised_and_prevents_no_start_without_a_bound() {
+    let (directory, _) = DataDirectory::create_with_one_segment(1);
+    let (_, other_files) = DataDirectory::create_with_one_segment(2);
+    let storage = directory.start_replica(1).0.storage;
+    storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+    drop(storage);
+    directory.start_replica(3);
+    directory.start_replica(4);
+    directory.replace_files(&other_files);
+    let error = directory.assert_refused();
+    assert!(error.ends_with("move every `link-*` away"), "{error}");
+    // The manifest of an earlier release voids the bound too.
+    fs::write(directory.get_path("extent"), [0; 512]).unwrap();
+    for _ in 0..2 {
+        assert_eq!(directory.open_replica().unwrap().get_height(), 2);
+    }
+}
+
+#[test]
+fn clean_stop_keeps_a_longer_log_that_was_copied_in_place() {
+    let (directory, _) = DataDirectory::create_with_one_segment(4);
+    let (current_directory, _) = DataDirectory::create_with_one_segment(6);
+    // A start removes the unused end of the segment.
+    current_directory.start_replica(6);
+    let replica = directory.start_replica(5);
+    replica.0.storage.append(&[], true).unwrap();
+    for (name, bytes) in current_directory.read_files() {
+        fs::write(directory.get_path(&name), bytes).unwrap();
+    }
+    replica.0.storage.write_inventory().unwrap();
+    drop(replica);
+    assert_eq!(directory.open_replica().unwrap().get_height(), 6);
+}
+
+#[test]
+fn inventory_of_an_expired_segment_prevents_no_start() {
+    let (directory, old_files) = DataDirectory::create(create_options(true), 1);
+    directory.start_replica(30);
+    fs::write(directory.get_path("inventory"), &old_files["inventory"]).unwrap();
+    assert_eq!(directory.open_replica().unwrap().get_height(), 30);
+}

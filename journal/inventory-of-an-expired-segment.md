@@ -1,0 +1,13 @@
+# The inventory of a repeated copy prevented a later start
+
+**Found by** a model-run test of storage.
+
+**Symptom.** The scrubber repaired a repeated copy. After a much later kill, the intact directory was refused for a missing segment.
+
+**Cause.** The copied `inventory` stayed, and a start required its last segment, which had left the log.
+
+**Fix.** The start ignores a segment before the manifest's start of the log.
+
+**Test.** `inventory_of_an_expired_segment_prevents_no_start`.
+
+**Cost.** None.
