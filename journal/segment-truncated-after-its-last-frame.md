@@ -10,8 +10,8 @@ the log as an incomplete copy.
 **Fix.** Each scrubbing pass and a clean stop restore the length. After a kill before either, the directory still looks like an
 [incomplete copy](n-partial-copy-without-a-move.md), and starts once `extent` is voided.
 
-A model-run test of this fix found that it erased a longer log that had been copied over a stale replica's. It now leaves a file
-that has a later frame: `clean_stop_keeps_a_longer_log_that_was_copied_in_place`.
+A model-run test of this fix found that it erased a longer log that had been copied over a stale replica's. It now only extends the
+file, and only from a sector boundary: `clean_stop_keeps_a_longer_log_that_was_copied_in_place`.
 
 **Test.** `segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_clean_stop`.
 

@@ -114,8 +114,8 @@ pub(crate) fn append_repair_advice(directory: &Directory, mut error: StorageErro
             let (name, segment_name) = (link.format_name(), format_segment_name(link.segment));
             if link.is_longer_than_segment(directory) {
                 *reason += &format!(
-                    "; a link has the missing blocks, so instead of any other remedy, let the copy \
-                     finish, rename {name} to {segment_name}, and delete `inventory`"
+                    "; a link has the missing blocks, so first let the copy finish, move \
+                     {segment_name} away, rename {name} to {segment_name}, and delete `inventory`"
                 );
                 break;
             }

@@ -5,10 +5,7 @@ use std::ops::Range;
 use super::{
     extent::{ExtentFile, LogExtent},
     format_segment_name,
-    frame::{
-        FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame,
-        extract_contents,
-    },
+    frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame},
     index::IndexEntry,
     link::{LinkWriter, SegmentLink},
 };
@@ -201,21 +198,14 @@ impl LogWriter {
     /// Durably restores the length that the log's extent requires of the current segment's file, if
     /// that was truncated after its last frame. Returns whether it was.
     pub(crate) fn restore_file_length(&mut self) -> Result<bool> {
-        let used_length = self.end - self.segment;
+        let length = self.file.get_length()?;
         if self.extent_file.is_none()
-            || !(used_length..self.file_length).contains(&self.file.get_length()?)
+            || !(self.end - self.segment..self.file_length).contains(&length)
+            // Zeros after part of a sector would give it a wrong checksum.
+            || !length.is_multiple_of(SECTOR_BYTES as u64)
         {
             return Ok(false);
         }
-        // A longer log that was copied over the file must stay.
-        if (self.file.read_range(used_length, SECTOR_BYTES as u64))
-            .is_ok_and(|sector| extract_contents(&sector, self.end).is_some())
-        {
-            return Ok(false);
-        }
-        // Part of a sector of the file's earlier use would have a wrong checksum.
-        self.file.set_length(used_length)?;
-        self.written_end = self.end;
         self.file.set_length(self.file_length)?;
         self.file.sync_data()?;
         Ok(true)

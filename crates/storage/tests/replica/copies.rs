@@ -105,7 +105,7 @@ fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_cl
         Storage::write_inventory,
     ];
     for run_operation in operations {
-        // The later segments are reused files, of which the truncation leaves part of a sector.
+        // The later segments are reused files.
         for height in 1..=30 {
             let disk = create_marked_disk();
             let replica = open_sole_replica(&disk).unwrap();
@@ -117,7 +117,7 @@ fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_cl
             }
             let name = find_last_segment(&disk.export_files());
             let segment = disk.open_file(&name, false).unwrap();
-            segment.set_length(4096 + 100).unwrap();
+            segment.set_length(4096 + 512).unwrap();
             segment.sync_data().unwrap();
             run_operation(storage).unwrap();
             let files = disk.copy_synced_contents().export_files();
