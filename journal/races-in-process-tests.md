@@ -8,7 +8,6 @@ Found by repeating the suites with random delays in `fsync`, in `writev` and at 
 | `lowest_height_that_an_export_names_can_be_exported` | Pipelined blocks shared a frame, so both logs were truncated to the same height. | Each block is submitted alone, also in `export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained`. |
 | `interleaved_block_does_not_follow_a_rival_of_its_waiting_parent` | The rival rightly won if the client's first block committed before its second one arrived. | Such a round must commit the rival's child, and does not count towards the 10 refusals. |
 | `coordinator_that_outlives_a_recovery_waits_for_a_given_up_height` | The standby took over between two calls that one coordinator had to see. | The standby is stopped until the leader is paused. |
-| `recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped` | The write of the token outlasted the stop timeout of 3 s, so the stop rightly counted as a crash. | The setup is repeated once, and only if the replica had its token and used the whole timeout. |
 
 `pause_node` also returned before the process had stopped. It now waits for that, in Rust and Python.
 

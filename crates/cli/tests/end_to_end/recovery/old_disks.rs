@@ -1,7 +1,5 @@
 //! Replicas have old disks, and a running node knows more than they do. Every test proves P3.
 
-use std::time::Instant;
-
 use futures::StreamExt;
 use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_node::STARTUP_EXIT_CODE;
@@ -372,24 +370,16 @@ fn recover_reports_denied_calls_instead_of_unreachable_replicas() {
 
 /// Stops `LAGGING`, and then `RESTORED` with a token of `MISSING`, which it pauses.
 fn stop_with_paused_holder() -> Fixture {
-    for _ in 0..2 {
-        let mut fixture = Fixture::start("dense", REPLICATED);
-        fixture.supervisor.kill_node(LAGGING).unwrap();
-        wait_until("the leader has lost the replica", || {
-            fixture.get_status()["replicas"][1]["standing"] == "unreachable"
-        });
-        fixture.submit_prefix(4);
-        let started_at = Instant::now();
-        fixture.supervisor.stop_nodes([RESTORED]).unwrap();
-        if fixture.get_data_path(RESTORED, "shutdown").exists() {
-            fixture.supervisor.pause_node(MISSING).unwrap();
-            return fixture;
-        }
-        // The setup is repeated only if the write of the token outlasted the stop timeout of 3 s.
-        assert!(fixture.read_log(RESTORED).contains("token_holders=[2]"));
-        assert!(started_at.elapsed().as_secs() >= 3);
-    }
-    panic!("the write of the token outlasted the stop timeout twice");
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.supervisor.kill_node(LAGGING).unwrap();
+    wait_until("the leader has lost the replica", || {
+        fixture.get_status()["replicas"][1]["standing"] == "unreachable"
+    });
+    fixture.submit_prefix(4);
+    fixture.supervisor.stop_nodes([RESTORED]).unwrap();
+    assert!(fixture.get_data_path(RESTORED, "shutdown").exists());
+    fixture.supervisor.pause_node(MISSING).unwrap();
+    fixture
 }
 
 #[test]
