@@ -95,7 +95,7 @@ pub enum NodeError {
 }
 
 /// Returns whether `cause` is a full disk or a device error, which a later start may not get.
-pub(crate) fn is_disk_failure(cause: &io::Error) -> bool {
+pub fn is_disk_failure(cause: &io::Error) -> bool {
     matches!(
         cause.kind(),
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded

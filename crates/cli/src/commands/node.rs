@@ -5,8 +5,10 @@ use std::{fs::File, path::PathBuf, sync::Arc};
 use anyhow::{Context, ensure};
 use kiroa_config::Cluster;
 use kiroa_harness::FaultArguments;
-use kiroa_ledger::{GenesisRecords, Ledger};
-use kiroa_node::{NodeError, NodeOptions, STARTUP_EXIT_CODE, run_node};
+use kiroa_ledger::{GenesisError, GenesisRecords, Ledger};
+use kiroa_node::{
+    NodeError, NodeOptions, STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE, is_disk_failure, run_node,
+};
 use kiroa_types::{GenesisSource, NodeId};
 
 /// Run one node in the foreground
@@ -76,8 +78,36 @@ fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infa
 pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Err(error) = run_until_failure(&arguments);
     crate::logging::finish_logging(Some(&format!("{}: {error:#}", arguments.name)));
-    let exit_code = error
-        .downcast_ref()
-        .map_or(STARTUP_EXIT_CODE, NodeError::get_exit_code);
-    std::process::exit(exit_code.into())
+    std::process::exit(get_exit_code(&error).into())
+}
+
+fn get_exit_code(error: &anyhow::Error) -> u8 {
+    let io_error = match error.downcast_ref() {
+        Some(GenesisError::Read { cause, .. } | GenesisError::Spool(cause)) => Some(cause),
+        _ => error.downcast_ref(),
+    };
+    if io_error.is_some_and(is_disk_failure) {
+        return UNAVAILABLE_EXIT_CODE;
+    }
+    (error.downcast_ref()).map_or(STARTUP_EXIT_CODE, NodeError::get_exit_code)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Error, ErrorKind};
+
+    use super::*;
+
+    #[test]
+    fn unit_restarts_a_node_whose_disk_fails_while_it_loads_the_genesis() {
+        for (kind, expected_code) in [
+            (ErrorKind::StorageFull, UNAVAILABLE_EXIT_CODE),
+            (ErrorKind::NotFound, STARTUP_EXIT_CODE),
+        ] {
+            let open_error = anyhow::Error::from(Error::from(kind)).context("the first start");
+            for error in [GenesisError::Spool(kind.into()).into(), open_error] {
+                assert_eq!(get_exit_code(&error), expected_code, "{error:#}");
+            }
+        }
+    }
 }
