@@ -27,6 +27,8 @@ one erased a current disk that was mounted late, and another recreated the delet
   unless the scrubber has saved the state from memory.
 - A replica that has begun another segment keeps running. Its scrubber saves the state from memory, but drops the replaced segment
   and its link, with their retained blocks. A checkpoint that completes before that pass leaves the copied `headers` invalid until the pass.
+  An exit was not tried, because it would lose the state too if the copy then deleted the link.
+  `older_copy_over_a_sealed_segment_loses_no_retained_block` is expected to fail.
 - `rsync --delete` over a stopped replica, or one that is killed before its next check, leaves exactly the files of the first copy.
   Those must open, so no format can refuse them. `test_repeated_copy_that_deletes_other_files_loses_no_block` is expected to fail.
 

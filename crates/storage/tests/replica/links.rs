@@ -303,3 +303,28 @@ fn inventory_of_an_expired_segment_prevents_no_start() {
     fs::write(directory.get_path("inventory"), &old_files["inventory"]).unwrap();
     assert_eq!(directory.open_replica().unwrap().get_height(), 30);
 }
+
+/// See "Known issues" in README.md.
+#[test]
+#[should_panic(expected = "block 2 is lost")]
+fn older_copy_over_a_sealed_segment_loses_no_retained_block() {
+    let options = Options {
+        retained_block_count: 1024,
+        max_retained_bytes: 1 << 30,
+        ..create_options(true)
+    };
+    let (directory, old_files) = DataDirectory::create(options, 1);
+    let replica = directory.start_replica(6);
+    let storage = &replica.0.storage;
+    assert_eq!(storage.read_blocks(2..3, 0).unwrap().len(), 1);
+    directory.replace_files(&old_files);
+    let mut next_cursor = Some(ScrubCursor::default());
+    while let Some(cursor) = next_cursor {
+        next_cursor = storage.step_scrub(cursor).unwrap();
+    }
+    while storage.is_checkpoint_due() {
+        replica.complete_checkpoint();
+    }
+    let blocks = storage.read_blocks(2..3, 0).unwrap_or_default();
+    assert_eq!(blocks.len(), 1, "block 2 is lost");
+}
