@@ -54,3 +54,18 @@ def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_pat
         start_time = time.monotonic()
         blocks = list(islice(feed, 29))
         assert time.monotonic() - start_time < len(blocks) * SLOT_SECONDS
+
+
+def test_result_stream_with_a_long_backlog_is_as_fast_as_unpaced_commits(cluster):
+    for node in cluster.nodes:
+        cluster.kill_node(node)
+    for node in cluster.nodes:
+        cluster.start_node(node, "--inject-latency=20ms")
+    client = cluster.open_client()
+    client.wait_until_ready()
+    blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 801)]
+    start_time = time.monotonic()
+    list(client.submit_blocks(blocks, max_pending_blocks=32))
+    commit_time = time.monotonic()
+    list(islice(client.stream_results(1), len(blocks)))
+    assert time.monotonic() - commit_time < commit_time - start_time
