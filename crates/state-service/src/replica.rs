@@ -487,7 +487,11 @@ impl Replica {
             (self.intake.attempts(), self.intake.estimate_pending_bytes());
         let missing = state.advance(deadlines, &mut self.epochs, attempts, pending_bytes)?;
         let promise = self.epochs.promise();
-        if let Some(height) = self.epochs.leader().and_then(|it| it.admission_height) {
+        // Acknowledged blocks may lie between the admission height and `start`, which a log holds
+        // once it has recorded the epoch (P3).
+        if let Some(height) = self.epochs.leader().and_then(|it| it.admission_height)
+            && state.log().durable_epoch() == promise
+        {
             (self.restart).record_heights(state.chain().durable_height(), height);
         }
         let has_commits = state.chain().get_watermark().height > self.base_height;

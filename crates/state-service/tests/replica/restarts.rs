@@ -397,3 +397,23 @@ fn p3_trusted_disk_takes_no_token_before_its_admission() {
     cluster.advance_time(1000);
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
 }
+
+#[test]
+fn p3_trusted_disk_stays_assumed_until_it_holds_the_adopted_prefix() {
+    let mut cluster = Cluster::create_voting(3);
+    let attempt = cluster.announce_next_block();
+    for index in [1, 2] {
+        cluster.send_output(index, &attempt);
+    }
+    cluster.options.is_disk_trusted = true;
+    cluster.restart_node(0);
+    cluster.advance_time(500);
+    cluster.peer_filter = Box::new(|_, message| *message = None);
+    cluster.start_epoch(create_epoch(4), attempt.version);
+    cluster.run_heartbeats(500);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
+    assert!(cluster.probe_status(0).is_vote_assumed);
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.run_heartbeats(3000);
+    assert!(!cluster.probe_status(0).is_vote_assumed);
+}
