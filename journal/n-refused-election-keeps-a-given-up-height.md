@@ -10,4 +10,6 @@
 
 **Test.** `refused_election_keeps_no_watermark_that_a_recovery_has_given_up`.
 
+**Open.** The same stall follows if such an election is won, and the returned replica crashes before it logs that epoch: `election_that_no_log_has_recorded_keeps_no_given_up_watermark`. The leader has announced the watermark by then. Withdrawing it was not tried, because announcements are what protects blocks from old disks.
+
 **Cost.** None.

@@ -625,8 +625,10 @@ impl Election {
             Ok((prefix, roots)) => {
                 let is_unused = has_unused_partition || self.has_begun_chain(context.commits);
                 let latest_log_epoch = context.commits.latest_log_epoch();
-                let missing = (self.known_heights)
+                let bounds: Vec<_> = (self.known_heights)
                     .iter_bounds((kind, is_unused), (replicas, epoch), latest_log_epoch)
+                    .collect();
+                let missing = (bounds.iter().copied())
                     .filter(|(_, known)| !contains_version(history, &prefix, known.version))
                     .max_by_key(|(_, known)| known.version);
                 if let Some((
@@ -650,6 +652,15 @@ impl Election {
                     || (is_recovery && is_clock_awaited(epoch, context.unix_time))
                 {
                     return self.wait_for_promises(Some(quorum_since), None);
+                }
+                // Each node replaces its version with this leader's watermark, which may be lower.
+                // If the adoption fails, that version must still bind the next election (P3).
+                let versions = bounds.into_iter().map(|(_, known)| known);
+                if let Some(mut known) = versions.max_by_key(|it| it.version)
+                    && known.version.height > history.committed_height()
+                {
+                    known.epoch = epoch.saturating_add(1);
+                    (self.known_heights).record_version(NodeId::Coordinator(self.id), known);
                 }
                 context.commits.set_history(merged_history);
                 if let Some(roots) = roots {

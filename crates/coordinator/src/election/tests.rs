@@ -245,6 +245,55 @@ fn logged_block_is_adopted_only_if_it_is_the_one_that_a_shard_knows() {
     }
 }
 
+/// Only one replica of each partition has block 1, which `SHARD` knows to be committed. Those fail
+/// during its adoption by the trusted ones, after which the shard reports the leader's watermark.
+fn interrupt_adoption(is_epoch_logged: bool) -> Fixture {
+    let mut fixture = Fixture::new(VOTERS);
+    for (index, status) in fixture.statuses.values_mut().enumerate() {
+        match index % 3 {
+            0 => status.versions.push(create_report(&[1])),
+            _ => status.is_vote_assumed = true,
+        }
+    }
+    fixture.announce_first_block(SHARD, EPOCH);
+    let epoch = fixture.complete_election();
+    (fixture.answers).insert(SHARD, ((epoch, false), create_genesis().version));
+    for status in fixture.statuses.values_mut().step_by(3) {
+        status.voting_status = VotingStatus::Loading;
+        if is_epoch_logged {
+            status.log_epoch = epoch;
+        }
+    }
+    fixture.election.step_down(0);
+    fixture
+}
+
+#[test]
+fn version_that_a_shard_knew_binds_the_election_after_an_interrupted_adoption() {
+    for is_epoch_logged in [false, true] {
+        let mut fixture = interrupt_adoption(is_epoch_logged);
+        fixture.assert_stale_refusal();
+        for status in fixture.statuses.values_mut().step_by(3) {
+            status.voting_status = VotingStatus::Unverified;
+        }
+        fixture.complete_election();
+    }
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "drops the committed block")]
+fn version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adoption() {
+    let mut fixture = interrupt_adoption(false);
+    fixture.election.known_heights = KnownHeights::default();
+    fixture.election.set_members(0..1, 0..2);
+    fixture.run_seconds(2);
+    assert!(
+        !fixture.election.is_leading(),
+        "the election drops the committed block 1"
+    );
+}
+
 #[test]
 fn restarted_replicas_wait_for_the_standby_and_its_late_answer_ends_the_epoch() {
     for silent_seconds in [1, 5] {
@@ -383,6 +432,33 @@ fn refused_election_keeps_no_watermark_that_a_recovery_has_given_up() {
     fixture.statuses.values_mut().nth(3).unwrap().voting_status = VotingStatus::Unverified;
     fixture.complete_election();
     assert_eq!(fixture.commits.history().committed_height(), 0);
+}
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "StalePartition")]
+fn election_that_no_log_has_recorded_keeps_no_given_up_watermark() {
+    use VotingStatus::{Loading, Unverified, Voting};
+    let mut fixture = Fixture::new([Unverified, Voting, Voting]);
+    for (index, status) in fixture.statuses.values_mut().enumerate() {
+        status.promised_epoch += RECOVERY_EPOCH_STEP;
+        match index % 3 {
+            0 => status.log_epoch += RECOVERY_EPOCH_STEP,
+            1 => status.is_vote_assumed = true,
+            _ => status.headers = create_headers(b"block", 1),
+        }
+    }
+    fixture.run_rounds(HEARTBEAT_INTERVAL);
+    for status in fixture.statuses.values_mut().step_by(3) {
+        status.voting_status = Loading;
+    }
+    fixture.complete_election();
+    for status in fixture.statuses.values_mut().step_by(3) {
+        status.voting_status = Unverified;
+    }
+    fixture.election.step_down(1);
+    fixture.run_seconds(2);
+    assert_eq!(fixture.election.get_refusal(), None);
 }
 
 #[test]

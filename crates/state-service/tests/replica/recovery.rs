@@ -153,6 +153,20 @@ fn transfer_of_given_up_blocks_restarts_although_the_chain_stays_below_them() {
     }
 }
 
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "has copied given-up blocks")]
+fn empty_replica_copies_no_given_up_blocks_from_a_peer_that_has_not_exited_yet() {
+    let mut cluster = create_recovered_cluster(|cluster| cluster.commit_blocks(5));
+    cluster.leader.is_admitting = false;
+    cluster.nodes[0].is_isolated = false;
+    cluster.nodes[2].disk.wipe_contents();
+    cluster.restart_node(2);
+    cluster.run_heartbeats(1000);
+    let height = cluster.get_metric(2, "committed_height");
+    assert!(height <= 3, "replica 2 has copied given-up blocks");
+}
+
 #[test]
 fn transfer_continues_while_its_source_is_ahead_of_the_last_heartbeat() {
     let mut cluster = create_recovered_cluster(|_| ());
