@@ -10,4 +10,7 @@
 
 **Test.** `inventory_of_an_expired_segment_prevents_no_start`.
 
+**Open.** While that segment is in the log, the start is refused until `inventory` is deleted. The inventory has only a digest, so a later
+segment looks like an earlier one, and ignoring it would accept an incomplete copy. `inventory_of_an_earlier_stop_prevents_no_start` is expected to fail.
+
 **Cost.** None.

@@ -11,7 +11,7 @@ it is left alone, including the one that a node behind NAT writes after its reco
 later move, so the error now names the file and both counts.
 
 A deleted file is not recreated, because it would confirm whichever files an operator has put there. The next start then asks for
-that confirmation.
+that confirmation. `scrub_restores_a_deleted_move_count` is expected to fail.
 
 **Test.** `scrub_repairs_a_damaged_move_count_and_keeps_a_replaced_one`.
 

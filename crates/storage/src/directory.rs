@@ -142,6 +142,12 @@ impl Directory {
         result.map_err(|cause| convert_error("link", self.format_path(from), cause))
     }
 
+    /// Returns whether `name`, under which `file` was opened, is known to be deleted.
+    pub(crate) fn is_file_deleted(&self, name: &str, file: &NamedFile) -> Result<bool> {
+        let found_id = self.disk.find_file_id(&self.qualify_name(name));
+        Ok(found_id.is_none() && file.file.get_id().is_some() && !self.contains_file(name)?)
+    }
+
     /// Returns whether `name` is known to refer to a file other than `file`.
     pub(crate) fn is_file_replaced(&self, name: &str, file: &NamedFile) -> bool {
         let found_id = self.disk.find_file_id(&self.qualify_name(name));

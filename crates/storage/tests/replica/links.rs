@@ -328,3 +328,55 @@ fn older_copy_over_a_sealed_segment_loses_no_retained_block() {
     let blocks = storage.read_blocks(2..3, 0).unwrap_or_default();
     assert_eq!(blocks.len(), 1, "block 2 is lost");
 }
+
+#[test]
+fn deleted_current_segment_is_restored_before_an_acknowledgement() {
+    let (directory, _) = DataDirectory::create_with_one_segment(1);
+    let replica = directory.start_replica(2);
+    fs::remove_file(directory.get_path(FIRST_SEGMENT)).unwrap();
+    replica.commit_through(4).unwrap();
+    drop(replica);
+    assert_eq!(directory.open_replica().unwrap().get_height(), 4);
+}
+
+#[test]
+fn older_copy_that_deletes_the_current_segment_is_refused_after_a_sync_or_a_clean_stop() {
+    let operations: [fn(&Storage) -> Result<()>; 2] = [
+        |storage| storage.append(&[], true),
+        Storage::write_inventory,
+    ];
+    for run_operation in operations {
+        let (directory, old_files) = DataDirectory::create(create_options(true), 1);
+        let replica = directory.start_replica(5);
+        for name in directory.read_files().keys() {
+            fs::remove_file(directory.get_path(name)).unwrap();
+        }
+        directory.replace_files(&old_files);
+        run_operation(&replica.0.storage).unwrap();
+        drop(replica);
+        directory.assert_refused();
+    }
+}
+
+/// See "Known issues" in README.md.
+#[test]
+#[should_panic(expected = "that the node left")]
+fn inventory_of_an_earlier_stop_prevents_no_start() {
+    let (directory, old_files) = DataDirectory::create_with_one_segment(1);
+    directory.start_replica(2);
+    fs::write(directory.get_path("inventory"), &old_files["inventory"]).unwrap();
+    assert_eq!(directory.open_replica().unwrap().get_height(), 2);
+}
+
+/// See "Known issues" in README.md.
+#[test]
+#[should_panic(expected = "move_count is missing")]
+fn scrub_restores_a_deleted_move_count() {
+    let (directory, _) = DataDirectory::create_with_one_segment(1);
+    let path = directory.get_path("move_count");
+    fs::write(&path, "2\n").unwrap();
+    let storage = directory.start_replica(1).0.storage;
+    fs::remove_file(&path).unwrap();
+    storage.step_scrub(ScrubCursor::default()).unwrap();
+    assert!(path.exists(), "move_count is missing");
+}
