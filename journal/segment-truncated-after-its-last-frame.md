@@ -11,8 +11,9 @@ the log as an incomplete copy.
 [incomplete copy](n-partial-copy-without-a-move.md), and starts once `extent` is voided.
 
 A model-run test of this fix found that it erased a longer log that had been copied over a stale replica's. It now only extends the
-file, and only from a sector boundary: `clean_stop_keeps_a_longer_log_that_was_copied_in_place`.
+file, and not from within a sector of its earlier use: `clean_stop_keeps_a_longer_log_that_was_copied_in_place`.
 
-**Test.** `segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_clean_stop`.
+**Tests.** `segment_that_is_truncated_within_a_sector_of_zeros_is_extended`,
+`segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_clean_stop`.
 
 **Cost.** One `stat` call for each pass.

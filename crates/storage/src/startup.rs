@@ -221,7 +221,8 @@ pub fn open(
     // A manifest without an owner is from an earlier release, which updates neither file.
     let mut min_extent = None;
     if manifest.is_complete && !is_owner_missing {
-        Inventory::check_last_segment(directory, manifest.log_start)?;
+        Inventory::check_last_segment(directory, manifest.log_start)
+            .map_err(|error| append_repair_advice(directory, error))?;
         if options.is_sole_replica {
             min_extent = LogExtent::load_from(directory)?;
         }

@@ -156,11 +156,11 @@ impl LinkWriter {
     }
 
     /// Records a sync of `file`, the segment at position `segment`. It durably links the segment of
-    /// the last block, unless a link already names that block or one from `initial_end` on.
+    /// the last block, unless this writer has linked that block or one from `initial_end` on.
     pub(super) fn record_sync(&mut self, segment: u64, file: &NamedFile) -> Result<()> {
         self.check_segment(segment, file)?;
         if let Some(link) = self.last_written_block
-            && (self.last_link).is_none_or(|last| last.frame < link.frame.min(self.initial_end))
+            && (self.last_link).is_none_or(|last| last < link && last.frame < self.initial_end)
         {
             let directory = &self.directory;
             let (name, segment_name) = (link.format_name(), format_segment_name(link.segment));

@@ -218,10 +218,15 @@ impl LogWriter {
     /// that was truncated after its last frame. Returns whether it was.
     pub(crate) fn restore_file_length(&mut self) -> Result<bool> {
         let length = self.file.get_length()?;
+        let partial_length = length % SECTOR_BYTES as u64;
+        let read_partial_sector = || {
+            self.file
+                .read_range(length - partial_length, partial_length)
+        };
         if self.extent_file.is_none()
             || !(self.end - self.segment..self.file_length).contains(&length)
-            // Zeros after part of a sector would give it a wrong checksum.
-            || !length.is_multiple_of(SECTOR_BYTES as u64)
+            // Zeros after part of a written sector would give it a wrong checksum.
+            || read_partial_sector()?.iter().any(|&byte| byte != 0)
         {
             return Ok(false);
         }

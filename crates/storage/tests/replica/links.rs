@@ -380,3 +380,39 @@ fn scrub_restores_a_deleted_move_count() {
     storage.step_scrub(ScrubCursor::default()).unwrap();
     assert!(path.exists(), "move_count is missing");
 }
+
+#[test]
+fn older_copy_without_an_inventory_is_repaired_from_the_link_after_a_clean_stop() {
+    let (directory, mut old_files) = DataDirectory::create_with_one_segment(1);
+    old_files.remove("inventory");
+    (directory.start_replica(3).0.storage.write_inventory()).unwrap();
+    directory.replace_files(&old_files);
+    assert_eq!(directory.restore_blocks(), 3);
+}
+
+#[test]
+fn segment_that_is_truncated_within_a_sector_of_zeros_is_extended() {
+    let (directory, _) = DataDirectory::create_with_one_segment(1);
+    let storage = directory.start_replica(3).0.storage;
+    let file = fs::File::options()
+        .write(true)
+        .open(directory.get_path(FIRST_SEGMENT));
+    (file.unwrap().set_len(storage.count_log_bytes() + 100)).unwrap();
+    storage.step_scrub(ScrubCursor::default()).unwrap();
+    drop(storage);
+    assert_eq!(directory.open_replica().unwrap().get_height(), 3);
+}
+
+#[test]
+fn copy_that_has_run_without_a_block_can_be_copied_back_in_place_with_its_link_last() {
+    let (directory, files) = DataDirectory::create_with_one_segment(1);
+    let (copy, _) = DataDirectory::create_with_one_segment(0);
+    copy.replace_files(&files);
+    let storage = copy.start_replica(1).0.storage;
+    storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+    storage.write_inventory().unwrap();
+    for (name, bytes) in copy.read_files().iter().rev() {
+        fs::write(directory.get_path(name), bytes).unwrap();
+    }
+    assert_eq!(directory.open_replica().unwrap().0.log_epoch, 1);
+}
