@@ -210,8 +210,11 @@ fn coordinator_that_cannot_store_a_revocation_starts_and_enforces_it() {
     let mut fixture = Fixture::start("tiny", LAYOUT);
     let leaked = fixture.leak_client();
     let path = "data/revocations/coordinator-0.toml.partial";
-    fs::create_dir_all(fixture.cluster.directory.join(path)).unwrap();
+    let path = fixture.cluster.directory.join(path);
     fixture.supervisor.kill_node(COORDINATOR).unwrap();
+    // The process may have been writing this file.
+    fs::remove_file(&path).ok();
+    fs::create_dir_all(path).unwrap();
     fixture.run_change("credentials revoke leaked");
     fixture.supervisor.start_node(COORDINATOR).unwrap();
     fixture.submit_prefix(1);
