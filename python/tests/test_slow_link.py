@@ -229,7 +229,13 @@ class ResettingBundle(SlowBundle):
             destination.shutdown(socket.SHUT_RDWR)
 
 
-def test_peers_whose_channels_fail_are_asked_on_new_connections(dense, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("bundle_type", "time_attribute"),
+    [(ResettingBundle, "reset_time"), (StallingBundle, "stall_time")],
+)
+def test_peers_whose_channels_fail_are_asked_on_new_connections(
+    dense, tmp_path, monkeypatch, bundle_type, time_attribute
+):
     with ExitStack() as resources:
         cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
         start_with_two_histories(cluster, dense, is_rival_later=False, has_recoveries=False)
@@ -237,11 +243,11 @@ def test_peers_whose_channels_fail_are_asked_on_new_connections(dense, tmp_path,
         monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes, reverse=True))
         monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 200)
         monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
-        bundle = ResettingBundle(cluster, ("state-0-0", "state-0-1"))
+        bundle = bundle_type(cluster, ("state-0-0", "state-0-1"))
         client = resources.enter_context(kiroa.Client(bundle.directory, timeout=TIMEOUT_SECONDS))
         feed = client.stream_changes(OLD_HEIGHT - 1)
         blocks = [next(feed), next(feed)]
-        bundle.reset_time = time.monotonic()
+        setattr(bundle, time_attribute, time.monotonic())
         dense.assert_results([*blocks, next(feed)], range(OLD_HEIGHT - 1, OLD_HEIGHT + 2))
 
 

@@ -254,6 +254,11 @@ impl Client {
         self.connect_node(node, Connection::Default)
     }
 
+    /// Returns a channel to `node` whose connection no other call shares.
+    pub(crate) fn create_uncached_channel(&self, node: NodeId) -> Channel {
+        create_channel(node, Connection::Default, &self.shared, Arc::default())
+    }
+
     /// Waits for the first lookup of the host of `node`. A name server can take longer than the
     /// timeout of a call, so that should start afterwards.
     pub async fn wait_for_lookup(&self, node: NodeId) {

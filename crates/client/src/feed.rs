@@ -21,7 +21,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
-use tonic::Code;
+use tonic::{Code, transport::Channel};
 
 use self::{download::Download, selection::ReplicaSelection};
 use crate::{
@@ -41,6 +41,9 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// has [`SHORT_CHECK_TIMEOUT`], so that it does not delay every answer as much.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const SHORT_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
+/// After this time without an answer, a peer is also asked on a new connection, because a firewall
+/// may have dropped the old one without a reset.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A subscriber leaves a working replica only for one that answers within this time.
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -67,19 +70,17 @@ fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<
 }
 
 async fn request_changes(
-    client: &Client,
+    channel: Channel,
     node: NodeId,
     request: proto::GetChangesRequest,
     timeout: Duration,
 ) -> Result<proto::GetChangesResponse, ClientError> {
-    let mut service =
-        StateClient::new(client.get_channel(node)?).max_decoding_message_size(MAX_OUTPUT_BYTES);
+    let mut service = StateClient::new(channel).max_decoding_message_size(MAX_OUTPUT_BYTES);
     let call = async move { call_node(node, timeout, service.get_changes(request)).await };
     run_in_task(call).await
 }
 
-/// Repeats a call that fails slowly, because a connection attempt can time out before `timeout`. Also
-/// repeats one whose connection broke, because `node` may accept a new one.
+/// Asks `node` whether it has `checked_version`, after [`HEDGE_DELAY`] also on a new connection.
 async fn request_version(
     client: &Client,
     node: NodeId,
@@ -92,9 +93,31 @@ async fn request_version(
         ..Default::default()
     };
     let deadline = Instant::now() + timeout;
+    let hedged_call = async {
+        sleep(HEDGE_DELAY).await;
+        let get_channel = || Ok(client.create_uncached_channel(node));
+        let result = retry_request(get_channel, node, &request, deadline).await;
+        (!matches!(result, Err(ClientError::Call { .. }))).then_some(result)
+    };
+    tokio::select! {
+        biased;
+        Some(result) = hedged_call, if timeout > HEDGE_DELAY => result,
+        result = retry_request(|| client.get_channel(node), node, &request, deadline) => result,
+    }
+}
+
+/// Repeats a call that fails slowly, because a connection attempt can time out before `deadline`. Also
+/// repeats one whose connection broke, because `node` may accept a new one.
+async fn retry_request(
+    get_channel: impl Fn() -> Result<Channel, ClientError>,
+    node: NodeId,
+    request: &proto::GetChangesRequest,
+    deadline: Instant,
+) -> Result<proto::GetChangesResponse, ClientError> {
     loop {
         let sent_at = Instant::now();
-        let result = request_changes(client, node, request.clone(), deadline - sent_at).await;
+        let result =
+            request_changes(get_channel()?, node, request.clone(), deadline - sent_at).await;
         let Err(error @ ClientError::Call { detail, .. }) = &result else {
             return result;
         };
@@ -262,7 +285,7 @@ impl PartitionFeed {
                 self.download.create_request(self.replica, start_height),
                 Instant::now(),
             );
-            let result = request_changes(client, node, request, timeout).await;
+            let result = request_changes(client.get_channel(node)?, node, request, timeout).await;
             if let Err(ClientError::Call { .. }) = result {
                 self.download.reset_size(self.replica);
             }

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 
 import grpc
 
@@ -33,6 +33,9 @@ _CHECK_TIMEOUT_SECONDS = 5.0
 # the short timeout, so that it does not delay every answer as much.
 _PROBE_TIMEOUT_SECONDS = 20.0
 _SHORT_CHECK_TIMEOUT_SECONDS = 0.25
+# After this time without an answer, a peer is also asked on a new connection, because a firewall
+# may have dropped the old one without a reset.
+_HEDGE_DELAY_SECONDS = 1.0
 # A subscriber leaves a working replica only for one that answers within this time.
 _SELECTION_TIMEOUT_SECONDS = 1.0
 # A recovery raises the log epoch by at least this much.
@@ -123,23 +126,50 @@ class _PartitionFeed:
     ) -> Iterator[proto.GetChangesResponse | KiroaError]:
         finished_calls: SimpleQueue[grpc.Future[proto.GetChangesResponse]] = SimpleQueue()
         calls: dict[object, tuple[Route, float]] = {}
-        for channel, route in channels:
-            is_silent = route.node in self._probes and not self._probes[route.node].done()
-            call_timeout = _SHORT_CHECK_TIMEOUT_SECONDS if is_silent else timeout
+
+        def start_call(channel: grpc.Channel, route: Route, call_timeout: float) -> object:
             call = StateStub(channel).GetChanges.future(request, call_timeout)
             calls[call] = route, call_timeout
             call.add_done_callback(finished_calls.put)
-        for _ in channels:
-            finished_call = finished_calls.get()
-            self._cluster.lifetime.check_open()
-            try:
-                yield finished_call.result()
-            except grpc.RpcError as error:
+            return call
+
+        # The first call to each node that has no result yet.
+        pending_calls: dict[str, object] = {}
+        for channel, route in channels:
+            is_silent = route.node in self._probes and not self._probes[route.node].done()
+            call_timeout = _SHORT_CHECK_TIMEOUT_SECONDS if is_silent else timeout
+            pending_calls[route.node] = start_call(channel, route, call_timeout)
+        hedge_at = time.monotonic() + _HEDGE_DELAY_SECONDS
+        can_hedge = timeout > _HEDGE_DELAY_SECONDS
+        with ExitStack() as resources:
+            while pending_calls:
+                try:
+                    wait_time = max(0, hedge_at - time.monotonic()) if can_hedge else None
+                    finished_call = finished_calls.get(timeout=wait_time)
+                except Empty:
+                    can_hedge = False
+                    for route, _ in [calls[it] for it in pending_calls.values()]:
+                        channel = resources.enter_context(route.open_channel())
+                        self._cluster.lifetime.add_resource(channel)
+                        start_call(channel, route, timeout)
+                    continue
+                self._cluster.lifetime.check_open()
                 route, call_timeout = calls[finished_call]
-                is_expired = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
-                if is_expired and call_timeout >= _CHECK_TIMEOUT_SECONDS:
-                    self._start_probe(route, request)
-                yield self._cluster.handle_failure(route, error)
+                if route.node not in pending_calls:
+                    continue
+                answer: proto.GetChangesResponse | KiroaError
+                try:
+                    answer = finished_call.result()
+                except grpc.RpcError as error:
+                    answer = self._cluster.handle_failure(route, error)
+                    is_hedge = finished_call is not pending_calls[route.node]
+                    if is_hedge and isinstance(answer, CallError):
+                        continue
+                    is_expired = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                    if is_expired and call_timeout >= _CHECK_TIMEOUT_SECONDS:
+                        self._start_probe(route, request)
+                del pending_calls[route.node]
+                yield answer
 
     def _compute_call_timeout(self, failure_count: int) -> float:
         return min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))

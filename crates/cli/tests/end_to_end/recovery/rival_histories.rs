@@ -7,7 +7,7 @@ use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_client::{BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_types::NodeId;
 use tokio::{
-    io::copy_bidirectional,
+    io::{copy, copy_bidirectional, sink},
     net::{TcpListener, TcpStream},
     sync::watch,
 };
@@ -170,11 +170,12 @@ fn feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one() 
 }
 
 /// Forwards each connection of `listener` to `port`. After a change of `resets`, it closes each
-/// earlier connection at the client's next use.
+/// earlier connection at the client's next use, or with `is_silent` discards its bytes.
 async fn run_resetting_proxy(
     listener: std::net::TcpListener,
     port: u16,
     resets: watch::Sender<()>,
+    is_silent: bool,
 ) -> std::io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
@@ -185,7 +186,10 @@ async fn run_resetting_proxy(
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = resets.changed() => drop(inbound.peek(&mut [0]).await),
+                _ = resets.changed() => match is_silent {
+                    true => drop(copy(&mut inbound, &mut sink()).await),
+                    false => drop(inbound.peek(&mut [0]).await),
+                },
                 _ = copy_bidirectional(&mut inbound, &mut outbound) => {}
             }
         });
@@ -194,6 +198,15 @@ async fn run_resetting_proxy(
 
 #[test]
 fn peers_whose_connections_broke_are_asked_on_new_ones() {
+    check_feed_after_connection_loss(false);
+}
+
+#[test]
+fn peers_whose_connections_are_silent_are_asked_on_new_ones() {
+    check_feed_after_connection_loss(true);
+}
+
+fn check_feed_after_connection_loss(is_silent: bool) {
     let fixture = start_with_two_histories(RivalEpoch::Earlier, 4, 6);
     let listeners = [RESTORED, CURRENT].map(create_listener);
     let (bundle, resets) = (
@@ -203,7 +216,12 @@ fn peers_whose_connections_broke_are_asked_on_new_ones() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         for (node, listener) in listeners {
             let port = fixture.cluster.config.nodes[&node].port;
-            tokio::spawn(run_resetting_proxy(listener, port, resets.clone()));
+            tokio::spawn(run_resetting_proxy(
+                listener,
+                port,
+                resets.clone(),
+                is_silent,
+            ));
         }
         // Each feed starts at a random replica.
         let clients = [(); 16].map(|()| Client::open(&bundle, ClientOptions::default()).unwrap());
@@ -213,8 +231,8 @@ fn peers_whose_connections_broke_are_asked_on_new_ones() {
             }
         }
         resets.send_replace(());
-        for client in clients {
-            let block = Box::pin(client.stream_changes(4)).next().await;
+        let mut feeds = clients.map(|client| Box::pin(client.stream_changes(4)));
+        for block in join_all(feeds.iter_mut().map(StreamExt::next)).await {
             assert!(!block.unwrap().unwrap().receipts.is_empty());
         }
     });
