@@ -12,4 +12,4 @@
 
 **Tests.** `test_python_commits_a_whole_block_that_takes_half_its_timeout`, `test_rust_commits_a_whole_block_that_takes_half_its_timeout`, `request_gets_the_largest_window_only_at_a_high_rate`.
 
-**Cost.** A connection's first large request takes a few more round trips. The window does not shrink, so a connection whose link slows down can be replaced once. A ping still times out below about 20 kB/s for each concurrent request.
+**Cost.** A connection's first large request takes a few more round trips. The window does not shrink, so a connection whose link slows down can be replaced once. A ping still times out below about 20 kB/s, and can at higher rates behind [four or more concurrent large requests](n-concurrent-requests-delay-a-ping.md), which this fix made worse.

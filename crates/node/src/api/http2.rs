@@ -209,6 +209,15 @@ mod tests {
         pool: Arc<BufferPool>,
         max_window_bytes: u32,
     ) -> (SendStream<Bytes>, Body) {
+        open_requests(pool, max_window_bytes, 1).await.remove(0)
+    }
+
+    /// Opens `request_count` requests on one connection.
+    async fn open_requests(
+        pool: Arc<BufferPool>,
+        max_window_bytes: u32,
+        request_count: usize,
+    ) -> Vec<(SendStream<Bytes>, Body)> {
         let (client_stream, server_stream) = tokio::io::duplex(1 << 10);
         let (sender, mut bodies) = mpsc::unbounded_channel();
         let router = Router::new().fallback(async move |body: Body| {
@@ -220,11 +229,19 @@ mod tests {
             builder.initial_connection_window_size(max_window_bytes);
             serve_connection(builder, max_window_bytes, server_stream, router, &pool).await
         });
-        let (mut client, connection) = h2::client::handshake(client_stream).await.unwrap();
+        let (mut client, connection) = h2::client::Builder::new()
+            .max_send_buffer_size(HTTP2_REQUEST_WINDOW_BYTES as usize)
+            .handshake(client_stream)
+            .await
+            .unwrap();
         tokio::spawn(connection);
-        let request = Request::post("https://node.kiroa/").body(()).unwrap();
-        let (_, stream) = client.send_request(request, false).unwrap();
-        (stream, bodies.recv().await.unwrap())
+        let mut requests = Vec::new();
+        for _ in 0..request_count {
+            let request = Request::post("https://node.kiroa/").body(()).unwrap();
+            let (_, stream) = client.send_request(request, false).unwrap();
+            requests.push((stream, bodies.recv().await.unwrap()));
+        }
+        requests
     }
 
     /// With paused time, a sleep ends only once no task can run.
@@ -268,6 +285,28 @@ mod tests {
             byte_count += chunk.len();
         }
         assert_eq!(byte_count, max_bytes as usize);
+    }
+
+    /// A known issue: each stream has a window for the rate of the whole connection.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a ping can queue for")]
+    async fn windows_of_concurrent_requests_drain_within_the_ping_timeout() {
+        const BYTES_PER_SECOND: usize = 320_000;
+        const PING_TIMEOUT_SECONDS: usize = 15;
+        let pool = BufferPool::new(usize::MAX);
+        let mut requests = open_requests(pool, HTTP2_REQUEST_WINDOW_BYTES, 8).await;
+        let frame = Bytes::from(vec![7; BYTES_PER_SECOND / requests.len()]);
+        for (stream, _) in &mut requests {
+            stream.send_data(frame.clone(), false).unwrap();
+            stream.reserve_capacity(1_500_000);
+        }
+        wait_until_idle().await;
+        let credit_bytes: usize = requests.iter().map(|(stream, _)| stream.capacity()).sum();
+        let queue_seconds = credit_bytes / BYTES_PER_SECOND;
+        assert!(
+            queue_seconds < PING_TIMEOUT_SECONDS,
+            "a ping can queue for {queue_seconds} s"
+        );
     }
 
     #[tokio::test]
