@@ -189,6 +189,7 @@ impl Coordinator {
         let context = RequestContext {
             now: self.now,
             request_timeout: self.options.request_timeout,
+            deferral_time: Duration::ZERO,
             halt_height: self.options.halt_height,
             epoch: self.election.epoch(),
             is_active: self.election.is_active(),
@@ -299,10 +300,24 @@ impl Coordinator {
         Change::Other
     }
 
-    fn handle_request(&mut self, id: RequestId, request: Request, outbox: &mut Outbox<Self>) {
+    /// Handles `request`, which arrived `deferral_time` ago.
+    fn handle_request(
+        &mut self,
+        id: RequestId,
+        request: Request,
+        deferral_time: Duration,
+        outbox: &mut Outbox<Self>,
+    ) {
         match request {
             Request::GetStatus => {
-                outbox.send_response(id, Ok(Response::Status(self.describe_cluster())))
+                let mut status = self.describe_cluster();
+                if deferral_time >= self.options.request_timeout
+                    && let Some(problem) = status.problem.as_mut().filter(|it| !it.is_retryable())
+                {
+                    // The statuses behind `problem` may precede the request.
+                    *problem = ApiError::Timeout;
+                }
+                outbox.send_response(id, Ok(Response::Status(status)))
             }
             Request::ReportStopped { nodes } => {
                 self.election.record_stopped_nodes(nodes);
@@ -315,6 +330,7 @@ impl Coordinator {
             _ => {
                 let problem = self.find_problem();
                 let (requests, context) = &mut self.borrow_requests(problem.as_ref(), outbox);
+                context.deferral_time = deferral_time;
                 requests.handle_request(id, request, context)
             }
         }

@@ -3,13 +3,16 @@
 //! A status outlasts its process by up to a response window. A client does not retry such a refusal,
 //! so it must not come from a replica that the operator replaced before the request.
 
-use kiroa_protocol::{Outbox, RequestId, api::Request};
+use std::time::Duration;
+
+use kiroa_protocol::{Outbox, RequestId, Timestamp, api::Request};
 
 use super::Coordinator;
 
 pub(super) struct DeferredRequest {
     id: RequestId,
     request: Request,
+    arrived_at: Timestamp,
     /// The first heartbeat sequence issued after the request arrived.
     sequence: u64,
 }
@@ -31,17 +34,18 @@ impl Coordinator {
             Request::ForwardRun { .. } | Request::TakeOver { .. } | Request::ReportStopped { .. }
         );
         if is_notification || (self.deferred_requests.is_empty() && !self.needs_operator()) {
-            return self.handle_request(id, request, outbox);
+            return self.handle_request(id, request, Duration::ZERO, outbox);
         }
         self.deferred_requests.push_back(DeferredRequest {
             id,
             request,
+            arrived_at: self.now,
             sequence: self.heartbeats.request_round(self.now),
         });
     }
 
-    /// Handles the deferred requests in order, if the problem has ended or every recent status is
-    /// newer than they are. Returns whether it handled any.
+    /// Handles the deferred requests in order, if the problem has ended, every recent status is
+    /// newer than they are, or their `request_timeout` has passed. Returns whether it handled any.
     pub(super) fn resume_requests(&mut self, outbox: &mut Outbox<Self>) -> bool {
         if self.deferred_requests.is_empty() {
             return false;
@@ -50,9 +54,12 @@ impl Coordinator {
         let min_sequence = (statuses.map(|status| status.heartbeat.sequence).min())
             .filter(|_| self.needs_operator())
             .unwrap_or(u64::MAX);
-        let count = (self.deferred_requests).partition_point(|it| it.sequence <= min_sequence);
+        let count = (self.deferred_requests).partition_point(|it| {
+            it.sequence <= min_sequence || self.now >= it.arrived_at + self.options.request_timeout
+        });
         for deferred in Vec::from_iter(self.deferred_requests.drain(..count)) {
-            self.handle_request(deferred.id, deferred.request, outbox);
+            let deferral_time = self.now.saturating_sub(deferred.arrived_at);
+            self.handle_request(deferred.id, deferred.request, deferral_time, outbox);
         }
         count > 0
     }
@@ -60,8 +67,6 @@ impl Coordinator {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use kiroa_protocol::{
         Build, Input, Machine, Message, ReplicaStatus, VotingStatus, api::ApiError,
     };
@@ -91,6 +96,26 @@ mod tests {
                 Duration::ZERO,
                 Input::Message { from, message },
             );
+        }
+    }
+
+    #[test]
+    fn deferred_request_is_answered_at_its_request_timeout() {
+        let options = CoordinatorOptions {
+            request_timeout: RESPONSE_WINDOW / 2,
+            ..Default::default()
+        };
+        let build = Build::default();
+        let coordinator =
+            &mut Coordinator::new(create_topology(), 0, create_genesis(), 0, build, options);
+        answer_round(coordinator, VotingStatus::Empty);
+        for (id, request) in [(1, Request::GetStatus), (2, Request::Abandon { height: 1 })] {
+            send_input(coordinator, Duration::ZERO, Input::Request { id, request });
+        }
+        for deferred_count in [2, 0] {
+            send_input(coordinator, options.request_timeout / 2, Input::Timeout);
+            assert_eq!(coordinator.deferred_requests.len(), deferred_count);
+            assert_eq!(coordinator.requests.count_waiters(), 0);
         }
     }
 

@@ -37,6 +37,8 @@ type Answer = Result<Response, ApiError>;
 pub(crate) struct RequestContext<'a> {
     pub(crate) now: Timestamp,
     pub(crate) request_timeout: Duration,
+    /// The part of `request_timeout` that the request to register has spent deferred.
+    pub(crate) deferral_time: Duration,
     pub(crate) halt_height: u64,
     pub(crate) epoch: u64,
     pub(crate) is_active: bool,
@@ -259,6 +261,7 @@ impl Requests {
                 Ok(Condition::Answered(Ok(Response::Accepted).into()))
             }
             Some(refusal) => Ok(Condition::Answered(Err(refusal.clone()).into())),
+            None if context.deferral_time >= context.request_timeout => Err(ApiError::Timeout),
             None if !context.is_active => {
                 Err(context.problem.cloned().unwrap_or(ApiError::NotActive))
             }
@@ -270,7 +273,7 @@ impl Requests {
         };
         self.waiters.push(Waiter {
             id,
-            deadline: context.now + timeout,
+            deadline: context.now + timeout.saturating_sub(context.deferral_time),
             condition: Condition::from_result(result, context),
             is_query,
             stream,

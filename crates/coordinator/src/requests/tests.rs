@@ -55,6 +55,7 @@ impl Components {
         RequestContext {
             now: Timestamp::ZERO,
             request_timeout: Duration::from_secs(1),
+            deferral_time: Duration::ZERO,
             halt_height: u64::MAX,
             epoch: EPOCH,
             is_active: true,
@@ -199,5 +200,20 @@ fn abandonment_is_answered_only_after_a_confirmation() {
     for (replicas, waiter_count) in [(unconfirmed, 1), (create_confirming_replicas(), 0)] {
         requests.resolve_waiters(&mut components.create_context(&replicas));
         assert_eq!(requests.count_waiters(), waiter_count);
+    }
+}
+
+#[test]
+fn deferral_counts_against_the_request_timeout() {
+    let replicas = create_replicas(Default::default());
+    for (deferral_ms, remaining_ms, session_count) in [(400, Some(600), 1), (1000, None, 0)] {
+        let (mut components, mut requests) = (Components::new(), Requests::new(0));
+        let context = &mut components.create_context(&replicas);
+        context.deferral_time = Duration::from_millis(deferral_ms);
+        requests.handle_request(1, create_submission(1, 7), context);
+        requests.resolve_waiters(context);
+        let expected_deadline = remaining_ms.map(Duration::from_millis);
+        assert_eq!(requests.poll_timeout(), expected_deadline);
+        assert_eq!(context.pipeline.sessions().iter().len(), session_count);
     }
 }

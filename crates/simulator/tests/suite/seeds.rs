@@ -111,3 +111,11 @@ fn first_host_gets_its_missing_run_if_the_backup_hangs() {
     let violation = run_scenario(&draw_base_scenario(6070827)).violation;
     assert!(violation.is_none(), "{violation:?}");
 }
+
+/// A stale partition defers each request while a replica is slow or silent.
+#[test]
+fn deferred_requests_are_answered_within_the_request_timeout() {
+    for seed in [71004197, 71008790] {
+        assert_run_passes(&Scenario::from_seed(seed));
+    }
+}

@@ -40,6 +40,7 @@ fn run_with_context(watermarks: [Option<u64>; 3], test: impl FnOnce(&mut Request
     test(&mut RequestContext {
         now: Timestamp::ZERO,
         request_timeout: Duration::from_secs(5),
+        deferral_time: Duration::ZERO,
         halt_height: u64::MAX,
         epoch: EPOCH,
         is_active: true,
