@@ -404,6 +404,11 @@ pub enum Query {
     /// Whether the replica's committed chain has this version. Elections ask it, so a replica that
     /// does not vote answers too.
     Ancestor(StateVersion),
+    /// As [`Self::Result`] without the receipts, whose log record can be unreadable.
+    Header {
+        /// The height.
+        height: u64,
+    },
 }
 
 /// What a log with `log_epoch` shows about `version`.
@@ -429,7 +434,7 @@ pub enum QueryAnswer {
         /// The trie's partition-level proofs, in request order, as a postcard-encoded `Vec`.
         proofs: Bytes,
     },
-    /// Answers [`Query::Result`].
+    /// Answers [`Query::Result`], and without receipts [`Query::Header`].
     Result {
         /// The header.
         header: Header,

@@ -194,6 +194,13 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
                 Ok(QueryAnswer::Result { header, receipts })
             }))
         }
+        Query::Header { height } => {
+            let find_header = prepare_header_lookup(state, height)?;
+            Ok(Box::new(move || {
+                let (header, receipts) = (find_header()?.header, None);
+                Ok(QueryAnswer::Result { header, receipts })
+            }))
+        }
         Query::Ancestor(version) => {
             let lookup = prepare_header_lookup(state, version.height);
             let log_epoch = state.log().durable_epoch();

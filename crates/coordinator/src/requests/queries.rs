@@ -262,9 +262,9 @@ impl Queries {
         self.start_query(purpose, questions.into(), context)
     }
 
-    /// Asks for the result of the committed `height`, with or without its receipts.
+    /// Asks for the header of the committed `height`.
     pub(super) fn query_header(&mut self, height: u64, context: &mut RequestContext<'_>) -> u64 {
-        let questions = [(RECEIPT_PARTITION, Query::Result { height })];
+        let questions = [(RECEIPT_PARTITION, Query::Header { height })];
         self.start_query(Purpose::Header { height }, questions.into(), context)
     }
 
@@ -309,7 +309,7 @@ impl Queries {
                             .is_none_or(|&sent_at| !backlogs.is_in_transit(now, node, sent_at))
                 };
                 let has_height = |replica: &&Replica| match *question {
-                    Query::Result { height } => {
+                    Query::Result { height } | Query::Header { height } => {
                         (replica.status()).is_some_and(|it| get_durable_height(it) >= height)
                     }
                     Query::Records { .. } | Query::Ancestor(_) => true,

@@ -36,7 +36,7 @@ impl QueryRefusals {
             Message::Query { id, query } => {
                 let height = match query {
                     Query::Records { version, .. } | Query::Ancestor(version) => version.height,
-                    Query::Result { height } => *height,
+                    Query::Result { height } | Query::Header { height } => *height,
                 };
                 self.query_heights
                     .insert((id.incarnation, id.sequence), height);

@@ -103,6 +103,8 @@ fn records_below_the_recent_headers_are_queried_at_the_header_that_a_replica_ret
         let Condition::HeaderQuery(sequence, _) = requests.waiters[0].condition else {
             panic!("the request does not ask for the header");
         };
+        let question = &requests.queries.pending[&sequence].questions[&RECEIPT_PARTITION];
+        assert_eq!(*question, Query::Header { height: 7 });
         let (partition, replica, receipts) = (RECEIPT_PARTITION, 0, None);
         let from = (NodeId::State { partition, replica }, sequence);
         let reply = Ok(QueryAnswer::Result { header, receipts });
