@@ -49,8 +49,8 @@ pub(super) struct KnownHeights {
 
 impl KnownHeights {
     pub(super) fn set_members(&mut self, members: BTreeSet<NodeId>) {
-        self.versions.retain(|node, _| members.contains(node));
         for node in self.members.difference(&members) {
+            self.versions.remove(node);
             self.stored_commits.remove(node);
         }
         self.members = members;

@@ -273,6 +273,10 @@ fn version_that_a_shard_knew_binds_the_election_after_an_interrupted_adoption() 
     for is_epoch_logged in [false, true] {
         let mut fixture = interrupt_adoption(is_epoch_logged);
         fixture.assert_stale_refusal();
+        for shard_count in [2, 1] {
+            fixture.election.set_members(0..shard_count, 0..2);
+            fixture.assert_stale_refusal();
+        }
         for status in fixture.statuses.values_mut().step_by(3) {
             status.voting_status = VotingStatus::Unverified;
         }
