@@ -142,7 +142,8 @@ async fn excess_queries_are_refused_and_abandoned_ones_never_reach_the_machine_p
     assert!(cluster.count_pending_requests().await <= 2);
     block_peers(&[]).await;
     // Turns are granted in order, so no abandoned query remains once a later one has its answer.
-    wait_until("a query is answered", async || send_query().await.is_ok()).await;
+    let is_answered = async || timeout(TIMEOUT, send_query()).await.unwrap().is_ok();
+    wait_until("a query is answered", is_answered).await;
 
     // Each leaked permit would cause a further refusal.
     let queries = fill_queue(65).await;
