@@ -32,6 +32,7 @@ pub(super) struct Attempt {
     /// The runs that hosts await from the sender, by slice and shard.
     run_requests: BTreeMap<(u16, u16), RunRequest>,
     resupplied_hosts: BTreeSet<(u16, u16)>,
+    is_watch_restarted: bool,
 }
 
 impl Attempt {
@@ -49,6 +50,7 @@ impl Attempt {
             verified_at: BTreeMap::new(),
             run_requests: BTreeMap::new(),
             resupplied_hosts: BTreeSet::new(),
+            is_watch_restarted: false,
         }
     }
 
@@ -99,6 +101,11 @@ impl Attempt {
     /// Returns whether `host`, a slice and its shard, may get its run a second time, and counts that.
     pub(super) fn admit_resupply(&mut self, host: (u16, u16)) -> bool {
         !self.run_requests.contains_key(&host) && self.resupplied_hosts.insert(host)
+    }
+
+    /// Returns whether a resubmission may restart the watch of this attempt, and counts that.
+    pub(super) fn admit_watch_restart(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_watch_restarted, true)
     }
 
     /// Lets the shards that `is_connected` rejects get their runs again. They may have restarted

@@ -189,7 +189,7 @@ impl Pipeline {
         });
         let id = (self.sessions).insert_block(now, base_version, block, is_final)?;
         // The retries that lacked a manifest's runs do not predict the result with other content.
-        if replaces_missing_runs && let Some(attempt) = self.attempts.get(&id) {
+        if replaces_missing_runs && let Some(attempt) = self.attempts.get_mut(&id) {
             self.recovery.reset_backoffs(attempt);
         }
         Ok(id)

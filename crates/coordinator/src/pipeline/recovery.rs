@@ -95,9 +95,12 @@ impl Recovery {
     }
 
     /// Resets the backoff of retries, and that of the polls of `attempt`.
-    pub(super) fn reset_backoffs(&mut self, attempt: &Attempt) {
+    pub(super) fn reset_backoffs(&mut self, attempt: &mut Attempt) {
         self.monitor.reset_backoff();
-        (self.watches).retain(|_, (awaited, _)| *awaited != attempt.live().attempt);
+        // A new watch postpones the polls that a retry needs, so each attempt gets only one.
+        if attempt.admit_watch_restart() {
+            (self.watches).retain(|_, (awaited, _)| *awaited != attempt.live().attempt);
+        }
     }
 
     /// Schedules the retry of `attempt`. The delay lets the blocks of its chain that no longer

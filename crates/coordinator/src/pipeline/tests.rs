@@ -459,3 +459,21 @@ fn new_content_for_a_manifest_without_runs_resets_the_retry_backoff() {
         );
     }
 }
+
+#[test]
+fn frequent_resubmissions_with_other_runs_do_not_postpone_the_retry() {
+    for source in [RunSource::Sender, RunSource::Preloaded] {
+        let mut fixture = Fixture::new(CoordinatorOptions::default());
+        fixture.insert_manifest(create_genesis().version, 0, 1);
+        fixture.advance_pipeline(Timestamp::ZERO);
+        let tag = fixture.pipeline.attempts.iter().next().unwrap().get_tag();
+        let is_retried = (1..=200).any(|step| {
+            let now = Duration::from_millis(10) * step;
+            fixture.resubmit_block(now, source.clone());
+            let slices = fixture.report_missing_runs();
+            fixture.advance_with_statuses(now, |_, status| status.slices = slices.clone());
+            (fixture.pipeline.attempts.iter()).any(|attempt| attempt.get_tag() != tag)
+        });
+        assert!(is_retried, "no retry within 2 s for source = {source:?}");
+    }
+}

@@ -119,3 +119,9 @@ fn deferred_requests_are_answered_within_the_request_timeout() {
         assert_run_passes(&Scenario::from_seed(seed));
     }
 }
+
+/// A restarted client resubmits a block with other runs more often than its attempt is polled.
+#[test]
+fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
+    assert_run_passes(&Scenario::from_seed(71026615));
+}
