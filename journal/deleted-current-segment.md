@@ -7,12 +7,15 @@ restart the cluster was ready at the copy's height.
 
 **Cause.** The replica noticed only a replaced segment, not a missing one.
 
-**Fix.** At each sync, scrubbing step and clean stop, it recreates a missing current segment from its open file. An exit was rejected, because
+**Fix.** At each sync, scrubbing step and clean stop, it copies a missing current segment to a link, and continues there. An exit was rejected, because
 only the running process can still save the state if the copy has also replaced an earlier segment.
 
-**What remains.** A restart before the scrubber has done that finds a gap in the log, and is refused. The blocks in the gap are gone.
+**Rejected.** `adeb0aa` recreated the segment under its own name. In a model-run test, a `cp` that followed the deletion overwrote it, and
+acknowledged blocks were lost silently.
 
-**Tests.** `deleted_current_segment_is_restored_before_an_acknowledgement`,
+**What remains.** A restart before the scrubber's repair is refused, and names the link. If an earlier segment was replaced too, its blocks are gone.
+
+**Tests.** `deleted_current_segment_is_saved_before_an_acknowledgement`,
 `older_copy_that_deletes_the_current_segment_is_refused_after_a_sync_or_a_clean_stop`.
 
 **Cost.** One more `stat` call for each sync of a sole replica.

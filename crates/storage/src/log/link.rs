@@ -133,6 +133,8 @@ pub(super) struct LinkWriter {
     last_written_block: Option<SegmentLink>,
     /// The last block that may have been acknowledged.
     last_synced_block: Option<SegmentLink>,
+    /// The link in which a deleted segment continues.
+    saved_link: Option<SegmentLink>,
 }
 
 impl LinkWriter {
@@ -148,6 +150,7 @@ impl LinkWriter {
             last_link: list_links(directory)?.pop(),
             last_written_block: last_block,
             last_synced_block: last_block,
+            saved_link: None,
         })
     }
 
@@ -178,6 +181,45 @@ impl LinkWriter {
         Ok(())
     }
 
+    /// Durably copies `file` to `link`, and returns the copy, unless that link already has content.
+    fn copy_segment(&self, file: &NamedFile, link: SegmentLink) -> Result<Option<NamedFile>> {
+        let copy = self.directory.create_file(&link.format_name())?;
+        if copy.get_length()? > 0 {
+            return Ok(None);
+        }
+        copy.write_at(0, &file.read_all()?)?;
+        copy.sync_data()?;
+        self.directory.sync_entries()?;
+        Ok(Some(copy))
+    }
+
+    /// Continues `file`, the segment at position `segment`, as a link if it was deleted. Under the
+    /// segment's own name, a copy that follows the deletion would overwrite it.
+    pub(super) fn save_deleted_segment(
+        &mut self,
+        segment: u64,
+        file: &mut NamedFile,
+    ) -> Result<()> {
+        let Some(link) = (self.last_written_block).filter(|link| link.segment == segment) else {
+            return Ok(());
+        };
+        if !(self.directory).is_file_deleted(&format_segment_name(segment), file)? {
+            return Ok(());
+        }
+        // `record_sync` would replace a link to an earlier block from before `initial_end`.
+        if let Some(saved) = self.saved_link
+            && (saved == link || (saved.segment == segment && saved.frame >= self.initial_end))
+            && self.directory.contains_file(&saved.format_name())?
+        {
+            return Ok(());
+        }
+        if let Some(copy) = self.copy_segment(file, link)? {
+            *file = copy;
+        }
+        (self.saved_link, self.last_link) = (Some(link), Some(link));
+        Ok(())
+    }
+
     /// Fails if another file has replaced `file`, the segment at position `segment`. It first saves
     /// `file` as a link, because the copy may have deleted the links too.
     pub(super) fn check_segment(&self, segment: u64, file: &NamedFile) -> Result<()> {
@@ -186,12 +228,7 @@ impl LinkWriter {
             return Ok(());
         }
         if let Some(link) = (self.last_synced_block).filter(|link| link.segment == segment) {
-            let copy = directory.create_file(&link.format_name())?;
-            if copy.get_length()? == 0 {
-                copy.write_at(0, &file.read_all()?)?;
-                copy.sync_data()?;
-                directory.sync_entries()?;
-            }
+            self.copy_segment(file, link)?;
         }
         Err(StorageError::Io {
             operation: "continue",

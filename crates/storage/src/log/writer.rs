@@ -175,7 +175,7 @@ impl LogWriter {
     pub(crate) fn sync_frames(&mut self) -> Result<()> {
         if self.synced_end < self.end {
             self.file.sync_data()?;
-            self.restore_deleted_segment()?;
+            self.save_deleted_segment()?;
             self.synced_end = self.end;
             if let Some(extent_file) = &mut self.extent_file {
                 extent_file.record_extent(LogExtent {
@@ -191,26 +191,16 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Durably recreates a sole replica's current segment from its open file, if it was deleted.
-    fn restore_deleted_segment(&mut self) -> Result<()> {
-        let name = format_segment_name(self.segment);
-        if self.links.is_none() || !self.directory.is_file_deleted(&name, &self.file)? {
-            return Ok(());
+    fn save_deleted_segment(&mut self) -> Result<()> {
+        match &mut self.links {
+            Some(links) => links.save_deleted_segment(self.segment, &mut self.file),
+            None => Ok(()),
         }
-        let file = self.directory.create_file(&name)?;
-        // Otherwise another file has just replaced the segment.
-        if file.get_length()? == 0 {
-            file.write_at(0, &self.file.read_all()?)?;
-            file.sync_data()?;
-            self.directory.sync_entries()?;
-            self.file = file;
-        }
-        Ok(())
     }
 
-    /// Restores a sole replica's current segment if it was deleted, and fails if it was replaced.
+    /// Saves a sole replica's current segment if it was deleted, and fails if it was replaced.
     pub(crate) fn check_current_segment(&mut self) -> Result<()> {
-        self.restore_deleted_segment()?;
+        self.save_deleted_segment()?;
         (self.links.as_ref()).map_or(Ok(()), |it| it.check_segment(self.segment, &self.file))
     }
 

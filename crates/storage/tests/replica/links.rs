@@ -330,13 +330,27 @@ fn older_copy_over_a_sealed_segment_loses_no_retained_block() {
 }
 
 #[test]
-fn deleted_current_segment_is_restored_before_an_acknowledgement() {
-    let (directory, _) = DataDirectory::create_with_one_segment(1);
-    let replica = directory.start_replica(2);
-    fs::remove_file(directory.get_path(FIRST_SEGMENT)).unwrap();
-    replica.commit_through(4).unwrap();
-    drop(replica);
-    assert_eq!(directory.open_replica().unwrap().get_height(), 4);
+fn deleted_current_segment_is_saved_before_an_acknowledgement() {
+    for (initial_height, is_copied) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (directory, old_files) = DataDirectory::create_with_one_segment(1);
+        let replica = directory.start_replica(initial_height);
+        fs::remove_file(directory.get_path(FIRST_SEGMENT)).unwrap();
+        directory.remove_links();
+        (replica
+            .0
+            .storage
+            .append(&[LogEntry::PromisedEpoch(1)], true))
+        .unwrap();
+        replica.commit_through(4).unwrap();
+        for (name, bytes) in old_files
+            .iter()
+            .filter(|it| is_copied || it.0 == "inventory")
+        {
+            fs::write(directory.get_path(name), bytes).unwrap();
+        }
+        drop(replica);
+        assert_eq!(directory.restore_blocks(), 4);
+    }
 }
 
 #[test]
@@ -345,14 +359,15 @@ fn older_copy_that_deletes_the_current_segment_is_refused_after_a_sync_or_a_clea
         |storage| storage.append(&[], true),
         Storage::write_inventory,
     ];
-    for run_operation in operations {
+    // The inventory lists the segment under its own name, so a clean stop reports its absence.
+    for (run_operation, should_succeed) in operations.into_iter().zip([true, false]) {
         let (directory, old_files) = DataDirectory::create(create_options(true), 1);
         let replica = directory.start_replica(5);
         for name in directory.read_files().keys() {
             fs::remove_file(directory.get_path(name)).unwrap();
         }
         directory.replace_files(&old_files);
-        run_operation(&replica.0.storage).unwrap();
+        assert_eq!(run_operation(&replica.0.storage).is_ok(), should_succeed);
         drop(replica);
         directory.assert_refused();
     }
