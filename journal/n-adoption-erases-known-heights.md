@@ -10,6 +10,6 @@
 
 **Test.** `version_that_a_shard_knew_binds_the_election_after_an_interrupted_adoption`.
 
-**Open.** If another coordinator process elects next, it does not know that version: `version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adoption`. Heartbeats would have to carry it, which was not tried. Sending none to the shards during an adoption would not suffice: a version from before a logged recovery binds nothing.
+**Another coordinator.** One that elects next has not kept that version. So heartbeats carry it while it is above the watermark, and replicas announce it: `version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adoption`.
 
-**Cost.** To give that block up instead, the operator must restart the coordinator.
+**Cost.** To give that block up instead, the operator must restart the coordinator and the replicas.

@@ -273,6 +273,9 @@ pub struct Leadership {
     pub requested_receipts: Option<StateVersion>,
     /// Whether the heartbeat ends the lease at once, because the coordinator cannot commit.
     pub is_lease_withheld: bool,
+    /// A version above the watermark that another node knew to be committed in the election. It
+    /// replaces the watermark in [`ReplicaStatus::announced_version`].
+    pub known_version: Option<StateVersion>,
     /// The live attempts.
     pub live_attempts: LiveAttempts,
 }

@@ -96,6 +96,11 @@ impl Epochs {
             is_admitted.then(|| leader.admission_height.unwrap_or(leader.committed.height));
     }
 
+    /// Records that the leader knows `version` to be committed, although it lacks its header.
+    pub(crate) fn record_known_version(&mut self, version: StateVersion) {
+        self.announced_version = self.announced_version.max(Some((self.promise, version)));
+    }
+
     pub(crate) fn adopted_builds(&self) -> &[AdoptedBuild] {
         &self.adopted_builds
     }

@@ -341,6 +341,9 @@ impl Replica {
             }
         }
         self.epochs.follow_leader(*start, last.version, is_admitted);
+        if let Some(version) = leadership.known_version {
+            self.epochs.record_known_version(version);
+        }
         if let Some(state) = self.slot.get_loaded_mut() {
             state.insert_headers(headers, &leadership.committed_roots)?;
         }

@@ -73,6 +73,8 @@ impl Coordinator {
                     is_status_requested: is_round,
                     requested_receipts,
                     is_lease_withheld: self.election.is_lease_withheld(),
+                    known_version: (self.election.get_known_version())
+                        .filter(|it| it.height > committed.height),
                     live_attempts: live_attempts
                         .clone()
                         .expect("only a leader demands to be followed"),

@@ -93,6 +93,10 @@ impl KnownHeights {
         (self.versions).insert(node, KnownVersion { sequence, ..known });
     }
 
+    pub(super) fn get_version(&self, node: NodeId) -> Option<StateVersion> {
+        self.versions.get(&node).map(|known| known.version)
+    }
+
     pub(super) fn record_stored_commit(&mut self, node: NodeId, version: Option<StateVersion>) {
         match version {
             Some(version) => self.stored_commits.insert(node, version),

@@ -181,6 +181,11 @@ impl Election {
         self.best_log_epochs[usize::from(partition)]
     }
 
+    /// Returns the committed version that this leader's election had to hold above its watermark.
+    pub(crate) fn get_known_version(&self) -> Option<StateVersion> {
+        self.known_heights.get_version(NodeId::Coordinator(self.id))
+    }
+
     /// Returns whether this coordinator won `epoch`.
     pub(crate) fn is_leading(&self) -> bool {
         matches!(self.role, Role::Adopting { .. } | Role::Active { .. })

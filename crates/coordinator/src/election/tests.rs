@@ -284,18 +284,16 @@ fn version_that_a_shard_knew_binds_the_election_after_an_interrupted_adoption() 
     }
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "drops the committed block")]
 fn version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adoption() {
     let mut fixture = interrupt_adoption(false);
+    let known_version = fixture.election.get_known_version();
+    for status in fixture.statuses.values_mut() {
+        status.announced_version = known_version.map(|it| (fixture.election.epoch, it));
+    }
     fixture.election.known_heights = KnownHeights::default();
     fixture.election.set_members(0..1, 0..2);
-    fixture.run_seconds(2);
-    assert!(
-        !fixture.election.is_leading(),
-        "the election drops the committed block 1"
-    );
+    fixture.assert_stale_refusal();
 }
 
 #[test]

@@ -182,6 +182,7 @@ impl Coordinator {
                 is_status_requested: false,
                 requested_receipts: None,
                 is_lease_withheld: false,
+                known_version: None,
                 adopted_builds: Vec::new(),
                 token_holders: Vec::new(),
                 live_attempts: self.live_attempts.clone(),

@@ -76,6 +76,7 @@ pub(crate) struct Leader {
     pub(crate) live_attempts: LiveAttempts,
     pub(crate) start: StateVersion,
     pub(crate) best_log_epoch: u64,
+    pub(crate) known_version: Option<StateVersion>,
     pub(crate) headers: Vec<Header>,
     /// Whether heartbeats have the model's root at each header.
     pub(crate) is_sending_roots: bool,
@@ -96,6 +97,7 @@ impl Leader {
             live_attempts: LiveAttempts::default(),
             start: base.version,
             best_log_epoch: 0,
+            known_version: None,
             headers: vec![base],
             is_sending_roots: false,
             build: BuildId(1),
@@ -236,6 +238,7 @@ impl Cluster {
             is_status_requested: false,
             requested_receipts: None,
             is_lease_withheld: false,
+            known_version: leader.known_version,
             are_holders_pending: leader.are_holders_pending,
             adopted_builds: leader.adopted_builds.clone(),
             token_holders: leader

@@ -417,3 +417,20 @@ fn p3_trusted_disk_stays_assumed_until_it_holds_the_adopted_prefix() {
     cluster.run_heartbeats(3000);
     assert!(!cluster.probe_status(0).is_vote_assumed);
 }
+
+#[test]
+fn p3_replica_reports_the_known_version_of_an_interrupted_adoption() {
+    let mut cluster = Cluster::create_voting(3);
+    let (epoch, version) = (create_epoch(4), cluster.announce_next_block().version);
+    cluster.leader.known_version = Some(version);
+    cluster.start_epoch(epoch, version);
+    cluster.run_heartbeats(300);
+    let phase = Phase::Elect {
+        epoch: create_epoch(6),
+    };
+    cluster.send_phase(cluster.leader.get_node(), 0, phase);
+    assert_eq!(
+        cluster.probe_status(0).announced_version,
+        Some((epoch, version))
+    );
+}
