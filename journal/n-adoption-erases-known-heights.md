@@ -6,10 +6,10 @@
 
 **Cause.** Shards and replicas replace their version with the watermark of the next leader. During an adoption, that can be lower.
 
-**Fix.** A leader keeps the highest version that bound its election, until a log shows a later epoch.
+**Fix.** A leader keeps the highest version that bound its election, until a log shows a later epoch. Its heartbeats carry that version, so the replicas report it to any later candidate.
 
-**Test.** `version_that_a_shard_knew_binds_the_election_after_an_interrupted_adoption`.
+**Tests.** `version_that_a_shard_knew_binds_the_election_after_an_interrupted_adoption`, `version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adoption`, `p3_replica_reports_the_known_version_of_an_interrupted_adoption`.
 
-**Another coordinator.** One that elects next has not kept that version. So heartbeats carry it while it is above the watermark, and replicas announce it: `version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adoption`.
+**Open.** If the replicas restart too, no node knows that version: `version_that_a_shard_knew_outlasts_a_restart_of_all_other_nodes_during_an_adoption`. The shards would have to keep it as well, which was not tried.
 
-**Cost.** To give that block up instead, the operator must restart the coordinator and the replicas.
+**Cost.** One more field in protocol 5. To give that block up instead, the operator must restart the coordinator and the replicas.

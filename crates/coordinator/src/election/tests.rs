@@ -296,6 +296,20 @@ fn version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adopti
     fixture.assert_stale_refusal();
 }
 
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "drops the committed block")]
+fn version_that_a_shard_knew_outlasts_a_restart_of_all_other_nodes_during_an_adoption() {
+    let mut fixture = interrupt_adoption(false);
+    fixture.election.known_heights = KnownHeights::default();
+    fixture.election.set_members(0..1, 0..2);
+    fixture.run_seconds(2);
+    assert!(
+        !fixture.election.is_leading(),
+        "the election drops the committed block 1"
+    );
+}
+
 #[test]
 fn restarted_replicas_wait_for_the_standby_and_its_late_answer_ends_the_epoch() {
     for silent_seconds in [1, 5] {
