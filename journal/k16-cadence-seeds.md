@@ -11,7 +11,7 @@
 | 7036583 at `d1c0908` | The leader has 2 Mbit/s, and forwards the runs of a burst of proposals. | Open; 25 of 400 timings fail. |
 | 63040889 at `fc40054` | The leader has 2 Mbit/s. After an evicted batch, four blocks arrive at once. Each change of the live attempts goes to every replica, and the 90 heartbeats of those 300 ms delay assignments and programs by up to 50 ms each. | Open; 7 of the first 112 timings fail. |
 | 67008011 at `b3218b2` | The leader has 2 Mbit/s and forwards the runs of a burst of 20 blocks. The assignments of the late block arrive after up to 309 ms, and two of four shards are 16 times slower. | Open, as a case of 7036583 and its scenario. 14 of 40 timings fail; without the rate limit the seed passes, and 1 of 40 fails. None stalls. |
-| 72012695 at `268df08` | A shard of 100 kbit/s stays in the placement. It holds a slice of a proposal whose first backup is a paused shard, and the block gets a new attempt only after 860 ms. | Open, without a scenario. The seed passes at a limit of 1 s or without the rate limit, as do 40 other timings. |
+| 72012695 at `268df08` | A shard of 100 kbit/s stays in the placement. It holds a slice of a proposal whose first backup is a paused shard, and the block gets a new attempt only after 860 ms. | Open: `slow_shard_with_a_paused_backup_delays_no_block`. The seed passes at a limit of 1 s or without the rate limit, as do 40 other timings. |
 
 A further open case is in the same file. If four shards all drop each other's data but pass probes, blocks find the pairs one
 retry at a time.

@@ -127,6 +127,19 @@ and a verification that is queued only once. The highest first failing seed was 
 | no path probe is sent | Frequent blocks expose a slow shard of two by themselves. | That scenario has a block every 600 ms. |
 | a link that has just returned adopts its peer's relay | Both ends returned at the same moment. | The second end starts later. |
 
+### After the correctness fixes
+
+112 of 117 mutations were caught on `40eeb65`; the highest first failing seed was 515. The closing run without mutations
+was stopped after those seeds had passed; `cargo test` covers the named tests. The other five are caught after these changes:
+
+| mutation | first result | change |
+|---|---|---|
+| an adoption waits for a replica that lost its disk | A second check notices the lost source. | The edits disable both. |
+| a rival replaces a block that lacks a preloaded batch | A second check protects the block. | The edits disable both. |
+| no shard is ever suspected | Its scenario passed, but four others fail. | It names one of those. |
+| a path probe has no padding | Its scenario passed, but another fails. | It names that one. |
+| a cancelled query keeps its permits | The test hung. | Its query has a timeout. |
+
 ### Survivors of the first run
 
 | mutation | survived | now caught by |

@@ -112,6 +112,13 @@ fn first_host_gets_its_missing_run_if_the_backup_hangs() {
     assert!(violation.is_none(), "{violation:?}");
 }
 
+/// A known issue; see README.md. A shard of 100 kbit/s holds a slice whose first backup is paused.
+#[test]
+#[should_panic(expected = "cadence")]
+fn slow_shard_with_a_paused_backup_delays_no_block() {
+    assert_run_passes(&Scenario::from_seed(72012695));
+}
+
 /// A stale partition defers each request while a replica is slow or silent.
 #[test]
 fn deferred_requests_are_answered_within_the_request_timeout() {
