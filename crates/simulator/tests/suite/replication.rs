@@ -534,3 +534,17 @@ fn standby_supplies_the_headers_that_all_replicas_lost_with_their_power() {
     scenario.phases[1].required_block_count = 4;
     assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }
+
+/// A known issue; see README.md. Replica 0 needs a snapshot when the jobs of replica 2 begin to hang.
+#[test]
+#[should_panic(expected = "progress: no block is acknowledged for 30s under tolerated faults")]
+fn snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang() {
+    let (isolation, stall) = (FaultKind::isolate_nodes(), FaultKind::StallJobs(None));
+    let faults = vec![
+        Fault::new(millis(0), millis(2000), name_replica(0, 0), isolation),
+        Fault::new(millis(2000), Fault::WHOLE_PHASE, name_replica(0, 2), stall),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(2100), faults);
+    scenario.phases.last_mut().unwrap().required_block_count = 10;
+    assert_scenario_passes(scenario, &["check.progress_under_faults"]);
+}

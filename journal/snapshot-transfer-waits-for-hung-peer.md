@@ -1,0 +1,13 @@
+# A snapshot transfer waits for a peer whose disk hangs (open)
+
+- **Found by** the simulator, with seed 71040488 at 7f0f78a. It was not shown on real processes.
+- **Symptom.** One replica needed a snapshot when the jobs of a second began to hang. The third could serve it, but
+  nothing committed for 30 s. Without the simulator's progress limit, the test below resumes after 85 to 90 s. If the
+  hung replica is killed, it resumes within 4 s.
+- **Cause.** A copy must have every block that any peer retains, so `RetentionPoll` skips a block only after every peer
+  has denied it, or one has done so `MAX_REPEATED_ANSWERS` times. The hung peer stays reachable, so each round waits
+  for its request timeout, which grows to 8.25 s. Every second round asks for log records, and adds no answer.
+- **Attempt.** Clearing the latencies in `Peers` at each denial shortened the stall to about 15 s. It was not kept: it
+  also shortens the wait for a peer that is only slow, and the copy would then lack the blocks that only that peer
+  retains. A fix must let the replica vote first, and fetch those blocks afterwards.
+- **Test.** `snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang` is expected to fail.
