@@ -132,3 +132,10 @@ fn deferred_requests_are_answered_within_the_request_timeout() {
 fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
     assert_run_passes(&Scenario::from_seed(71026615));
 }
+
+/// A known issue; see README.md.
+#[test]
+#[should_panic(expected = "progress")]
+fn serial_slice_leaves_two_hung_shards_for_the_only_healthy_one() {
+    assert_run_passes(&Scenario::from_seed(73017654));
+}
