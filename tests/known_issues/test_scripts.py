@@ -16,6 +16,7 @@ SETUP_ERROR_STATUS = 2
 COMMANDS = [
     "clients/rust_client_repeats_runs_on_slow_link.py",
     "history/clean_stop_without_coordinator_needs_operator.py",
+    "storage/missing_spare_segment_stops_replica.py",
 ]
 
 
