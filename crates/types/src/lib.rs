@@ -9,8 +9,10 @@ mod decoding;
 mod directory;
 mod hash;
 mod hash_many;
+mod history_id;
 mod ids;
 pub mod limits;
+mod membership;
 mod packed;
 mod run;
 mod runtime;
@@ -32,10 +34,12 @@ pub use hash::{Hash, Key, ParseHashError};
 pub use hash_many::{
     HashInput, PairBatch, RecordBatch, hash_many, hash_pair_batch, hash_pairs, hash_record_batch,
 };
+pub use history_id::HistoryId;
 pub use ids::{
     AttemptId, Header, NodeId, ParseNodeIdError, Partitioning, SessionId, StateVersion,
     SubtreeRoot, Topology,
 };
+pub use membership::{MembershipRecord, RecordPosition, VoterAnswer, VoterSet};
 pub use packed::{
     KeyList, PackedError, Update, UpdateList, UpdateListBuilder, ValueList, ValueListBuilder,
 };

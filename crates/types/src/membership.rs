@@ -1,0 +1,208 @@
+//! The membership of one partition, and its quorum rules.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// How a voter answered one round of heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum VoterAnswer {
+    /// It did not answer.
+    Silent,
+    /// Its disk may be old or empty.
+    Unverified {
+        /// The lower bound on the tolerance in the voter's `cluster.toml`.
+        min_tolerance: u16,
+    },
+    /// It has forgotten nothing that a commit relies on.
+    Verified,
+}
+
+/// The voters of a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoterSet {
+    /// Replica indexes.
+    pub voters: BTreeSet<u16>,
+    /// The number of replicas that may have an old or empty disk at once.
+    pub tolerance: u16,
+}
+
+impl VoterSet {
+    /// Returns the set of `voters` with the default tolerance, which is their largest minority.
+    pub fn new(voters: impl IntoIterator<Item = u16>) -> Self {
+        let voters = BTreeSet::from_iter(voters);
+        let tolerance = (voters.len().saturating_sub(1) / 2) as u16;
+        Self { voters, tolerance }
+    }
+
+    /// Returns whether every majority has a voter that is not faulty.
+    pub fn is_valid(&self) -> bool {
+        self.voters.len() >= (2 * usize::from(self.tolerance)).max(1)
+    }
+
+    /// Returns the number of voters in the smallest majority.
+    pub fn get_majority_size(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// Returns whether `predicate` holds for a majority of the voters.
+    pub fn has_majority(&self, predicate: impl Fn(u16) -> bool) -> bool {
+        let matches = self.voters.iter().filter(|&&voter| predicate(voter));
+        matches.count() >= self.get_majority_size()
+    }
+
+    /// Returns whether the answers share with each majority a voter that has forgotten nothing.
+    pub fn has_quorum(&self, get_answer: impl Fn(u16) -> VoterAnswer) -> bool {
+        let (mut silent_count, mut unverified_count) = (0, 0);
+        let mut tolerance = self.tolerance;
+        for &voter in &self.voters {
+            match get_answer(voter) {
+                VoterAnswer::Silent => silent_count += 1,
+                VoterAnswer::Unverified { min_tolerance } => {
+                    unverified_count += 1;
+                    // An old disk can hold a set from before an increase of the tolerance.
+                    tolerance = tolerance.max(min_tolerance);
+                }
+                VoterAnswer::Verified => {}
+            }
+        }
+        let majority_size = self.get_majority_size();
+        self.voters.len() - silent_count >= majority_size
+            && silent_count + usize::from(tolerance).min(unverified_count) < majority_size
+    }
+}
+
+/// The membership of a partition. Each replica stores the latest one apart from its blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MembershipRecord {
+    /// The epoch of the leader that issued it, and thus the `log_epoch` of a replica that stores it.
+    pub epoch: u64,
+    /// Counts the records of that epoch from 0.
+    pub sequence: u64,
+    /// A replica syncs the record only after all blocks up to this height.
+    pub required_height: u64,
+    /// The revision of `cluster.toml` whose target the record approaches. A leader with a lower
+    /// revision does not change the members.
+    pub config_revision: u64,
+    /// The voters.
+    pub set: VoterSet,
+    /// The voters after the change in progress. A record that has them is *joint*.
+    pub next_set: Option<VoterSet>,
+    /// Indexes of the replicas that receive blocks without voting.
+    pub learners: BTreeSet<u16>,
+}
+
+impl MembershipRecord {
+    /// Returns the first record of `epoch`, with no learners and no change in progress.
+    pub fn new(epoch: u64, required_height: u64, set: VoterSet) -> Self {
+        Self {
+            epoch,
+            sequence: 0,
+            required_height,
+            config_revision: 0,
+            set,
+            next_set: None,
+            learners: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the key that orders the records of one history.
+    pub fn get_position(&self) -> RecordPosition {
+        RecordPosition {
+            epoch: self.epoch,
+            sequence: self.sequence,
+        }
+    }
+
+    /// Lists `set`, and `next_set` if the record is joint.
+    pub fn list_sets(&self) -> impl Iterator<Item = &VoterSet> {
+        std::iter::once(&self.set).chain(&self.next_set)
+    }
+
+    /// Returns whether `replica` is in either set.
+    pub fn is_voter(&self, replica: u16) -> bool {
+        self.list_sets().any(|set| set.voters.contains(&replica))
+    }
+
+    /// Returns the indexes of the voters and learners.
+    pub fn list_members(&self) -> BTreeSet<u16> {
+        let voters = self.list_sets().flat_map(|set| &set.voters);
+        voters.chain(&self.learners).copied().collect()
+    }
+
+    /// Returns whether `predicate` holds for a majority of each set.
+    pub fn has_majority(&self, predicate: impl Fn(u16) -> bool) -> bool {
+        self.list_sets().all(|set| set.has_majority(&predicate))
+    }
+
+    /// Returns whether the answers are a [quorum](VoterSet::has_quorum) of each set.
+    pub fn has_quorum(&self, get_answer: impl Fn(u16) -> VoterAnswer) -> bool {
+        self.list_sets().all(|set| set.has_quorum(&get_answer))
+    }
+}
+
+/// Orders the [`MembershipRecord`]s of one partition.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RecordPosition {
+    /// As [`MembershipRecord::epoch`].
+    pub epoch: u64,
+    /// As [`MembershipRecord::sequence`].
+    pub sequence: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `answers` has a character for each voter: `v` is verified, `-` is silent, and a digit is
+    /// unverified with that `min_tolerance`.
+    fn parse_answer(answers: &str, voter: u16) -> VoterAnswer {
+        match answers.as_bytes()[usize::from(voter)] {
+            b'v' => VoterAnswer::Verified,
+            b'-' => VoterAnswer::Silent,
+            digit => VoterAnswer::Unverified {
+                min_tolerance: (digit - b'0').into(),
+            },
+        }
+    }
+
+    #[test]
+    fn quorum_shares_a_correct_voter_with_each_majority() {
+        for (answers, tolerance, expected) in [
+            ("vv-", 1, true),
+            ("v0-", 1, false),
+            ("000", 1, true),
+            ("00", 1, true),
+            ("v-", 1, false),
+            ("000-", 1, true),
+            ("vv--", 1, false),
+            ("vvv--", 2, true),
+            ("vv00-", 2, false),
+            ("0", 0, true),
+            ("1", 0, false),
+        ] {
+            let set = VoterSet {
+                tolerance,
+                ..VoterSet::new(0..answers.len() as u16)
+            };
+            let has_quorum = set.has_quorum(|voter| parse_answer(answers, voter));
+            assert_eq!(has_quorum, expected, "{answers} at tolerance {tolerance}");
+        }
+    }
+
+    #[test]
+    fn joint_record_needs_both_sets() {
+        let record = MembershipRecord {
+            next_set: Some(VoterSet::new(2..5)),
+            ..MembershipRecord::new(1, 0, VoterSet::new(0..3))
+        };
+        for (answers, expected) in [("vv---", false), ("---vv", false), ("-vvv-", true)] {
+            let get_answer = |voter| parse_answer(answers, voter);
+            assert_eq!(record.has_quorum(get_answer), expected, "{answers}");
+            let is_verified = |voter| get_answer(voter) == VoterAnswer::Verified;
+            assert_eq!(record.has_majority(is_verified), expected, "{answers}");
+        }
+    }
+}
