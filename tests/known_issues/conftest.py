@@ -1,4 +1,4 @@
-"""Marks every test as expected to fail, and gives each worker its own cores and ports."""
+"""Gives each worker its own cores and ports."""
 
 import os
 from contextlib import ExitStack
@@ -12,12 +12,6 @@ MAX_WORKER_COUNT = 8
 
 def pytest_xdist_auto_num_workers():
     return min(max(len(os.sched_getaffinity(0)) // CORES_PER_WORKER, 1), MAX_WORKER_COUNT)
-
-
-def pytest_collection_modifyitems(items):
-    for item in items:
-        # Many of the issues depend on a race, so a test can pass.
-        item.add_marker(pytest.mark.xfail(reason="see Known issues in README.md", strict=False))
 
 
 @pytest.fixture(scope="session", autouse=True)

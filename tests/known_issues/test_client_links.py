@@ -11,6 +11,8 @@ import pytest
 from support import Cluster, run_command
 from test_slow_link import SlowBundle
 
+from expectation import check_goal, expect_known_issue
+
 ROUND_TRIP_SECONDS = 0.6
 SLOT_SECONDS = 0.3
 
@@ -46,6 +48,7 @@ def cluster(tmp_path, resources):
     return cluster
 
 
+@expect_known_issue(is_deterministic=False)
 def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_path):
     run_command("submit", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
     with kiroa.Client(DelayedBundle(cluster).directory) as client:
@@ -53,9 +56,12 @@ def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_pat
         next(feed)
         start_time = time.monotonic()
         blocks = list(islice(feed, 29))
-        assert time.monotonic() - start_time < len(blocks) * SLOT_SECONDS
+        seconds = time.monotonic() - start_time
+    assert [block.header.height for block in blocks] == list(range(2, 31))
+    check_goal(seconds < len(blocks) * SLOT_SECONDS, f"29 blocks took {seconds:.1f} s")
 
 
+@expect_known_issue(is_deterministic=True)
 def test_result_stream_with_a_long_backlog_is_as_fast_as_unpaced_commits(cluster):
     for node in cluster.nodes:
         cluster.kill_node(node)
@@ -67,5 +73,6 @@ def test_result_stream_with_a_long_backlog_is_as_fast_as_unpaced_commits(cluster
     start_time = time.monotonic()
     list(client.submit_blocks(blocks, max_pending_blocks=32))
     commit_time = time.monotonic()
-    list(islice(client.stream_results(1), len(blocks)))
-    assert time.monotonic() - commit_time < commit_time - start_time
+    assert len(list(islice(client.stream_results(1), len(blocks)))) == len(blocks)
+    ratio = (time.monotonic() - commit_time) / (commit_time - start_time)
+    check_goal(ratio < 1, f"the stream took {ratio:.1f} times as long as the commits")

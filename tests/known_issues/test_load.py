@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from support import PROGRAM, REPOSITORY
 
+from expectation import check_goal, expect_known_issue
 from processes import limit_cores, run_process_group
 
 SLOT_MS = 300
@@ -23,35 +24,41 @@ def run_measurement(command: str, core_count: int = 4, timeout=RUN_TIMEOUT_SECON
 
 
 @pytest.mark.parametrize(("transaction_count", "block_count"), [(20_000, 100), (370_000, 6)])
+@expect_known_issue(is_deterministic=False)
 def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_count):
     workload = f"--transactions {transaction_count} --blocks {block_count}"
     counters = run_measurement(f"bench --shards 64 --coordinators 2 {workload}", 2)["counters"]
-    assert (counters["elections"], counters["attempt_retries"]) == (0, 0)
+    check_goal((counters["elections"], counters["attempt_retries"]) == (0, 0), f"{counters=}")
 
 
+@expect_known_issue(is_deterministic=False)
 def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot():
     layout = "--shards 4 --partitions 1 --replicas 3 --coordinators 2 --accounts 100000"
     peak_rate = run_measurement(f"bench {layout} --blocks 100")["transactions_per_second"]
     interval_us = round(20_000e6 / (0.8 * peak_rate))
     faults = "--faults shard-kill,shard-pause,replica-pause --count 3"
     report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
-    assert report["latency_ms"]["max"] <= SLOT_MS
+    max_latency_ms = report["latency_ms"]["max"]
+    check_goal(max_latency_ms <= SLOT_MS, f"{max_latency_ms=}")
 
 
+@expect_known_issue(is_deterministic=False)
 def test_two_billion_keys_cause_no_late_block_and_no_election():
     if os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 256 << 30:
         pytest.skip("2 billion keys need 256 GiB of memory")
     workload = "--accounts 2000000000 --interval 300ms --no-verify"
     report = run_measurement(f"bench --partitions 16 --coordinators 2 {workload}", timeout=1100)
-    assert (report["blocks_over_300_ms"], report["counters"]["elections"]) == (0, 0)
+    late_count, election_count = report["blocks_over_300_ms"], report["counters"]["elections"]
+    check_goal(late_count == election_count == 0, f"{late_count=}, {election_count=}")
 
 
+@expect_known_issue(is_deterministic=False)
 def test_queries_beyond_capacity_do_not_delay_blocks():
     command = [REPOSITORY / "benchmarks/query-overload.sh", 0, 1600]
     base_port = os.environ["KIROA_BASE_PORT"]
     _, output = run_process_group(command, 300, BLOCKS="60", BASE_PORT=base_port)
     idle, loaded = (json.loads(line)["p99_ms"] for line in output.splitlines())
-    assert loaded <= 1.1 * idle
+    check_goal(loaded <= 1.1 * idle, f"queries raised p99 from {idle} to {loaded} ms")
 
 
 def measure_root_ms(flags: str) -> float:
@@ -61,8 +68,8 @@ def measure_root_ms(flags: str) -> float:
     return float(re.search(r"^3 root.*", output, re.MULTILINE).group().split()[-5])
 
 
+@expect_known_issue(is_deterministic=False)
 def test_keys_with_a_common_prefix_do_not_slow_blocks():
     ground_keys = "--prefix-bits 60 --ground-keys 20000 --ground-updates 20000"
-    assert measure_root_ms(f"--updates 9900 {ground_keys}") <= 2 * measure_root_ms(
-        "--updates 14900"
-    )
+    ratio = measure_root_ms(f"--updates 9900 {ground_keys}") / measure_root_ms("--updates 14900")
+    check_goal(ratio <= 2, f"the root took {ratio:.1f} times as long")

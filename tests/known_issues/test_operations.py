@@ -12,6 +12,8 @@ import pytest
 from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 from support import REPOSITORY, Cluster, Vector, run_command
 
+from expectation import check_goal, expect_known_issue
+
 REPLICATED = "--shards 1 --partitions 1 --replicas 3"
 RECOVERY_SECONDS = 15
 
@@ -84,6 +86,7 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
         run_command("snapshot", "export", *paths, "--height", height)
 
 
+@expect_known_issue(is_deterministic=True)
 def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector):
     cluster = create_cluster("--shards 1 --partitions 1")
     cluster.start_all_nodes()
@@ -94,7 +97,7 @@ def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector)
     results.close()
     source.put(vector.blocks[1])
     time.sleep(1)
-    assert source.qsize() == 1
+    check_goal(source.qsize() == 1, "the ended submitter took a block")
 
 
 def test_replay_refuses_a_file_that_forks_below_its_overlap(create_cluster, vector, tmp_path):

@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from expectation import check_goal, expect_known_issue
 from processes import run_process_group
 
 SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
-SETUP_ERROR_STATUS = 2
 COMMANDS = [
     "clients/rust_client_repeats_runs_on_slow_link.py",
     "history/clean_stop_without_coordinator_needs_operator.py",
@@ -21,10 +21,10 @@ COMMANDS = [
 
 
 @pytest.mark.parametrize("command", COMMANDS)
+@expect_known_issue(is_deterministic=False)
 def test_script_shows_no_issue(command):
     path, *arguments = command.split()
     command_line = [sys.executable, SCRIPT_DIRECTORY / path, *arguments]
     status, output = run_process_group(command_line, 900)
-    if status == SETUP_ERROR_STATUS:
-        pytest.skip(f"the set-up failed: {output.strip()[-300:]}")
-    assert status == 0, output
+    assert status in (0, 1), f"the set-up failed: {output}"
+    check_goal(status == 0, output)

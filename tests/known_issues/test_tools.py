@@ -6,11 +6,14 @@ from pathlib import Path
 
 from support import PROGRAM, Cluster, run_command, start_process
 
+from expectation import check_goal, expect_known_issue
+
 LOAD_SECONDS = 50
 # Read on import, before the worker is limited to its own cores.
 ALL_CORES = os.sched_getaffinity(0)
 
 
+@expect_known_issue(is_deterministic=False)
 def test_unpaced_whole_blocks_cause_no_election(tmp_path, resources):
     cores = sorted(os.sched_getaffinity(0))
     resources.callback(os.sched_setaffinity, 0, cores)
@@ -38,6 +41,6 @@ def test_unpaced_whole_blocks_cause_no_election(tmp_path, resources):
     deadline = time.monotonic() + LOAD_SECONDS
     while checker.poll() is None and time.monotonic() < deadline:
         status = client.get_status()
-        assert status.epoch == initial_epoch, f"an election by height {status.committed.height}"
+        check_goal(status.epoch == initial_epoch, f"an election by {status.committed.height=}")
         time.sleep(0.5)
     assert not checker.returncode, (tmp_path / "checker.log").read_text()
