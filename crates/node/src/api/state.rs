@@ -126,6 +126,13 @@ impl State for Service<Replica> {
         }
     }
 
+    async fn recover(
+        &self,
+        _: Request<proto::RecoverRequest>,
+    ) -> Result<Response<proto::RecoverResponse>, Status> {
+        Err(Status::unimplemented("the replica cannot be recovered yet"))
+    }
+
     async fn get_subtree_root(
         &self,
         request: Request<proto::GetSubtreeRootRequest>,
