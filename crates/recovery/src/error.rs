@@ -1,0 +1,89 @@
+//! The reasons that a recovery or an export is refused.
+
+use kiroa_types::{HistoryId, NodeId};
+
+/// Evidence that continuing may lose committed blocks. Only the operator can overrule it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    /// The selected chain lacks a committed version.
+    #[error(
+        "{node} knows that height {height} is committed, but the replicas that answer do not have \
+         that block in every partition; they end at height {selected_height}"
+    )]
+    LostVersion {
+        /// The node that knows the version.
+        node: NodeId,
+        /// The height of the version.
+        height: u64,
+        /// The height of the selected chain.
+        selected_height: u64,
+    },
+    /// Equally recent logs have different outcomes, so nothing shows which one counted in a commit.
+    #[error("block {0} may have committed, but replicas have logged different outcomes for it")]
+    DisputedBlock(u64),
+    /// A node neither answers nor refuses connections.
+    #[error("{0} is not known to be stopped, and may know later blocks")]
+    SilentNode(NodeId),
+    /// A node runs a history that may have replaced the surveyed one.
+    #[error("{node} runs history {history_id}, so this cluster.toml may be out of date")]
+    OtherHistory {
+        /// The node.
+        node: NodeId,
+        /// Its history.
+        history_id: HistoryId,
+    },
+}
+
+/// The reason that no version can be selected or installed, whatever loss the operator accepts.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// No replica of this partition has answered with a state.
+    #[error("no replica of partition {0} answers with a state; start one, or restore a backup")]
+    NoState(u16),
+    /// A recovery of the surveyed history has been published.
+    #[error(
+        "{node} runs history {history_id}, which a recovery started after this cluster.toml was \
+         written; use the current cluster.toml"
+    )]
+    ReplacedHistory {
+        /// A node that has loaded the publication.
+        node: NodeId,
+        /// Its history.
+        history_id: HistoryId,
+    },
+    /// More disks were restored than the partition tolerates, or two builds have diverged.
+    #[error(
+        "{node} and {other_node} have committed different blocks at height {height}; stop the \
+         replicas that have the wrong one"
+    )]
+    ConflictingHeaders {
+        /// The replica with the lower watermark.
+        node: NodeId,
+        /// The replica with the highest watermark.
+        other_node: NodeId,
+        /// A height at which they differ.
+        height: u64,
+    },
+    /// A replica would have to undo committed blocks, which only an export can do.
+    #[error(
+        "{node} has committed height {committed_height}, but partition {partition} ends at height \
+         {height}; start its replicas that have later blocks, or give those blocks up with `kiroa \
+         snapshot export --accept-data-loss` and restore that snapshot"
+    )]
+    StalePartition {
+        /// The partition with the shortest log.
+        partition: u16,
+        /// The last height of the committed chain that it has.
+        height: u64,
+        /// The replica with the highest watermark.
+        node: NodeId,
+        /// That watermark.
+        committed_height: u64,
+    },
+    /// The only replica with the selected version cannot write.
+    #[error("a log write of {0} does not finish, and no peer has its blocks; restart or stop it")]
+    StalledLog(NodeId),
+    /// The partitions' roots do not fold to the committed root of this height.
+    #[error("the replicas' states at height {0} do not have the committed state root")]
+    WrongRoot(u64),
+}

@@ -1,0 +1,193 @@
+//! The decisions of a recovery: its version, its first records and the order of its requests.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiroa_protocol::VotingStatus;
+use kiroa_state_service::{Installation, ReplicaEvidence};
+use kiroa_storage::CommittedHeader;
+use kiroa_trie::fold_roots;
+use kiroa_types::{Header, HistoryId, MembershipRecord, NodeId, VoterSet};
+
+use crate::{
+    Objection, PlanError, Survey,
+    selection::{BestLog, Selection, find_root},
+    survey::get_committed_header,
+};
+
+/// The start of a new history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// The header at which it starts.
+    pub header: Header,
+    /// By partition index.
+    pub partitions: Vec<PartitionPlan>,
+    /// What the operator must accept first.
+    pub objections: Vec<Objection>,
+    /// The consecutive headers above the lowest watermark of any source, and at least `header`.
+    headers: Vec<Header>,
+}
+
+/// One partition's part of a [`Plan`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartitionPlan {
+    /// The first record. A leader adds the other replicas of `cluster.toml` to it.
+    pub record: MembershipRecord,
+    /// Indexes of the voters that hold the version. The others copy it from them.
+    pub sources: BTreeSet<u16>,
+    target: CommittedHeader,
+    /// The surveyed incarnation of each voter.
+    incarnations: BTreeMap<u16, u64>,
+}
+
+/// Plans a history that starts at the last block which every partition of `survey` can supply.
+/// `tolerance` is the target in `cluster.toml`.
+pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError> {
+    let other_histories = survey.check_other_histories()?;
+    let selection = Selection::new(survey)?;
+    let header = selection.get_header();
+    check_watermarks(survey, &selection)?;
+    let logs = selection.best_logs.iter().zip(survey.partitions());
+    let plans = logs.map(|(log, replicas)| PartitionPlan::new(header, log, replicas, tolerance));
+    let partitions = Vec::from_iter(plans);
+    if let Some(index) = partitions.iter().position(|it| it.sources.is_empty()) {
+        return Err(PlanError::StalledLog(NodeId::State {
+            partition: index as u16,
+            replica: selection.best_logs[index].replica,
+        }));
+    }
+    let roots = Vec::from_iter(partitions.iter().map(|it| it.target.subtree_root));
+    if fold_roots(&roots).ok() != Some(header.state_root) {
+        return Err(PlanError::WrongRoot(header.version.height));
+    }
+    let first_height = survey
+        .iter_replicas()
+        .filter(|(_, evidence)| find_root(evidence, header.version).is_some())
+        .filter_map(|(_, evidence)| Some(evidence.headers.last()?.get_height() + 1))
+        .fold(header.version.height, u64::min);
+    let heights = (first_height..=header.version.height).rev();
+    let mut headers = Vec::from_iter(heights.map_while(|height| selection.find_header(height)));
+    headers.reverse();
+    let mut objections = selection.list_objections();
+    objections.extend(
+        survey
+            .silent_nodes
+            .iter()
+            .copied()
+            .map(Objection::SilentNode),
+    );
+    objections.extend(other_histories);
+    Ok(Plan {
+        header,
+        partitions,
+        objections,
+        headers,
+    })
+}
+
+/// An installation truncates only uncommitted blocks.
+fn check_watermarks(survey: &Survey, selection: &Selection<'_>) -> Result<(), PlanError> {
+    let header = selection.get_header();
+    match survey.find_highest_watermark() {
+        Some((node, watermark)) if watermark.version.height > header.version.height => {
+            let mut logs = selection.best_logs.iter();
+            let index = logs.position(|log| log.shared_header == header);
+            Err(PlanError::StalePartition {
+                partition: index.expect("the shortest best log ends the chain") as u16,
+                height: header.version.height,
+                node,
+                committed_height: watermark.version.height,
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+impl PartitionPlan {
+    fn new(
+        header: Header,
+        best_log: &BestLog<'_>,
+        replicas: &BTreeMap<u16, ReplicaEvidence>,
+        tolerance: u16,
+    ) -> Self {
+        // A logged outcome may be that of a build which did not commit, and a committed one is not.
+        let mut all_evidence = replicas.values();
+        let committer = all_evidence.find(|it| get_committed_header(it) == Some(header));
+        let subtree_root = find_root(committer.unwrap_or(best_log.evidence), header.version)
+            .expect("the best log holds the selected version");
+        let (mut voters, empty_replicas): (Vec<_>, Vec<_>) = replicas
+            .iter()
+            .filter(|(_, it)| !it.is_log_stalled && it.voting_status != VotingStatus::Loading)
+            .partition(|(_, it)| !it.headers.is_empty());
+        // The history waits for the copy of each empty voter, so it takes only those that its
+        // tolerance needs. The others copy as learners while blocks commit.
+        let missing_count = (2 * usize::from(tolerance)).saturating_sub(voters.len());
+        voters.extend(empty_replicas.into_iter().take(missing_count));
+        let set = VoterSet {
+            voters: voters.iter().map(|&(&replica, _)| replica).collect(),
+            tolerance: tolerance.min(voters.len() as u16 / 2),
+        };
+        let sources = voters
+            .iter()
+            .filter(|(_, it)| find_root(it, header.version) == Some(subtree_root));
+        Self {
+            record: MembershipRecord::new(0, header.version.height, set),
+            sources: sources.map(|&(&replica, _)| replica).collect(),
+            target: CommittedHeader {
+                header,
+                subtree_root,
+            },
+            incarnations: BTreeMap::from_iter(
+                voters
+                    .iter()
+                    .map(|&(&replica, it)| (replica, it.incarnation)),
+            ),
+        }
+    }
+}
+
+impl Plan {
+    /// Returns the highest `min_tolerance` under which every first record has a quorum.
+    pub fn get_min_tolerance(&self) -> u16 {
+        let tolerances = self.partitions.iter().map(|it| it.record.set.tolerance);
+        tolerances.min().expect("a cluster has a partition")
+    }
+
+    /// Lists the voters of the first records, each with its surveyed incarnation.
+    pub fn list_voters(&self) -> Vec<(NodeId, u64)> {
+        let mut voters = Vec::new();
+        for (partition, plan) in (0..).zip(&self.partitions) {
+            for (&replica, &incarnation) in &plan.incarnations {
+                voters.push((NodeId::State { partition, replica }, incarnation));
+            }
+        }
+        voters
+    }
+
+    /// Lists the installations of `history_id` on the sources, and those on the other voters, which
+    /// follow them. The id may be published once all have finished.
+    ///
+    /// Every voter must have been detached in the survey. Otherwise the old history can acknowledge
+    /// a block that an installation then truncates.
+    pub fn list_installations(&self, history_id: HistoryId) -> [Vec<(NodeId, Installation)>; 2] {
+        let mut stages = [Vec::new(), Vec::new()];
+        for (partition, plan) in (0..).zip(&self.partitions) {
+            assert!(plan.record.set.is_valid(), "{:?}", plan.record);
+            for (&replica, &incarnation) in &plan.incarnations {
+                let installation = Installation {
+                    incarnation,
+                    history_id,
+                    target: plan.target,
+                    headers: self.headers.clone(),
+                    record: plan.record.clone(),
+                    sources: plan.sources.clone(),
+                };
+                let stage = usize::from(!plan.sources.contains(&replica));
+                stages[stage].push((NodeId::State { partition, replica }, installation));
+            }
+        }
+        stages
+    }
+}

@@ -1,0 +1,277 @@
+use kiroa_state_service::DurableBlock;
+use kiroa_types::{BuildId, Hash, SubtreeRoot, VoterAnswer};
+
+use super::*;
+use crate::KnownVersion;
+
+const HISTORY_ID: HistoryId = HistoryId(Hash::ZERO);
+const OTHER_ROOT: SubtreeRoot = SubtreeRoot::Internal(Hash([7; 32]));
+const SHARD: NodeId = NodeId::Shard(0);
+
+/// Returns the genesis header, and one header for each byte of `chain`.
+fn list_headers(chain: &str) -> Vec<Header> {
+    let state_root = fold_roots(&[SubtreeRoot::Empty]).unwrap();
+    let mut headers = vec![Header::from_genesis_root(state_root)];
+    for byte in chain.bytes() {
+        let (parent, block_hash) = (headers[headers.len() - 1], Hash::digest(&[byte]));
+        headers.push(Header {
+            version: parent.version.derive_child(&block_hash),
+            block_hash,
+            ..parent
+        });
+    }
+    headers
+}
+
+/// Returns an unverified voter of three whose log has `chain`, up to `committed_height` with headers.
+fn create_log(log_epoch: u64, chain: &str, committed_height: usize) -> ReplicaEvidence {
+    let (headers, subtree_root) = (list_headers(chain), SubtreeRoot::Empty);
+    let (committed, logged) = headers.split_at(committed_height + 1);
+    ReplicaEvidence {
+        incarnation: 1,
+        configured_history_id: HISTORY_ID,
+        history_id: HISTORY_ID,
+        voting_status: VotingStatus::Unverified,
+        min_tolerance: 1,
+        is_detached: false,
+        is_log_stalled: false,
+        promised_epoch: log_epoch,
+        record: Some(MembershipRecord::new(log_epoch, 0, VoterSet::new(0..3))),
+        headers: Vec::from_iter(committed.iter().map(|&header| CommittedHeader {
+            header,
+            subtree_root,
+        })),
+        blocks: Vec::from_iter(logged.iter().map(|header| DurableBlock {
+            version: header.version,
+            block_hash: header.block_hash,
+            subtree_root,
+            receipts_root: header.receipts_root,
+            builds: vec![BuildId(1)],
+        })),
+    }
+}
+
+fn create_empty_replica() -> ReplicaEvidence {
+    ReplicaEvidence {
+        voting_status: VotingStatus::Empty,
+        record: None,
+        headers: Vec::new(),
+        ..create_log(0, "", 0)
+    }
+}
+
+/// Returns the log `abc` in which build 2 has given block `b` another outcome.
+fn create_rebuilt_log(log_epoch: u64) -> ReplicaEvidence {
+    let mut evidence = create_log(log_epoch, "abc", 0);
+    evidence.blocks[1].builds = vec![BuildId(2)];
+    evidence.blocks[1].subtree_root = OTHER_ROOT;
+    evidence
+}
+
+fn create_survey(partitions: &[&[ReplicaEvidence]]) -> Survey {
+    let mut survey = Survey::new(HISTORY_ID, partitions.len() as u16);
+    for (partition, &replicas) in (0..).zip(partitions) {
+        for (replica, evidence) in (0..).zip(replicas) {
+            survey.add_evidence(NodeId::State { partition, replica }, evidence.clone());
+        }
+    }
+    survey
+}
+
+fn create_plan(partitions: &[&[ReplicaEvidence]]) -> Result<Plan, PlanError> {
+    plan_recovery(&create_survey(partitions), 1)
+}
+
+#[track_caller]
+fn assert_chain(partitions: &[&[ReplicaEvidence]], chain: &str) {
+    let plan = create_plan(partitions).unwrap();
+    assert_eq!(plan.header, list_headers(chain)[chain.len()]);
+    assert_eq!(plan.objections, []);
+}
+
+#[test]
+fn prefix_ends_before_a_missing_or_rival_block() {
+    for (other_chain, expected) in [("abcd", "abcd"), ("abc", "abc"), ("abxd", "ab")] {
+        let [first, second] = [create_log(1, "abcd", 1), create_log(1, other_chain, 2)];
+        assert_chain(&[&[first], &[second]], expected);
+    }
+}
+
+#[test]
+fn prefix_ends_before_a_block_without_a_common_build_p1() {
+    let (original, rebuilt) = (create_log(1, "abc", 0), [create_rebuilt_log(1)]);
+    assert_chain(&[std::slice::from_ref(&original), &rebuilt], "a");
+    // An older log shows that build 2 gave partition 0 the same outcome.
+    let mut older = create_log(0, "abc", 0);
+    older.blocks[1].builds.push(BuildId(2));
+    assert_chain(&[&[original, older], &rebuilt], "abc");
+}
+
+#[test]
+fn different_outcomes_are_a_dispute_only_in_logs_of_the_best_epoch_p1() {
+    assert_chain(&[&[create_rebuilt_log(1), create_log(2, "abc", 0)]], "abc");
+    let plan = create_plan(&[&[create_rebuilt_log(2), create_log(2, "abc", 0)]]).unwrap();
+    assert_eq!(plan.header.version.height, 1);
+    assert_eq!(plan.objections, [Objection::DisputedBlock(2)]);
+}
+
+#[test]
+fn best_log_has_the_highest_epoch_and_then_the_highest_height() {
+    let logs = [(1, "axyz"), (2, "abc"), (2, "ab")];
+    let logs = logs.map(|(epoch, chain)| create_log(epoch, chain, 1));
+    assert_chain(&[&logs, &[create_log(2, "abcd", 0)]], "abc");
+}
+
+#[test]
+fn stale_partition_ends_the_prefix_at_its_last_committed_block() {
+    for (stale_chain, expected_height) in [("a", 1), ("abc", 3), ("abxyz", 2)] {
+        let result = create_plan(&[
+            &[create_log(2, "abcd", 4)],
+            &[create_log(1, stale_chain, 1)],
+        ]);
+        assert!(
+            matches!(result, Err(PlanError::StalePartition { partition: 1, height, .. })
+                if height == expected_height),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn known_version_above_the_chain_or_beside_it_is_an_objection_p3() {
+    for (chain, is_lost) in [
+        ("a", false),
+        ("abc", false),
+        ("x", true),
+        ("abx", true),
+        ("abcd", true),
+    ] {
+        let mut survey = create_survey(&[&[create_log(1, "abc", 2)]]);
+        let version = list_headers(chain)[chain.len()].version;
+        survey
+            .known_versions
+            .push(KnownVersion::new(SHARD, version));
+        let expected = is_lost.then_some(Objection::LostVersion {
+            node: SHARD,
+            height: version.height,
+            selected_height: 3,
+        });
+        let objections = plan_recovery(&survey, 1).unwrap().objections;
+        assert_eq!(objections, Vec::from_iter(expected), "{chain}");
+    }
+}
+
+#[test]
+fn rival_watermark_below_the_recent_headers_is_a_conflict() {
+    let mut current = create_log(2, "abcd", 4);
+    current.headers.drain(..3);
+    let mut survey = create_survey(&[&[current, create_log(1, "ax", 2)]]);
+    assert_eq!(survey.list_missing_heights(), [2].into());
+    survey.older_headers.insert(2, list_headers("ab")[2]);
+    let result = plan_recovery(&survey, 1);
+    assert!(matches!(
+        result,
+        Err(PlanError::ConflictingHeaders { height: 2, .. })
+    ));
+}
+
+#[test]
+fn outcome_that_lacks_the_committed_root_is_not_installed_p1() {
+    let committed = [create_log(2, "ab", 2)];
+    let result = create_plan(&[&committed, &[create_rebuilt_log(1)]]);
+    assert_eq!(result, Err(PlanError::WrongRoot(2)));
+    let plan = create_plan(&[&committed, &[create_rebuilt_log(1), create_log(1, "ab", 2)]]);
+    assert_eq!(plan.unwrap().partitions[1].sources, [1].into());
+}
+
+#[test]
+fn first_record_takes_empty_replicas_only_to_keep_the_tolerance() {
+    let (log, empty) = (create_log(1, "ab", 1), create_empty_replica());
+    for (replicas, expected_voters, expected_tolerance) in [
+        (vec![&log], vec![0], 0),
+        (vec![&empty, &empty, &log], vec![0, 2], 1),
+        (vec![&log, &empty, &log], vec![0, 2], 1),
+        (vec![&log, &log, &log, &log], vec![0, 1, 2, 3], 1),
+    ] {
+        let plan = create_plan(&[&Vec::from_iter(replicas.into_iter().cloned())]).unwrap();
+        let set = &plan.partitions[0].record.set;
+        assert_eq!(set.voters, BTreeSet::from_iter(expected_voters));
+        let min_tolerance = plan.get_min_tolerance();
+        assert_eq!(min_tolerance, expected_tolerance);
+        assert!(set.has_quorum(|_| VoterAnswer::Unverified { min_tolerance }));
+    }
+}
+
+#[test]
+fn sources_are_installed_first_and_get_every_header_that_they_lack() {
+    let logs = [
+        create_log(1, "a", 1),
+        create_log(1, "abcd", 1),
+        create_log(1, "abcd", 3),
+    ];
+    let stages = create_plan(&[&logs])
+        .unwrap()
+        .list_installations(HISTORY_ID);
+    assert_eq!(stages[0][0].1.headers, list_headers("abcd")[2..]);
+    let names = stages.map(|it| Vec::from_iter(it.iter().map(|(node, _)| node.to_string())));
+    assert_eq!(names, [vec!["state-0-1", "state-0-2"], vec!["state-0-0"]]);
+}
+
+#[test]
+fn disk_of_an_interrupted_recovery_is_a_source_until_it_follows_a_leader() {
+    let create_plan = |log_epoch| {
+        let installed = ReplicaEvidence {
+            history_id: HISTORY_ID.derive_child([1; 16]),
+            ..create_log(log_epoch, "abc", 3)
+        };
+        create_plan(&[&[installed, create_log(5, "a", 1)]])
+    };
+    assert_eq!(create_plan(0).unwrap().header.version.height, 3);
+    assert!(matches!(
+        create_plan(1),
+        Err(PlanError::ReplacedHistory { .. })
+    ));
+}
+
+#[test]
+fn blocks_of_another_history_never_count_whatever_their_epoch() {
+    let current_id = HISTORY_ID.derive_child([1; 16]);
+    let sibling_id = HISTORY_ID.derive_child([2; 16]);
+    for (other_id, expected_objection_count) in [(HISTORY_ID, 0), (sibling_id, 1)] {
+        let mut survey = Survey::new(current_id, 1);
+        let logs = [
+            (current_id, create_log(1, "a", 1)),
+            (other_id, create_log(9, "abc", 3)),
+        ];
+        for (replica, (history_id, log)) in (0..).zip(logs) {
+            let evidence = ReplicaEvidence {
+                history_id,
+                configured_history_id: history_id,
+                ..log
+            };
+            survey.add_evidence(
+                NodeId::State {
+                    partition: 0,
+                    replica,
+                },
+                evidence,
+            );
+        }
+        let plan = plan_recovery(&survey, 1).unwrap();
+        assert_eq!(
+            (plan.header.version.height, plan.list_voters().len()),
+            (1, 1)
+        );
+        assert_eq!(plan.objections.len(), expected_objection_count);
+    }
+}
+
+#[test]
+fn voter_that_is_detached_or_whose_log_write_hangs_is_no_part_of_a_quorum() {
+    for (is_detached, is_log_stalled) in [(false, false), (true, false), (false, true)] {
+        let mut logs = [(); 3].map(|()| create_log(1, "a", 1));
+        (logs[0].is_detached, logs[0].is_log_stalled) = (is_detached, is_log_stalled);
+        let has_quorum = create_survey(&[&logs]).has_quorum(0);
+        assert_eq!(has_quorum, !is_detached && !is_log_stalled);
+    }
+}

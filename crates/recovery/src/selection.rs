@@ -1,0 +1,217 @@
+//! The election's Select rule, for replicas that need not be a quorum.
+
+use std::collections::BTreeMap;
+
+use kiroa_state_service::{DurableBlock, ReplicaEvidence};
+use kiroa_trie::fold_roots;
+use kiroa_types::{BuildId, Header, StateVersion, SubtreeRoot};
+
+use crate::{KnownVersion, Objection, PlanError, Survey, survey::get_committed_header};
+
+/// The longest chain that every partition can supply.
+pub(crate) struct Selection<'a> {
+    survey: &'a Survey,
+    /// The last header of the chain that some replica has committed.
+    committed: Header,
+    /// The later headers, which are computed from the partitions' roots. An acknowledged block is
+    /// durable before any replica logs its header.
+    computed_headers: Vec<Header>,
+    is_next_block_disputed: bool,
+    /// By partition.
+    pub(crate) best_logs: Vec<BestLog<'a>>,
+}
+
+/// The log from which a partition supplies the chain.
+pub(crate) struct BestLog<'a> {
+    pub(crate) replica: u16,
+    pub(crate) evidence: &'a ReplicaEvidence,
+    /// The last header of the committed chain whose block it has.
+    pub(crate) shared_header: Header,
+}
+
+/// What the logs of one partition have for a version.
+enum LoggedOutcome<'a> {
+    Missing,
+    Disputed,
+    Agreed(&'a DurableBlock, Vec<BuildId>),
+}
+
+fn get_log_epoch(evidence: &ReplicaEvidence) -> Option<u64> {
+    evidence.record.as_ref().map(|record| record.epoch)
+}
+
+fn find_block(evidence: &ReplicaEvidence, version: StateVersion) -> Option<&DurableBlock> {
+    evidence.blocks.iter().find(|it| it.version == version)
+}
+
+/// Returns the replica's root at `version`, if that is its watermark or a durable block.
+pub(crate) fn find_root(evidence: &ReplicaEvidence, version: StateVersion) -> Option<SubtreeRoot> {
+    match evidence.headers.last()? {
+        committed if committed.header.version == version => Some(committed.subtree_root),
+        _ => Some(find_block(evidence, version)?.subtree_root),
+    }
+}
+
+/// Returns the height of the last durable block, or `None` without state.
+pub fn get_durable_height(evidence: &ReplicaEvidence) -> Option<u64> {
+    Some(evidence.headers.last()?.get_height() + evidence.blocks.len() as u64)
+}
+
+impl<'a> BestLog<'a> {
+    /// Without a quorum, the log of the highest epoch may lack committed blocks, so those rank first.
+    fn select(survey: &Survey, replicas: &'a BTreeMap<u16, ReplicaEvidence>) -> Option<Self> {
+        let logs = replicas.iter().filter_map(|(&replica, evidence)| {
+            let last_shared = evidence.blocks.iter().rev().find_map(|block| {
+                let header = survey.find_committed_header(block.version.height)?;
+                (header.version == block.version).then_some(header)
+            });
+            Some(Self {
+                replica,
+                evidence,
+                shared_header: last_shared.or(get_committed_header(evidence))?,
+            })
+        });
+        logs.max_by_key(|log| {
+            (
+                log.shared_header.version.height,
+                get_log_epoch(log.evidence),
+                get_durable_height(log.evidence),
+            )
+        })
+    }
+
+    fn find_outcome(
+        &self,
+        replicas: &BTreeMap<u16, ReplicaEvidence>,
+        version: StateVersion,
+    ) -> LoggedOutcome<'a> {
+        let Some(expected) = find_block(self.evidence, version) else {
+            return LoggedOutcome::Missing;
+        };
+        let mut builds = Vec::new();
+        for evidence in replicas.values() {
+            let Some(block) = find_block(evidence, version) else {
+                continue;
+            };
+            if block.subtree_root == expected.subtree_root
+                && block.receipts_root == expected.receipts_root
+            {
+                builds.extend(&block.builds);
+            } else if get_log_epoch(evidence) >= get_log_epoch(self.evidence) {
+                return LoggedOutcome::Disputed;
+            }
+        }
+        LoggedOutcome::Agreed(expected, builds)
+    }
+}
+
+impl<'a> Selection<'a> {
+    pub(crate) fn new(survey: &'a Survey) -> Result<Self, PlanError> {
+        let select_log = |(partition, replicas)| {
+            BestLog::select(survey, replicas).ok_or(PlanError::NoState(partition))
+        };
+        let best_logs = (0..).zip(survey.partitions()).map(select_log);
+        let best_logs: Vec<_> = best_logs.collect::<Result<_, _>>()?;
+        let (other_node, watermark) = survey
+            .find_highest_watermark()
+            .expect("each best log has a watermark");
+        for (node, header) in survey.iter_watermarks() {
+            let height = header.version.height;
+            let expected = survey.find_committed_header(height);
+            if expected.is_some_and(|expected| expected != header) {
+                return Err(PlanError::ConflictingHeaders {
+                    node,
+                    other_node,
+                    height,
+                });
+            }
+        }
+        let shared_headers = best_logs.iter().map(|log| log.shared_header);
+        let mut selection = Self {
+            survey,
+            committed: shared_headers
+                .min_by_key(|header| header.version.height)
+                .expect("a cluster has a partition"),
+            computed_headers: Vec::new(),
+            is_next_block_disputed: false,
+            best_logs,
+        };
+        if selection.committed == watermark {
+            while let Some(header) = selection.compute_next_header() {
+                selection.computed_headers.push(header);
+            }
+        }
+        Ok(selection)
+    }
+
+    /// Returns the header of the next block if it may have committed, and records a dispute.
+    fn compute_next_header(&mut self) -> Option<Header> {
+        let height = self.get_header().version.height + 1;
+        let mut blocks = self.best_logs[0].evidence.blocks.iter();
+        let first = blocks.find(|block| block.version.height == height)?;
+        let (mut roots, mut build_lists) = (Vec::new(), Vec::new());
+        for (log, replicas) in self.best_logs.iter().zip(self.survey.partitions()) {
+            match log.find_outcome(replicas, first.version) {
+                LoggedOutcome::Missing => return None,
+                LoggedOutcome::Disputed => {}
+                LoggedOutcome::Agreed(block, builds) => {
+                    roots.push(block.subtree_root);
+                    build_lists.push(builds);
+                }
+            }
+        }
+        if roots.len() < self.best_logs.len() {
+            self.is_next_block_disputed = true;
+            return None;
+        }
+        // The outcomes of several builds can form a state that no build computes (P1).
+        let is_common = |build: &&BuildId| build_lists.iter().all(|list| list.contains(build));
+        build_lists[0].iter().find(is_common)?;
+        Some(Header {
+            version: first.version,
+            block_hash: first.block_hash,
+            state_root: fold_roots(&roots).ok()?,
+            receipts_root: first.receipts_root,
+        })
+    }
+
+    /// Returns the last header of the chain.
+    pub(crate) fn get_header(&self) -> Header {
+        *self.computed_headers.last().unwrap_or(&self.committed)
+    }
+
+    /// Returns the header of the chain at `height`.
+    pub(crate) fn find_header(&self, height: u64) -> Option<Header> {
+        match height.checked_sub(self.committed.version.height + 1) {
+            Some(index) => self.computed_headers.get(index as usize).copied(),
+            None => self.survey.find_committed_header(height),
+        }
+    }
+
+    /// A version whose header no replica could supply counts as contained.
+    fn contains_version(&self, known: &KnownVersion) -> bool {
+        let lineages = self.find_header(known.height).zip(known.lineage_prefix);
+        known.height <= self.get_header().version.height
+            && lineages.is_none_or(|(header, prefix)| header.version.get_lineage_prefix() == prefix)
+    }
+
+    /// Lists the evidence of committed blocks that the chain lacks.
+    pub(crate) fn list_objections(&self) -> Vec<Objection> {
+        let selected_height = self.get_header().version.height;
+        let watermarks = self.survey.iter_watermarks();
+        let lost_version = watermarks
+            .map(|(node, header)| KnownVersion::new(node, header.version))
+            .chain(self.survey.known_versions.iter().copied())
+            .filter(|known| !self.contains_version(known))
+            .max();
+        let loss = lost_version.map(|known| Objection::LostVersion {
+            node: known.node,
+            height: known.height,
+            selected_height,
+        });
+        let dispute = Objection::DisputedBlock(selected_height + 1);
+        loss.into_iter()
+            .chain(self.is_next_block_disputed.then_some(dispute))
+            .collect()
+    }
+}

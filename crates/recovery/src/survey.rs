@@ -1,0 +1,193 @@
+//! What the nodes that answer know about one history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiroa_protocol::VotingStatus;
+use kiroa_state_service::ReplicaEvidence;
+use kiroa_types::{Header, HistoryId, NodeId, StateVersion, VoterAnswer};
+
+use crate::{Objection, PlanError};
+
+/// A version that a node knows to be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KnownVersion {
+    /// Its height.
+    pub height: u64,
+    /// The node.
+    pub node: NodeId,
+    /// [`StateVersion::get_lineage_prefix`]; `None` if the node reports only the height.
+    pub lineage_prefix: Option<u64>,
+}
+
+impl KnownVersion {
+    /// Returns the knowledge of `node` that `version` is committed.
+    pub fn new(node: NodeId, version: StateVersion) -> Self {
+        Self {
+            height: version.height,
+            node,
+            lineage_prefix: Some(version.get_lineage_prefix()),
+        }
+    }
+}
+
+/// The answers of a cluster's nodes.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    history_id: HistoryId,
+    /// For each partition, the replicas of this history by index.
+    partitions: Vec<BTreeMap<u16, ReplicaEvidence>>,
+    /// The nodes that run another history. Nothing else of theirs counts.
+    pub other_histories: BTreeMap<NodeId, HistoryId>,
+    /// The versions that nodes have heard of, apart from the replicas' watermarks.
+    pub known_versions: Vec<KnownVersion>,
+    /// The nodes that neither answer nor refuse connections.
+    pub silent_nodes: Vec<NodeId>,
+    /// By height, the headers that [`Self::list_missing_heights`] asks for.
+    pub older_headers: BTreeMap<u64, Header>,
+}
+
+/// Returns the header at the watermark, or `None` without state.
+pub(crate) fn get_committed_header(evidence: &ReplicaEvidence) -> Option<Header> {
+    evidence.headers.last().map(|committed| committed.header)
+}
+
+impl Survey {
+    /// Returns a survey of `history_id` without answers.
+    pub fn new(history_id: HistoryId, partition_count: u16) -> Self {
+        Self {
+            history_id,
+            partitions: vec![BTreeMap::new(); partition_count.into()],
+            other_histories: BTreeMap::new(),
+            known_versions: Vec::new(),
+            silent_nodes: Vec::new(),
+            older_headers: BTreeMap::new(),
+        }
+    }
+
+    /// Records the answer of the state node `node`.
+    ///
+    /// The disk of an interrupted recovery still belongs to the surveyed history: its own was never
+    /// published, so it has no block of its own.
+    pub fn add_evidence(&mut self, node: NodeId, evidence: ReplicaEvidence) {
+        let NodeId::State { partition, replica } = node else {
+            panic!("{node} is not a state node");
+        };
+        let has_followed_leader = evidence.record.as_ref().is_some_and(|it| it.epoch > 0);
+        let is_unpublished =
+            evidence.history_id.is_child_of(self.history_id) && !has_followed_leader;
+        if evidence.configured_history_id != self.history_id {
+            self.other_histories
+                .insert(node, evidence.configured_history_id);
+        } else if evidence.history_id != self.history_id && !is_unpublished {
+            self.other_histories.insert(node, evidence.history_id);
+        } else {
+            self.partitions[usize::from(partition)].insert(replica, evidence);
+        }
+    }
+
+    /// Returns the surveyed history.
+    pub fn history_id(&self) -> HistoryId {
+        self.history_id
+    }
+
+    pub(crate) fn partitions(&self) -> &[BTreeMap<u16, ReplicaEvidence>] {
+        &self.partitions
+    }
+
+    /// Iterates over the replicas of the surveyed history that have answered.
+    pub fn iter_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaEvidence)> {
+        (0..)
+            .zip(&self.partitions)
+            .flat_map(|(partition, replicas)| {
+                let replicas = replicas.iter();
+                replicas.map(move |(&replica, evidence)| {
+                    (NodeId::State { partition, replica }, evidence)
+                })
+            })
+    }
+
+    /// Returns the answer of `node`, if it is a replica of the surveyed history.
+    pub fn find_evidence(&self, node: NodeId) -> Option<&ReplicaEvidence> {
+        let NodeId::State { partition, replica } = node else {
+            return None;
+        };
+        self.partitions.get(usize::from(partition))?.get(&replica)
+    }
+
+    /// Iterates over the watermarks of the replicas that have state.
+    pub(crate) fn iter_watermarks(&self) -> impl Iterator<Item = (NodeId, Header)> {
+        self.iter_replicas()
+            .filter_map(|(node, evidence)| Some((node, get_committed_header(evidence)?)))
+    }
+
+    /// Returns the highest watermark and its replica, whose headers define the committed chain.
+    pub fn find_highest_watermark(&self) -> Option<(NodeId, Header)> {
+        self.iter_watermarks()
+            .max_by_key(|(_, header)| header.version.height)
+    }
+
+    /// Returns the header of the committed chain at `height`.
+    pub(crate) fn find_committed_header(&self, height: u64) -> Option<Header> {
+        let (node, watermark) = self.find_highest_watermark()?;
+        let distance = watermark.version.height.checked_sub(height)?;
+        let recent_headers = self.find_evidence(node)?.headers.iter();
+        match recent_headers.rev().nth(distance as usize) {
+            Some(committed) => Some(committed.header),
+            None => self.older_headers.get(&height).copied(),
+        }
+    }
+
+    /// Lists the heights that a selection compares, and that precede the evidence of the replica
+    /// with the [highest watermark](Self::find_highest_watermark).
+    pub fn list_missing_heights(&self) -> BTreeSet<u64> {
+        let first_height = self
+            .find_highest_watermark()
+            .and_then(|(node, _)| self.find_evidence(node)?.headers.first())
+            .map_or(0, |committed| committed.get_height());
+        let watermarks = self.iter_watermarks().map(|(_, it)| it.version.height);
+        let blocks = self.iter_replicas().flat_map(|(_, it)| &it.blocks);
+        watermarks
+            .chain(blocks.map(|block| block.version.height))
+            .chain(self.known_versions.iter().map(|known| known.height))
+            .filter(|&height| height < first_height)
+            .collect()
+    }
+
+    /// Returns whether the replicas of `partition` that can promise an epoch are a quorum of its
+    /// latest record, with a member of every majority among those that have state.
+    pub fn has_quorum(&self, partition: u16) -> bool {
+        let replicas = &self.partitions[usize::from(partition)];
+        let records = replicas.values().filter_map(|it| it.record.as_ref());
+        let Some(record) = records.max_by_key(|record| record.get_position()) else {
+            return false;
+        };
+        let find_voter = |replica| {
+            replicas.get(&replica).filter(|it| {
+                !it.is_detached && !it.is_log_stalled && it.voting_status != VotingStatus::Loading
+            })
+        };
+        let lacks_state = |replica| find_voter(replica).is_none_or(|it| it.record.is_none());
+        let get_answer = |replica| match find_voter(replica) {
+            None => VoterAnswer::Silent,
+            Some(it) if it.voting_status == VotingStatus::Voting => VoterAnswer::Verified,
+            Some(it) => VoterAnswer::Unverified {
+                min_tolerance: it.min_tolerance,
+            },
+        };
+        record.has_quorum(get_answer) && !record.list_sets().any(|it| it.has_majority(lacks_state))
+    }
+
+    /// Lists the nodes of histories that may be later than the surveyed one, and fails if one is
+    /// known to be later.
+    pub(crate) fn check_other_histories(&self) -> Result<Vec<Objection>, PlanError> {
+        let mut objections = Vec::new();
+        for (&node, &history_id) in &self.other_histories {
+            if history_id.is_child_of(self.history_id) {
+                return Err(PlanError::ReplacedHistory { node, history_id });
+            } else if !self.history_id.is_child_of(history_id) {
+                objections.push(Objection::OtherHistory { node, history_id });
+            }
+        }
+        Ok(objections)
+    }
+}
