@@ -1,0 +1,97 @@
+//! The members that `cluster.toml` names.
+
+use std::collections::BTreeSet;
+
+use crate::{NodeId, Topology, VoterSet};
+
+/// The configured replicas of one partition, in three disjoint groups. The partition's
+/// [`MembershipRecord`](crate::MembershipRecord), not this, decides who votes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartitionTarget {
+    /// The set towards which the leader changes the record.
+    pub set: VoterSet,
+    /// Indexes of the replicas that may replace a silent one.
+    pub spares: BTreeSet<u16>,
+    /// Indexes of the replicas that the operator has removed, and that a record may still need.
+    pub leaving: BTreeSet<u16>,
+}
+
+impl PartitionTarget {
+    /// Returns the target of `voters` at the default tolerance, with no other replica.
+    pub fn new(voters: impl IntoIterator<Item = u16>) -> Self {
+        Self {
+            set: VoterSet::new(voters),
+            spares: BTreeSet::new(),
+            leaving: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the indexes of all three groups.
+    pub fn list_replicas(&self) -> BTreeSet<u16> {
+        &(&self.set.voters | &self.spares) | &self.leaving
+    }
+
+    /// Returns whether `replica` is in any group.
+    pub fn contains(&self, replica: u16) -> bool {
+        let groups = [&self.set.voters, &self.spares, &self.leaving];
+        groups.iter().any(|group| group.contains(&replica))
+    }
+}
+
+/// The nodes that have an address in one revision of `cluster.toml`. Indexes are never reused, so
+/// they have gaps.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterMembers {
+    /// The revision of `cluster.toml`.
+    pub revision: u64,
+    /// The indexes of the coordinators, in ascending order.
+    pub coordinators: Vec<u16>,
+    /// The indexes of the shards, in ascending order.
+    pub shards: Vec<u16>,
+    /// The replicas of each partition.
+    pub targets: Vec<PartitionTarget>,
+    /// A lower bound on the tolerance of every partition, which outlasts a replica's disk.
+    pub min_tolerance: u16,
+}
+
+impl ClusterMembers {
+    /// Returns the members of a new cluster with the counts of `topology`.
+    pub fn new(topology: Topology) -> Self {
+        let target = PartitionTarget::new(0..topology.replica_count);
+        Self {
+            revision: 0,
+            coordinators: Vec::from_iter(0..topology.coordinator_count),
+            shards: Vec::from_iter(0..topology.shard_count),
+            min_tolerance: target.set.tolerance,
+            targets: vec![target; topology.partitioning.partition_count().into()],
+        }
+    }
+
+    /// Returns whether `node` is a member.
+    pub fn contains(&self, node: NodeId) -> bool {
+        match node {
+            NodeId::Coordinator(index) => self.coordinators.contains(&index),
+            NodeId::Shard(index) => self.shards.contains(&index),
+            NodeId::State { partition, replica } => {
+                let target = self.targets.get(usize::from(partition));
+                target.is_some_and(|target| target.contains(replica))
+            }
+        }
+    }
+
+    /// Lists the state nodes, partition by partition.
+    pub fn list_state_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (0..).zip(&self.targets).flat_map(|(partition, target)| {
+            let replicas = target.list_replicas().into_iter();
+            replicas.map(move |replica| NodeId::State { partition, replica })
+        })
+    }
+
+    /// Lists coordinators, then shards, then state nodes.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let coordinators = self.coordinators.iter().copied().map(NodeId::Coordinator);
+        coordinators
+            .chain(self.shards.iter().copied().map(NodeId::Shard))
+            .chain(self.list_state_nodes())
+    }
+}
