@@ -75,7 +75,7 @@ impl Cluster {
             self.get_host_bundle(host),
             self.config.list_host_nodes(host),
         );
-        for node in self.config.topology.list_nodes() {
+        for node in [self.config.list_nodes(), self.config.list_removed_nodes()].concat() {
             let unit_path = bundle.join(format!("systemd/kiroa-{node}.service"));
             if nodes.contains(&node) {
                 update_file(&unit_path, systemd::format_unit(node), PUBLIC_MODE)?;

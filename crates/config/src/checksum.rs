@@ -1,13 +1,30 @@
-//! The checksum of `revision` and `[credentials]` in `cluster.toml`, which only commands change.
+//! The checksums of the values in `cluster.toml` that only commands change.
 //!
-//! It is a comment and covers parsed values, so earlier builds read the file, and everything else in
-//! it can be edited. A file without the comment is accepted.
+//! Each is a comment and covers parsed values, so everything else in the file can be edited. A file
+//! without the comments is accepted.
 
 use kiroa_types::Hash;
 
 use crate::{ClusterConfig, Identity};
 
-const PREFIX: &str = "# checksum of revision and credentials: ";
+/// One comment line.
+struct Checksum {
+    prefix: &'static str,
+    /// The text whose digest follows `prefix`.
+    values: String,
+    /// The error for a line with another digest.
+    mismatch: &'static str,
+}
+
+impl Checksum {
+    fn format_line(&self) -> String {
+        format!(
+            "{}{:.16}",
+            self.prefix,
+            Hash::digest(self.values.as_bytes())
+        )
+    }
+}
 
 impl ClusterConfig {
     fn format_credential_records(&self) -> String {
@@ -25,29 +42,63 @@ impl ClusterConfig {
         values
     }
 
-    /// Returns a digest of the node names and the credential records, which are equal on all hosts
-    /// that have one revision. It has 48 bits, which a metric represents exactly.
+    fn format_replication_values(&self) -> String {
+        let mut values = format!(
+            "{} {} {}",
+            self.history_id, self.initial_replica_count, self.min_tolerance
+        );
+        for table in &self.targets {
+            values += &format!("\n{}", table.next_replica);
+            for group in [&table.replicas, &table.spares, &table.leaving] {
+                values += ";";
+                values.extend(group.iter().map(|replica| format!(" {replica}")));
+            }
+        }
+        values
+    }
+
+    /// Returns a digest of the node names, the history, the targets and the credential records, which
+    /// are equal on all hosts that have one revision. It has 48 bits, which a metric represents exactly.
     pub fn compute_digest(&self) -> u64 {
         let names = String::from_iter(self.nodes.keys().map(|node| format!("{node} ")));
-        Hash::digest((names + &self.format_credential_records()).as_bytes()).get_metric_value()
+        let values = names + &self.format_replication_values() + &self.format_credential_records();
+        Hash::digest(values.as_bytes()).get_metric_value()
     }
 
-    /// Returns the first line of a `cluster.toml` that has a revision.
-    pub(crate) fn format_checksum_line(&self) -> String {
-        let values = self.revision.to_string() + &self.format_credential_records();
-        format!("{PREFIX}{:.16}", Hash::digest(values.as_bytes()))
+    fn list_checksums(&self) -> [Checksum; 2] {
+        [
+            Checksum {
+                prefix: "# checksum of revision and credentials: ",
+                values: self.revision.to_string() + &self.format_credential_records(),
+                mismatch: "its revision or [credentials] do not match its checksum; take the file \
+                    from a bundle or a host, and change them only with `kiroa credentials`",
+            },
+            Checksum {
+                prefix: "# checksum of history and replicas: ",
+                values: self.format_replication_values(),
+                mismatch: "its history_id, initial_replicas, min_tolerance or [[targets]] do not \
+                    match their checksum; take the file from a bundle or a host, and change them \
+                    only with `kiroa cluster` and `kiroa recover`",
+            },
+        ]
     }
 
-    /// Fails if the checksum in `text`, from which `self` was parsed, does not match.
+    /// Returns the first lines of `cluster.toml`.
+    pub(crate) fn format_checksum_lines(&self) -> String {
+        self.list_checksums()
+            .map(|it| it.format_line() + "\n")
+            .concat()
+    }
+
+    /// Fails if a checksum in `text`, from which `self` was parsed, does not match.
     pub(crate) fn verify_checksum(&self, text: &str) -> Result<(), &'static str> {
-        let expected = self.format_checksum_line();
-        let mut lines = text.trim_start_matches('\u{feff}').lines();
-        match lines.any(|line| line.starts_with(PREFIX) && line.trim_end() != expected) {
-            true => Err(
-                "its revision or [credentials] do not match its checksum; take the file from a \
-                 bundle or a host, and change them only with `kiroa credentials`",
-            ),
-            false => Ok(()),
+        for checksum in self.list_checksums() {
+            let expected = checksum.format_line();
+            let mut lines = text.trim_start_matches('\u{feff}').lines();
+            if lines.any(|line| line.starts_with(checksum.prefix) && line.trim_end() != expected) {
+                return Err(checksum.mismatch);
+            }
         }
+        Ok(())
     }
 }

@@ -8,18 +8,18 @@ use std::{
 };
 
 use kiroa_types::{
-    Hash, Header, NodeId, Partitioning, Topology,
+    ClusterMembers, Hash, Header, HistoryId, NodeId, Partitioning, Topology,
     limits::{MAX_PARTITIONS, MAX_SHARDS},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AUTHORITY_NAME, ConfigError, CredentialRecord, Credentials, Holder, Identity, Tuning,
-    holder::check_client_name, placement::normalize_host, tls::AUTHORITY_FILE,
+    AUTHORITY_NAME, ConfigError, CredentialRecord, Credentials, Holder, Identity, TargetTable,
+    Tuning, holder::check_client_name, placement::normalize_host, tls::AUTHORITY_FILE,
 };
 
-/// The latest version of the `cluster.toml` format. A file keeps version 1 until its first revision.
-pub const CONFIG_VERSION: u32 = 2;
+/// The latest version of the `cluster.toml` format.
+pub const CONFIG_VERSION: u32 = 3;
 
 pub(crate) const CONFIG_FILE: &str = "cluster.toml";
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
@@ -102,6 +102,8 @@ impl fmt::Display for NodeAddress {
 pub struct ClusterConfig {
     /// Random identifier, which binds data directories to the cluster.
     pub cluster_id: Hash,
+    /// The history to which nodes and clients belong. Each recovery replaces it.
+    pub history_id: HistoryId,
     /// The `Runtime::name` that every node must have.
     pub runtime: String,
     /// Digest of the genesis, as the runtime defines it.
@@ -110,6 +112,13 @@ pub struct ClusterConfig {
     pub base: Header,
     /// The node counts, which include the coordinators and shards that were removed.
     pub topology: Topology,
+    /// The number of replicas at the cluster's creation. A data directory without a membership
+    /// record implies those voters.
+    pub initial_replica_count: u16,
+    /// The replicas of each partition.
+    pub targets: Vec<TargetTable>,
+    /// As [`kiroa_types::ClusterMembers::min_tolerance`].
+    pub min_tolerance: u16,
     /// The address of every current node.
     pub nodes: BTreeMap<NodeId, NodeAddress>,
     /// Overrides of default options.
@@ -125,13 +134,15 @@ struct VersionProbe {
     version: u32,
 }
 
+/// The optional keys are those that version 3 added.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ConfigFile {
     version: u32,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    revision: Option<u64>,
+    #[serde(default)]
+    revision: u64,
     cluster_id: Hash,
+    history_id: Option<HistoryId>,
     #[serde(default = "get_default_runtime")]
     runtime: String,
     genesis_digest: Hash,
@@ -139,7 +150,10 @@ struct ConfigFile {
     shards: u16,
     partitions: u16,
     replicas: u16,
+    initial_replicas: Option<u16>,
+    min_tolerance: Option<u16>,
     base: Header,
+    targets: Option<Vec<TargetTable>>,
     #[serde(default, skip_serializing_if = "Tuning::is_empty")]
     tuning: Tuning,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -178,8 +192,41 @@ impl ClusterConfig {
                 file.replicas,
             )?
         };
-        let (mut nodes, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        for node in topology.list_nodes() {
+        let new_keys = [
+            file.history_id.is_some(),
+            file.initial_replicas.is_some(),
+            file.min_tolerance.is_some(),
+            file.targets.is_some(),
+        ];
+        if new_keys != [version >= 3; 4] {
+            Err(
+                "history_id, initial_replicas, min_tolerance and [[targets]] are required from version 3 on, and unknown before",
+            )?;
+        }
+        let mut config = Self {
+            cluster_id: file.cluster_id,
+            history_id: file.history_id.unwrap_or(HistoryId(file.cluster_id)),
+            runtime: file.runtime,
+            genesis_digest: file.genesis_digest,
+            base: file.base,
+            topology,
+            initial_replica_count: file.initial_replicas.unwrap_or(file.replicas),
+            targets: file
+                .targets
+                .unwrap_or_else(|| TargetTable::create_tables(topology)),
+            min_tolerance: file.min_tolerance.unwrap_or(topology.get_tolerance()),
+            nodes: BTreeMap::new(),
+            tuning: file.tuning,
+            revision: file.revision,
+            credentials: file.credentials,
+        };
+        config.check_targets()?;
+        let names = ClusterMembers {
+            targets: config.list_members().targets,
+            ..ClusterMembers::new(topology)
+        };
+        let mut addresses = BTreeSet::new();
+        for node in names.list_nodes() {
             let address = file.nodes.remove(&node.to_string());
             if address.is_none() && version > 1 && !matches!(node, NodeId::State { .. }) {
                 continue;
@@ -190,25 +237,14 @@ impl ClusterConfig {
                     "{node} shares the address {address} with another node"
                 ))?;
             }
-            nodes.insert(node, address);
+            config.nodes.insert(node, address);
         }
         if let Some(name) = file.nodes.keys().next() {
             Err(format!("[nodes.{name}] is outside the node counts"))?;
         }
-        for (name, record) in &file.credentials {
+        for (name, record) in &config.credentials {
             record.role.map(|_| check_client_name(name)).transpose()?;
         }
-        let config = Self {
-            cluster_id: file.cluster_id,
-            runtime: file.runtime,
-            genesis_digest: file.genesis_digest,
-            base: file.base,
-            topology,
-            nodes,
-            tuning: file.tuning,
-            revision: file.revision.unwrap_or(0),
-            credentials: file.credentials,
-        };
         config.verify_checksum(text)?;
         Ok(config)
     }
@@ -217,31 +253,28 @@ impl ClusterConfig {
     pub fn to_toml(&self) -> String {
         let nodes = self.nodes.iter();
         let file = ConfigFile {
-            version: if self.revision == 0 {
-                1
-            } else {
-                CONFIG_VERSION
-            },
-            revision: (self.revision > 0).then_some(self.revision),
+            version: CONFIG_VERSION,
+            revision: self.revision,
             credentials: self.credentials.clone(),
             cluster_id: self.cluster_id,
+            history_id: Some(self.history_id),
             runtime: self.runtime.clone(),
             genesis_digest: self.genesis_digest,
             coordinators: self.topology.coordinator_count,
             shards: self.topology.shard_count,
             partitions: self.topology.partitioning.partition_count(),
             replicas: self.topology.replica_count,
+            initial_replicas: Some(self.initial_replica_count),
+            min_tolerance: Some(self.min_tolerance),
             base: self.base,
+            targets: Some(self.targets.clone()),
             tuning: self.tuning.clone(),
             nodes: nodes
                 .map(|(node, address)| (node.to_string(), address.clone()))
                 .collect(),
         };
         let body = toml::to_string(&file).expect("every field has a TOML representation");
-        match self.revision {
-            0 => body,
-            _ => format!("{}\n{body}", self.format_checksum_line()),
-        }
+        self.format_checksum_lines() + &body
     }
 
     /// Lists the current nodes: coordinators, then shards, then state nodes.

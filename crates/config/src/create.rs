@@ -8,10 +8,10 @@ use std::{
     sync::Arc,
 };
 
-use kiroa_types::{Hash, Header, NodeId, Runtime, Topology};
+use kiroa_types::{Hash, Header, HistoryId, NodeId, Runtime, Topology};
 
 use crate::{
-    AUTHORITY_NAME, Cluster, ClusterConfig, ConfigError, Hosts, Tuning,
+    AUTHORITY_NAME, Cluster, ClusterConfig, ConfigError, Hosts, TargetTable, Tuning,
     authority::{Authority, PemPair},
     cluster::{
         BUNDLES_DIRECTORY, CONFIG_FILE, CREDENTIALS_DIRECTORY, DATA_DIRECTORY, GENESIS_FILE,
@@ -132,12 +132,17 @@ pub fn write_cluster(
     spec.hosts.assign_addresses(spec.topology, spec.base_port)?;
     let _lock = lock_directory(directory)?;
     spec.check_preconditions(directory)?;
+    let cluster_id = Hash(rand::random());
     let config = ClusterConfig {
-        cluster_id: Hash(rand::random()),
+        cluster_id,
+        history_id: HistoryId(cluster_id),
         runtime: spec.runtime.clone(),
         genesis_digest: spec.genesis_digest,
         base: spec.base,
         topology: spec.topology,
+        initial_replica_count: spec.topology.replica_count,
+        targets: TargetTable::create_tables(spec.topology),
+        min_tolerance: spec.topology.get_tolerance(),
         nodes: spec.hosts.assign_addresses(spec.topology, spec.base_port)?,
         tuning: spec.tuning.clone(),
         revision: 0,

@@ -85,10 +85,8 @@ impl ClusterEditor {
             self.remove_client_markers()?;
         }
         let cluster = self.cluster;
-        for node in cluster.config.topology.list_nodes() {
-            if !cluster.config.nodes.contains_key(&node) {
-                remove_node_credentials(&cluster.directory, node)?;
-            }
+        for node in cluster.config.list_removed_nodes() {
+            remove_node_credentials(&cluster.directory, node)?;
         }
         if cluster.has_host_bundles() {
             cluster.update_initial_bundles()?;

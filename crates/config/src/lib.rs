@@ -21,6 +21,7 @@ mod ports;
 mod revocations;
 mod socket;
 mod systemd;
+mod targets;
 mod tls;
 mod tuning;
 mod watcher;
@@ -38,6 +39,7 @@ pub use revocations::RevocationsIntegrity;
 pub use socket::{
     count_acknowledged_bytes, count_out_of_order_packets, shorten_retransmission_timeout,
 };
+pub use targets::TargetTable;
 pub use tls::{Credentials, HTTP2_ALPN, get_server_name};
 pub use tuning::Tuning;
 pub use watcher::{DirectoryChange, DirectoryWatcher, RELOAD_INTERVAL};

@@ -2,6 +2,8 @@
 
 use std::{fs, time::Duration};
 
+use kiroa_types::NodeId;
+
 use crate::{
     Cluster, ClusterConfig, ConfigError, CredentialRecord, Credentials, Identity,
     cluster::CONFIG_FILE, tls::AUTHORITY_FILE,
@@ -86,10 +88,8 @@ impl Cluster {
     fn accept_successor(&self, mut next: Self) -> Result<Self, ConfigError> {
         // An earlier build's `cluster remove` deletes the node's record. To refuse that file would
         // also refuse every later revocation.
-        for node in next.config.topology.list_nodes() {
-            if !next.config.nodes.contains_key(&node)
-                && let Some(loaded) = self.config.credentials.get(&node.to_string())
-            {
+        for node in next.config.list_removed_nodes() {
+            if let Some(loaded) = self.config.credentials.get(&node.to_string()) {
                 let record = next.config.credentials.entry(node.to_string()).or_default();
                 record.min_generation = record.min_generation.max(loaded.min_generation);
                 record.generation = record.generation.max(loaded.generation);
@@ -104,11 +104,11 @@ impl Cluster {
 
 fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), String> {
     let list_constants = |config: &ClusterConfig| {
-        let layout = (config.topology.partitioning, config.topology.replica_count);
+        let layout = (config.topology.partitioning, config.initial_replica_count);
         let origin = (config.genesis_digest, config.base);
         (config.cluster_id, config.runtime.clone(), origin, layout)
     };
-    let is_reused = |node| loaded.topology.contains(node) && !loaded.nodes.contains_key(&node);
+    let is_reused = |node: &NodeId| next.nodes.contains_key(node);
     let is_restored = |(name, record): &(&String, &CredentialRecord)| {
         next.get_credential_record(name).min_generation < record.min_generation
     };
@@ -117,13 +117,16 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
         (next.credentials.get(*name)).is_none_or(|it| it.generation < record.generation)
     };
     if list_constants(loaded) != list_constants(next) {
-        Err("its cluster_id, runtime, genesis_digest, base, partitions or replicas changed".into())
+        Err(
+            "its cluster_id, runtime, genesis_digest, base, partitions or initial_replicas changed"
+                .into(),
+        )
     } else if next.revision < loaded.revision {
         Err(format!(
             "it has revision {}, but revision {} was loaded",
             next.revision, loaded.revision
         ))
-    } else if let Some(node) = next.nodes.keys().find(|&&node| is_reused(node)) {
+    } else if let Some(node) = loaded.list_removed_nodes().into_iter().find(is_reused) {
         Err(format!("{node} was removed, and ids are never reused"))
     } else if let Some((name, record)) = loaded.credentials.iter().find(is_restored) {
         Err(format!(

@@ -184,7 +184,9 @@ impl<M: Machine> Driver<M> {
     /// Tells the endpoint the revocations of `config`, which the transport must already enforce.
     pub(crate) fn update_generations(self: &Arc<Self>, config: &ClusterConfig) {
         let get_minimum = |name: &str| config.get_credential_record(name).min_generation;
-        let nodes = config.topology.list_nodes();
+        let nodes = [config.list_nodes(), config.list_removed_nodes()]
+            .concat()
+            .into_iter();
         let generations = Generations {
             own: (self.resources.transport.get_credentials().holder()).generation,
             authority_minimum: get_minimum(AUTHORITY_NAME),

@@ -153,7 +153,8 @@ pub struct Topology {
     pub shard_count: u16,
     /// Division of the key space.
     pub partitioning: Partitioning,
-    /// Number of replicas of each partition.
+    /// Number of replicas that should vote in each partition. [`crate::ClusterMembers`] has their
+    /// indexes.
     pub replica_count: u16,
 }
 
@@ -161,6 +162,11 @@ impl Topology {
     /// Returns the size of a majority of one partition's replicas.
     pub fn majority(&self) -> usize {
         usize::from(self.replica_count) / 2 + 1
+    }
+
+    /// Returns the tolerance of a partition with `replica_count` voters.
+    pub fn get_tolerance(&self) -> u16 {
+        crate::VoterSet::new(0..self.replica_count).tolerance
     }
 
     /// Raises the counts so that they include the identifiers `shards` and `coordinators`.
@@ -184,14 +190,14 @@ impl Topology {
         }
     }
 
-    /// Lists the state nodes, partition by partition.
+    /// Lists the state nodes of a new cluster, partition by partition.
     pub fn list_state_nodes(self) -> impl Iterator<Item = NodeId> {
         (0..self.partitioning.partition_count()).flat_map(move |partition| {
             (0..self.replica_count).map(move |replica| NodeId::State { partition, replica })
         })
     }
 
-    /// Lists coordinators, then shards, then state nodes.
+    /// Lists the nodes of a new cluster: coordinators, then shards, then state nodes.
     pub fn list_nodes(self) -> impl Iterator<Item = NodeId> {
         let coordinators = (0..self.coordinator_count).map(NodeId::Coordinator);
         coordinators

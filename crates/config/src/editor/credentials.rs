@@ -243,7 +243,7 @@ impl ClusterEditor {
         if name == AUTHORITY_NAME {
             return reject("the latest authority cannot be revoked; rotate it first".into());
         }
-        let mut nodes = self.cluster.config.topology.list_nodes();
+        let mut nodes = self.cluster.config.list_removed_nodes().into_iter();
         let mut record = self.get_record(name);
         record.min_generation = match self.find_holder(name) {
             Ok(_) => record.generation.saturating_add(1),
