@@ -4,13 +4,15 @@ use bytes::Bytes;
 use kiroa_protocol::{
     BlockRun, VotingStatus,
     api::{
-        ApiError, BatchReference, BlockContent, BlockResult, ClusterStatus, ManifestRun, Placement,
-        Record, ReplicaSummary, Request, Response, RunRequest,
+        ApiError, BatchReference, BlockContent, BlockResult, ClusterStatus, ManifestRun,
+        PartitionSummary, Placement, Record, ReplicaSummary, Request, Response, RunRequest,
+        Standing,
     },
 };
 use kiroa_trie::{Proof, ProofLeaf};
 use kiroa_types::{
-    Block, BlockContext, Hash, Header, NodeId, Run, RunDescriptor, StateVersion, SubtreeRoot,
+    Block, BlockContext, Hash, Header, MembershipRecord, NodeId, Run, RunDescriptor, StateVersion,
+    SubtreeRoot, VoterSet,
     limits::{MAX_QUERY_KEYS, MAX_SLICES},
 };
 
@@ -360,7 +362,17 @@ define_conversions!(
     proto::ReplicaSummary,
     |replica| Self {
         node: replica.node.to_string(),
-        standing: proto::Standing::from(replica.standing).into(),
+        standing: match replica.standing {
+            None => proto::Standing::Unreachable,
+            Some(Standing::Loading) => proto::Standing::Loading,
+            Some(Standing::Empty) => proto::Standing::Empty,
+            Some(Standing::Unverified) => proto::Standing::Unverified,
+            Some(Standing::Voting) => proto::Standing::Voting,
+            Some(Standing::Learner) => proto::Standing::Learner,
+            Some(Standing::Spare) => proto::Standing::Spare,
+            Some(Standing::Removed) => proto::Standing::Removed,
+        }
+        .into(),
         durable_height: replica.durable_height,
         damage: replica.damage,
     },
@@ -368,13 +380,72 @@ define_conversions!(
         node: message.node.parse().map_err(describe_invalid)?,
         standing: match message.standing() {
             proto::Standing::Unreachable => None,
-            proto::Standing::Loading => Some(VotingStatus::Loading),
-            proto::Standing::Empty => Some(VotingStatus::Empty),
-            proto::Standing::Unverified => Some(VotingStatus::Unverified),
-            proto::Standing::Voting => Some(VotingStatus::Voting),
+            proto::Standing::Loading => Some(Standing::Loading),
+            proto::Standing::Empty => Some(Standing::Empty),
+            proto::Standing::Unverified => Some(Standing::Unverified),
+            proto::Standing::Voting => Some(Standing::Voting),
+            proto::Standing::Learner => Some(Standing::Learner),
+            proto::Standing::Spare => Some(Standing::Spare),
+            proto::Standing::Removed => Some(Standing::Removed),
         },
         durable_height: message.durable_height,
         damage: message.damage,
+    }
+);
+
+fn parse_replica_indexes(indexes: Vec<u32>) -> Result<std::collections::BTreeSet<u16>, ApiError> {
+    let parse_index = |index| u16::try_from(index).map_err(describe_invalid);
+    indexes.into_iter().map(parse_index).collect()
+}
+
+define_conversions!(
+    VoterSet,
+    proto::VoterSet,
+    |set| Self {
+        voters: set.voters.into_iter().map(Into::into).collect(),
+        tolerance: set.tolerance.into(),
+    },
+    |message| Self {
+        voters: parse_replica_indexes(message.voters)?,
+        tolerance: message.tolerance.try_into().map_err(describe_invalid)?,
+    }
+);
+
+define_conversions!(
+    MembershipRecord,
+    proto::MembershipRecord,
+    |record| Self {
+        epoch: record.epoch,
+        sequence: record.sequence,
+        required_height: record.required_height,
+        config_revision: record.config_revision,
+        set: Some(record.set.into()),
+        next_set: record.next_set.map(Into::into),
+        learners: record.learners.into_iter().map(Into::into).collect(),
+    },
+    |message| Self {
+        epoch: message.epoch,
+        sequence: message.sequence,
+        required_height: message.required_height,
+        config_revision: message.config_revision,
+        set: parse_required("set", message.set)?,
+        next_set: message.next_set.map(TryInto::try_into).transpose()?,
+        learners: parse_replica_indexes(message.learners)?,
+    }
+);
+
+define_conversions!(
+    PartitionSummary,
+    proto::PartitionSummary,
+    |partition| Self {
+        record: Some(partition.record.into()),
+        is_durable: partition.is_durable,
+        is_target_reached: partition.is_target_reached,
+    },
+    |message| Self {
+        record: parse_required("record", message.record)?,
+        is_durable: message.is_durable,
+        is_target_reached: message.is_target_reached,
     }
 );
 
@@ -388,6 +459,7 @@ define_conversions!(
         problem: status.problem.as_ref().map(Into::into),
         usable_shards: status.usable_shards.into_iter().map(Into::into).collect(),
         replicas: status.replicas.into_iter().map(Into::into).collect(),
+        partitions: status.partitions.into_iter().map(Into::into).collect(),
         awaited_nodes: status.awaited_nodes.iter().map(NodeId::to_string).collect(),
     },
     |message| Self {
@@ -398,6 +470,7 @@ define_conversions!(
         usable_shards: (message.usable_shards.into_iter().map(parse_shard))
             .collect::<Result<_, _>>()?,
         replicas: parse_all(message.replicas)?,
+        partitions: parse_all(message.partitions)?,
         awaited_nodes: parse_nodes(&message.awaited_nodes)?,
     }
 );

@@ -434,10 +434,11 @@ impl Machine for Coordinator {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(peer, is_reachable)
             }
-            Input::Membership {
+            Input::Membership(kiroa_types::ClusterMembers {
                 shards,
                 coordinators,
-            } => {
+                ..
+            }) => {
                 (self.election).set_members(shards.iter().copied(), coordinators.into_iter());
                 (self.health).set_members(&shards, self.election.is_leading())
             }

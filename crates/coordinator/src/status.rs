@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{
     Timestamp, VotingStatus,
-    api::{ApiError, ReplicaSummary},
+    api::{ApiError, ReplicaSummary, Standing},
 };
 
 use crate::replicas::{Replica, Replicas, get_durable_height, has_state};
@@ -83,13 +83,13 @@ fn describe_replica(now: Timestamp, replica: &Replica, committed_height: u64) ->
         _ if replica.status().is_some_and(|it| it.is_log_stalled) => {
             "has a log write that does not finish"
         }
-        Some(VotingStatus::Loading) => "is loading",
-        Some(VotingStatus::Empty) => "has no state",
-        Some(VotingStatus::Unverified) => "has restarted and is not verified",
-        Some(VotingStatus::Voting) if is_assumed && durable_height < committed_height => &format!(
+        Some(Standing::Loading) => "is loading",
+        Some(Standing::Empty) => "has no state",
+        Some(Standing::Unverified) => "has restarted and is not verified",
+        Some(Standing::Voting) if is_assumed && durable_height < committed_height => &format!(
             "was trusted at height {durable_height} although height {committed_height} is committed"
         ),
-        Some(VotingStatus::Voting) => "is up",
+        Some(_) => "is up",
     };
     format!("{node} {state}")
 }
@@ -97,7 +97,12 @@ fn describe_replica(now: Timestamp, replica: &Replica, committed_height: u64) ->
 pub(crate) fn summarize_replica(now: Timestamp, replica: &Replica) -> ReplicaSummary {
     ReplicaSummary {
         node: replica.node(),
-        standing: (replica.get_recent_status(now)).map(|status| status.voting_status),
+        standing: (replica.get_recent_status(now)).map(|status| match status.voting_status {
+            VotingStatus::Loading => Standing::Loading,
+            VotingStatus::Empty => Standing::Empty,
+            VotingStatus::Unverified => Standing::Unverified,
+            VotingStatus::Voting => Standing::Voting,
+        }),
         durable_height: replica.status().map_or(0, get_durable_height),
         damage: (replica.get_recent_status(now)).and_then(|status| status.damage.clone()),
     }

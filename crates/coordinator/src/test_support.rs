@@ -57,6 +57,8 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         promise_incarnation: Some(0),
         generations: Default::default(),
         log_epoch: EPOCH,
+        record: None,
+        min_tolerance: 0,
         announced_version: None,
         is_leader_silent: false,
         leader_latency: Default::default(),

@@ -45,7 +45,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use kiroa_client::ClientOptions;
-use kiroa_protocol::VotingStatus;
+use kiroa_protocol::api::Standing;
 
 /// Parses the value of a flag. One above [`ClientOptions::MAX_TIMEOUT`], which no process outlasts,
 /// becomes that bound, so that it can be added to a time.
@@ -59,7 +59,7 @@ pub fn convert_to_ms(duration: Duration) -> f64 {
 }
 
 /// Names a replica's standing as a coordinator reports it.
-pub fn format_voting_status(standing: Option<VotingStatus>) -> String {
+pub fn format_voting_status(standing: Option<Standing>) -> String {
     standing.map_or("unreachable".into(), |standing| {
         format!("{standing:?}").to_lowercase()
     })

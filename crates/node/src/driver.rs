@@ -174,10 +174,10 @@ impl<M: Machine> Driver<M> {
     /// Tells the endpoint the transport's peers, and the machine the members of `config`.
     pub(crate) fn update_membership(self: &Arc<Self>, config: &ClusterConfig) {
         let peers = self.resources.transport.list_peers();
-        let (shards, coordinators) = (config.list_shards(), config.list_coordinators());
+        let members = config.list_members();
         self.process_input(|core, now| {
             core.endpoint.set_peers(&peers);
-            core.endpoint.handle_membership(now, shards, coordinators);
+            core.endpoint.handle_membership(now, members);
         });
     }
 

@@ -7,10 +7,12 @@ pub use block::{
     check_block_bytes,
 };
 use bytes::Bytes;
-use kiroa_types::{Hash, Header, Key, NodeId, RunCutter, StateVersion, limits::MAX_SLICES};
+use kiroa_types::{
+    Hash, Header, Key, MembershipRecord, NodeId, RunCutter, StateVersion, limits::MAX_SLICES,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRun, VotingStatus};
+use crate::BlockRun;
 
 /// A client request. Each gets one response within the coordinator's request timeout.
 #[derive(Clone, Debug)]
@@ -198,6 +200,8 @@ pub struct ClusterStatus {
     pub usable_shards: Vec<u16>,
     /// Every replica.
     pub replicas: Vec<ReplicaSummary>,
+    /// The membership of each partition.
+    pub partitions: Vec<PartitionSummary>,
     /// The shards and coordinators whose committed version an election or admission waits for.
     pub awaited_nodes: Vec<NodeId>,
 }
@@ -209,13 +213,45 @@ impl ClusterStatus {
         self.is_active
     }
 
-    /// Returns whether blocks can be taken, all `shard_count` shards are usable and every replica
-    /// votes.
+    /// Returns whether blocks can be taken, all `shard_count` shards are usable and every partition
+    /// has reached its target.
     pub fn is_healthy(&self, shard_count: u16) -> bool {
         self.problem.is_none()
             && self.usable_shards.len() == usize::from(shard_count)
-            && (self.replicas.iter()).all(|replica| replica.standing == Some(VotingStatus::Voting))
+            && self.partitions.iter().all(|it| it.is_target_reached)
     }
+}
+
+/// What a coordinator knows about the membership of a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionSummary {
+    /// The leader's current record, or on a standby the latest that a responsive replica reports.
+    pub record: MembershipRecord,
+    /// Whether this coordinator leads, and `record` is durable.
+    pub is_durable: bool,
+    /// Whether `record` is also final, its members are exactly the target of its
+    /// `config_revision`, and each has the standing [`Standing::Voting`].
+    pub is_target_reached: bool,
+}
+
+/// The part that a replica has in its partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is reading its disk or the genesis.
+    Loading,
+    /// It has no state, and needs a snapshot from a peer.
+    Empty,
+    /// It has state, but the disk may be an old copy. It neither votes nor answers reads.
+    Unverified,
+    /// It is verified, and a voter in the current record and in the one on its disk.
+    Voting,
+    /// It is verified and receives blocks, but does not vote.
+    Learner,
+    /// It is configured as a spare, and is in no record.
+    Spare,
+    /// The operator has removed it, and the current record does not name it.
+    Removed,
 }
 
 /// What a coordinator knows about a replica.
@@ -224,7 +260,7 @@ pub struct ReplicaSummary {
     /// The replica.
     pub node: NodeId,
     /// `None` if it does not answer.
-    pub standing: Option<VotingStatus>,
+    pub standing: Option<Standing>,
     /// The highest height that it reported as durable.
     pub durable_height: u64,
     /// Damage in its files that is not repaired yet.

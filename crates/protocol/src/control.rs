@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiroa_types::{
-    AttemptId, BuildId, Hash, Header, KeyList, SessionId, StateVersion, SubtreeRoot, ValueList,
+    AttemptId, BuildId, Hash, Header, KeyList, MembershipRecord, SessionId, StateVersion,
+    SubtreeRoot, ValueList,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRun, Envelope, Probe, ReadRefusal, ShardStatus, Tag};
+use crate::{BlockRun, Envelope, PartitionReplicas, Probe, ReadRefusal, ShardStatus, Tag};
 
 /// The partition that stores receipts.
 pub const RECEIPT_PARTITION: u16 = 0;
@@ -39,6 +40,8 @@ pub enum Message {
     ShardHeartbeat {
         /// The live attempts.
         live_attempts: LiveAttempts,
+        /// The replicas of each partition. They replace the shard's if `live_attempts` do.
+        partitions: Vec<PartitionReplicas>,
         /// Whether the shard must answer with a [`ShardStatus`].
         is_status_requested: bool,
     },
@@ -257,8 +260,13 @@ pub struct Leadership {
     pub headers: Vec<Header>,
     /// The root of the recipient's partition at each of `headers`, if the coordinator knows it.
     pub committed_roots: Vec<Option<SubtreeRoot>>,
-    /// The incarnation that may become [`VotingStatus::Voting`] once it follows this epoch and durably
-    /// holds both `start` and the last of `headers`.
+    /// The current record of the recipient's partition.
+    pub record: MembershipRecord,
+    /// Whether the operator has removed the recipient, and a record without it is durable. It then
+    /// exits permanently.
+    pub is_removed: bool,
+    /// The incarnation that may become [`VotingStatus::Voting`] once it has synced `start`, the last
+    /// of `headers` and `record`.
     pub admitted_incarnation: Option<u64>,
     /// Indexes of replicas in the partition. A voting replica that stops asks these for a shutdown
     /// token, also in a later epoch until its leader names others. An admitted one votes only after
@@ -302,7 +310,7 @@ pub enum VotingStatus {
     Empty,
     /// It has state, but the disk may be an old copy. It neither votes nor answers reads.
     Unverified,
-    /// It has forgotten nothing that a commit relies on.
+    /// It is verified: it has forgotten nothing that a commit relies on. It may be a learner.
     Voting,
 }
 
@@ -327,6 +335,10 @@ pub struct ReplicaStatus {
     pub promise_incarnation: Option<u64>,
     /// The generations of the partition's credentials, as the replica has stored them.
     pub generations: crate::ReplicaGenerations,
+    /// The latest synced record. `None` without state, and in a peer's copy that has not caught up.
+    pub record: Option<MembershipRecord>,
+    /// The lower bound on the tolerance in the replica's `cluster.toml`.
+    pub min_tolerance: u16,
     /// The epoch whose `start` the log was last durably aligned with.
     pub log_epoch: u64,
     /// The epoch and the watermark of the last leader that this incarnation followed, whether or not
@@ -358,6 +370,13 @@ pub struct ReplicaStatus {
     pub held_tokens: Vec<u16>,
     /// Indexes of the replicas that this one would ask for a token if it stopped now.
     pub token_holders: Vec<u16>,
+}
+
+impl ReplicaStatus {
+    /// Returns the epoch whose [`Leadership::start`] the log was last durably aligned with.
+    pub fn get_log_epoch(&self) -> u64 {
+        self.record.as_ref().map_or(0, |record| record.epoch)
+    }
 }
 
 /// A replica's progress on one uncommitted version.

@@ -191,15 +191,9 @@ impl<M: Machine> Endpoint<M> {
         self.context.late_arrivals.record_arrival(now);
     }
 
-    /// Tells the machine the identifiers of the cluster's current shards and coordinators.
-    pub fn handle_membership(&mut self, now: Timestamp, shards: Vec<u16>, coordinators: Vec<u16>) {
-        self.handle_input(
-            now,
-            Input::Membership {
-                shards,
-                coordinators,
-            },
-        );
+    /// Tells the machine the `members` in the node's `cluster.toml`.
+    pub fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers) {
+        self.handle_input(now, Input::Membership(members));
     }
 
     /// Handles the result of a job.

@@ -45,6 +45,8 @@ pub use metrics::{MetricKind, Metrics, Sample};
 pub use packing::PackedContribution;
 pub use scheduler::RunScheduler;
 pub use session::{BlockRun, Body, Contribution, ReadId, ReadRefusal, SliceFailure};
-pub use shard_status::{Build, PathProbe, Probe, ShardStatus, SliceProgress, SliceReport};
+pub use shard_status::{
+    Build, PartitionReplicas, PathProbe, Probe, ShardStatus, SliceProgress, SliceReport,
+};
 pub use shutdown::{ShutdownMessage, ShutdownStep};
 pub use timing::{Backoff, LatencyEstimator, TimerLag};

@@ -4,13 +4,13 @@
 //! height without further checks.
 
 use kiroa_types::{
-    Header,
+    Header, MembershipRecord, VoterSet,
     limits::{MAX_BLOCK_TRANSACTIONS, MAX_LIVE_SESSIONS, MAX_PARTITIONS, MAX_SLICES},
 };
 
 use crate::{
-    Assignment, Body, Leadership, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Message, Phase,
-    RECENT_HEADER_COUNT, ReplicaStatus, ShardStatus, SliceProgress,
+    Assignment, Body, Leadership, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Message,
+    PartitionReplicas, Phase, RECENT_HEADER_COUNT, ReplicaStatus, ShardStatus, SliceProgress,
 };
 
 /// Bound on a height that a node adopts from a peer.
@@ -48,8 +48,23 @@ fn check_shard_status(status: &ShardStatus) -> bool {
         })
 }
 
+fn check_partitions(partitions: &[PartitionReplicas]) -> bool {
+    let is_valid = |replicas: &PartitionReplicas| {
+        !replicas.voters.is_empty() && replicas.iter_replicas().count() <= MAX_LIST_LENGTH
+    };
+    partitions.len() <= MAX_PARTITIONS && partitions.iter().all(is_valid)
+}
+
+fn check_record(record: &MembershipRecord) -> bool {
+    let is_valid = |set: &VoterSet| set.is_valid() && set.voters.len() <= MAX_LIST_LENGTH;
+    record.required_height <= MAX_HEIGHT
+        && record.learners.len() <= MAX_LIST_LENGTH
+        && record.list_sets().all(is_valid)
+}
+
 fn check_replica_status(status: &ReplicaStatus) -> bool {
     check_headers(&status.headers)
+        && status.record.as_ref().is_none_or(check_record)
         && status.versions.len() <= MAX_LIST_LENGTH
         && status.versions.iter().all(|report| {
             report.session.height <= MAX_HEIGHT && report.builds.len() <= MAX_LIST_LENGTH
@@ -63,6 +78,7 @@ fn check_replica_status(status: &ReplicaStatus) -> bool {
 
 fn check_leadership(leadership: &Leadership) -> bool {
     check_headers(&leadership.headers)
+        && check_record(&leadership.record)
         && check_live_attempts(&leadership.live_attempts)
         && leadership.start.height <= MAX_HEIGHT
         && leadership.adopted_builds.len() <= MAX_LIST_LENGTH
@@ -74,7 +90,11 @@ impl Message {
     pub(crate) fn is_within_limits(&self) -> bool {
         match self {
             Self::Session(envelope) => envelope.is_within_limits(),
-            Self::ShardHeartbeat { live_attempts, .. } => check_live_attempts(live_attempts),
+            Self::ShardHeartbeat {
+                live_attempts,
+                partitions,
+                ..
+            } => check_live_attempts(live_attempts) && check_partitions(partitions),
             Self::ShardStatus(status) => check_shard_status(status),
             Self::ReplicaHeartbeat(heartbeat) => match &heartbeat.phase {
                 Phase::Lead(leadership) => check_leadership(leadership),
@@ -161,6 +181,7 @@ mod tests {
             [
                 Message::ShardHeartbeat {
                     live_attempts,
+                    partitions: Vec::new(),
                     is_status_requested: false,
                 },
                 Message::ShardStatus(ShardStatus {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiroa_types::NodeId;
+use kiroa_types::{ClusterMembers, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Generations, Message, Metrics};
@@ -69,13 +69,8 @@ pub enum Input<M: Machine> {
         /// The new state.
         is_reachable: bool,
     },
-    /// The cluster's current members. Until then they are those of the topology.
-    Membership {
-        /// The identifiers of the shards.
-        shards: Vec<u16>,
-        /// The identifiers of the coordinators.
-        coordinators: Vec<u16>,
-    },
+    /// The members in the node's `cluster.toml`, before any other input and after each change.
+    Membership(ClusterMembers),
     /// The time from [`Machine::poll_timeout`] has passed.
     Timeout,
 }

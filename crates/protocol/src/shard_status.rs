@@ -30,6 +30,28 @@ impl Build {
     }
 }
 
+/// The replicas of one partition with which a shard exchanges data. No safety rule depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionReplicas {
+    /// The indexes of the voters; under a joint record, those of both sets.
+    pub voters: Vec<u16>,
+    /// The indexes of the learners that have a state to which they can apply outputs.
+    pub learners: Vec<u16>,
+}
+
+impl PartitionReplicas {
+    /// Iterates over the voters, and then over the learners.
+    pub fn iter_replicas(&self) -> impl Iterator<Item = u16> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// Returns whether `predicate` holds for a majority of the voters.
+    pub fn has_majority(&self, predicate: impl Fn(u16) -> bool) -> bool {
+        let matches = self.voters.iter().filter(|&&voter| predicate(voter));
+        2 * matches.count() > self.voters.len()
+    }
+}
+
 /// A shard's answer to a heartbeat that requests one. It also sends one to a new epoch, and when
 /// it refuses an attempt of another build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

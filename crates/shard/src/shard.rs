@@ -86,6 +86,7 @@ impl Shard {
             Message::ShardHeartbeat {
                 live_attempts,
                 is_status_requested,
+                ..
             } if from == get_epoch_owner(live_attempts.epoch) => {
                 let is_new_epoch = live_attempts.epoch > self.fence.live_attempts().epoch;
                 self.install_live_attempts(now, live_attempts, outbox);
@@ -420,10 +421,11 @@ impl Machine for Shard {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(now, peer, is_reachable, outbox)
             }
-            Input::Membership {
+            Input::Membership(kiroa_types::ClusterMembers {
                 shards,
                 coordinators,
-            } => {
+                ..
+            }) => {
                 let topology = &mut self.environment.topology;
                 topology.include_members(&shards, &coordinators);
                 let is_removed = |node: &NodeId| match node {

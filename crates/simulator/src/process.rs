@@ -29,7 +29,7 @@ pub(crate) enum ErasedEffect {
 pub(crate) trait Process: Send {
     fn set_peers(&mut self, peers: &[NodeId]);
     fn set_generations(&mut self, generations: Generations);
-    fn handle_membership(&mut self, now: Timestamp, shards: Vec<u16>, coordinators: Vec<u16>);
+    fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers);
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId);
     fn handle_frame(&mut self, now: Timestamp, peer: NodeId, frame: Frame);
     fn handle_completion(&mut self, now: Timestamp, completion: Payload);
@@ -55,8 +55,8 @@ impl<M: Machine> Process for Endpoint<M> {
         Endpoint::set_generations(self, generations);
     }
 
-    fn handle_membership(&mut self, now: Timestamp, shards: Vec<u16>, coordinators: Vec<u16>) {
-        Endpoint::handle_membership(self, now, shards, coordinators);
+    fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers) {
+        Endpoint::handle_membership(self, now, members);
     }
 
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId) {

@@ -254,6 +254,7 @@ pub(crate) fn alter_live_attempts(
         _ => live.attempt.sequence = u64::MAX,
     }
     let message = Message::ShardHeartbeat {
+        partitions: Vec::new(),
         live_attempts,
         is_status_requested: true,
     };
@@ -332,6 +333,7 @@ pub(crate) fn draw_control_message(committed: StateVersion, random: &mut Random)
             ]),
         }),
         6 => Message::ShardHeartbeat {
+            partitions: Vec::new(),
             live_attempts: LiveAttempts::default(),
             is_status_requested: true,
         },

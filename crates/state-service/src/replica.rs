@@ -149,10 +149,11 @@ impl Replica {
                 self.catch_up.set_reachability(now, peer, is_reachable);
                 self.request_pass();
             }
-            Input::Membership {
+            Input::Membership(kiroa_types::ClusterMembers {
                 shards,
                 coordinators,
-            } => self.topology.include_members(&shards, &coordinators),
+                ..
+            }) => self.topology.include_members(&shards, &coordinators),
             Input::Timeout => {}
         }
         self.perform_intake_actions(outbox);

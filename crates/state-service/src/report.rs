@@ -46,6 +46,8 @@ impl StatusSources<'_> {
             promised_epoch: self.epochs.durable_promise(),
             promise_incarnation: (self.promisees).get_incarnation(self.epochs.durable_promise()),
             generations: self.generations.clone(),
+            record: None,
+            min_tolerance: 0,
             log_epoch,
             announced_version: (self.epochs.announced_version())
                 .filter(|_| self.epochs.leader().is_none()),

@@ -220,6 +220,7 @@ mod tests {
             problem: None,
             usable_shards: Vec::new(),
             awaited_nodes: Vec::new(),
+            partitions: Vec::new(),
             replicas: vec![ReplicaSummary {
                 node,
                 standing: None,

@@ -47,6 +47,7 @@ impl Coordinator {
                 .find_problem()
                 .or_else(|| self.find_stall())
                 .or_else(|| self.find_halt()),
+            partitions: Vec::new(),
             awaited_nodes: self.election.list_awaited_nodes(),
             usable_shards: selection.unwrap_or_default().shards,
             replicas: summaries

@@ -72,6 +72,12 @@ impl Coordinator {
                         .list_adopted_builds(&self.replicas, replica.node()),
                     is_status_requested: is_round,
                     requested_receipts,
+                    record: kiroa_types::MembershipRecord::new(
+                        self.election.epoch(),
+                        0,
+                        kiroa_types::VoterSet::new(0..3),
+                    ),
+                    is_removed: false,
                     is_lease_withheld: self.election.is_lease_withheld(),
                     known_version: (self.election.get_known_version())
                         .filter(|it| it.height > committed.height),
@@ -135,6 +141,7 @@ impl Coordinator {
         outbox: &mut Outbox<Self>,
     ) {
         let heartbeat = Message::ShardHeartbeat {
+            partitions: Vec::new(),
             live_attempts: self.pipeline.create_shard_live_attempts(shard),
             is_status_requested,
         };

@@ -313,6 +313,7 @@ impl Attempts {
         let attempts = || unsent.iter().filter_map(|session| self.live.get(session));
         for shard in BTreeSet::from_iter(attempts().flat_map(Attempt::list_shards)) {
             let heartbeat = Message::ShardHeartbeat {
+                partitions: Vec::new(),
                 live_attempts: self.create_shard_live_attempts(shard),
                 is_status_requested: false,
             };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
 use kiroa_client::ClusterStatus;
-use kiroa_protocol::VotingStatus;
+use kiroa_protocol::api::Standing;
 use kiroa_types::NodeId;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -272,8 +272,7 @@ impl<'a> Injector<'a> {
                 && status.committed.version.height >= height
                 && status.usable_shards.len() == usize::from(topology.shard_count)
                 && status.replicas.iter().all(|replica| {
-                    replica.standing == Some(VotingStatus::Voting)
-                        && replica.durable_height >= height
+                    replica.standing == Some(Standing::Voting) && replica.durable_height >= height
                 })
         };
         loop {

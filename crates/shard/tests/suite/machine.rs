@@ -218,6 +218,7 @@ fn heartbeat_from_a_node_that_does_not_own_its_epoch_is_ignored() {
             ..LiveAttempts::default()
         };
         let message = Message::ShardHeartbeat {
+            partitions: Vec::new(),
             live_attempts,
             is_status_requested: true,
         };

@@ -182,7 +182,14 @@ impl World<'_> {
                 minimums: self.revisions[node.revision.loaded].generations.clone(),
             });
             if node.revision.loaded > 0 {
-                process.handle_membership(self.now + node.clock_offset, shards, coordinators);
+                process.handle_membership(
+                    self.now + node.clock_offset,
+                    kiroa_types::ClusterMembers {
+                        shards,
+                        coordinators,
+                        ..kiroa_types::ClusterMembers::new(self.scenario.topology)
+                    },
+                );
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::VotingStatus;
+use kiroa_protocol::api::Standing;
 use kiroa_types::Hash;
 
 use super::{Event, World};
@@ -237,7 +237,7 @@ impl World<'_> {
             status.problem.is_none()
                 && status.usable_shards.len() == self.count_shards_of_common_build()
                 && status.replicas.iter().all(|replica| {
-                    replica.standing == Some(VotingStatus::Voting)
+                    replica.standing == Some(Standing::Voting)
                         && replica.durable_height >= min_height
                 })
         });

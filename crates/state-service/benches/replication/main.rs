@@ -181,6 +181,12 @@ impl Coordinator {
                 admitted_incarnation: Some(incarnation),
                 is_status_requested: false,
                 requested_receipts: None,
+                record: kiroa_types::MembershipRecord::new(
+                    self.live_attempts.epoch,
+                    0,
+                    kiroa_types::VoterSet::new(0..3),
+                ),
+                is_removed: false,
                 is_lease_withheld: false,
                 known_version: None,
                 adopted_builds: Vec::new(),

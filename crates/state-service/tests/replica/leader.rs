@@ -237,6 +237,12 @@ impl Cluster {
             admitted_incarnation: leader.is_admitting.then_some(self.nodes[index].incarnation),
             is_status_requested: false,
             requested_receipts: None,
+            record: kiroa_types::MembershipRecord::new(
+                leader.live_attempts.epoch,
+                0,
+                kiroa_types::VoterSet::new(0..3),
+            ),
+            is_removed: false,
             is_lease_withheld: false,
             known_version: leader.known_version,
             are_holders_pending: leader.are_holders_pending,

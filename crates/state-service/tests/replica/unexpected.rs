@@ -75,6 +75,7 @@ fn list_unexpected_messages(cluster: &mut Cluster) -> Vec<Message> {
     messages.extend(queries.map(|query| Message::Query { id, query }));
     messages.push(Message::ReplicaStatus(cluster.probe_status(1).into()));
     messages.push(Message::ShardHeartbeat {
+        partitions: Vec::new(),
         live_attempts: LiveAttempts::default(),
         is_status_requested: true,
     });

@@ -151,6 +151,7 @@ impl Cluster {
         for shard in 0..self.topology.shard_count {
             let live_attempts = self.live_attempts.clone();
             let message = Message::ShardHeartbeat {
+                partitions: Vec::new(),
                 live_attempts,
                 is_status_requested,
             };
