@@ -54,6 +54,8 @@ pub struct Scenario {
     /// Whether a partition may lose more disks than its replica count tolerates. Once it has, the
     /// cluster need not make progress, but must still give no wrong answer.
     pub may_exceed_tolerance: bool,
+    /// The simulated time within which required progress must happen.
+    pub progress_timeout: Duration,
     /// The periods of faults. After each, all faults end and the cluster must recover.
     pub phases: Vec<Phase>,
 }
@@ -238,6 +240,7 @@ impl Scenario {
             are_builds_mixed: false,
             are_rules_mixed: false,
             may_exceed_tolerance: false,
+            progress_timeout: Duration::from_secs(30),
             phases: vec![Phase::default()],
         }
     }

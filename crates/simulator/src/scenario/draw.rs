@@ -154,8 +154,6 @@ impl Scenario {
             phases.push(draw_tolerated_phase(random, topology));
         }
         Self {
-            seed,
-            topology,
             options: NodeOptions::draw_options(random),
             workload: Workload::Generated(draw_traffic(random)),
             has_compact_form: Random::new(seed, 60).draw_bool(0.8),
@@ -169,12 +167,9 @@ impl Scenario {
             latency: random.choose_item(&[20, 100, 250, 250, 500, 1000, 1000, 5000].map(micros)),
             job_delay: random.choose_item(&[20, 200, 500, 1000, 3000, 10_000].map(micros)),
             replay_probability: random.choose_item(&[0.0, 0.3, 1.0]),
-            base_height: 0,
-            trust_probability: 0.0,
-            are_builds_mixed: false,
-            are_rules_mixed: false,
             may_exceed_tolerance,
             phases,
+            ..Self::new(seed, topology)
         }
     }
 }

@@ -12,8 +12,6 @@ use crate::{
     report::{CheckResult, require},
 };
 
-/// The simulated time within which required progress must happen.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The interval between status requests while the cluster recovers.
 const STATUS_INTERVAL: Duration = millis(40);
 /// The time for which a cluster that lost too many disks is checked for wrong answers.
@@ -196,15 +194,16 @@ impl World<'_> {
     }
 
     fn wait_for_height(&mut self, height: u64, circumstance: &str) -> CheckResult {
+        let timeout = self.scenario.progress_timeout;
         while self.client.acknowledged_height() < height {
             let previous_height = self.client.acknowledged_height();
-            let has_advanced = self.run_until(PROGRESS_TIMEOUT, |world| {
+            let has_advanced = self.run_until(timeout, |world| {
                 world.client.acknowledged_height() > previous_height
             })?;
             require!(
                 has_advanced,
                 "progress",
-                "no block is acknowledged for {PROGRESS_TIMEOUT:?} {circumstance}, at height {previous_height}"
+                "no block is acknowledged for {timeout:?} {circumstance}, at height {previous_height}"
             );
         }
         Ok(())
@@ -254,12 +253,13 @@ impl World<'_> {
     /// Like every client, it still completes the heights that it has submitted.
     fn wait_for_recovery(&mut self) -> CheckResult {
         let (start, min_height) = (self.now, self.client.acknowledged_height());
+        let timeout = self.scenario.progress_timeout;
         self.client.status = None;
         while !self.is_recovered(min_height) {
             require!(
-                self.now < start + PROGRESS_TIMEOUT,
+                self.now < start + timeout,
                 "progress",
-                "the cluster has not recovered {PROGRESS_TIMEOUT:?} after healing: {:?}",
+                "the cluster has not recovered {timeout:?} after healing: {:?}",
                 self.client.status
             );
             if self.now > start + Duration::from_secs(1) {
@@ -305,12 +305,13 @@ impl World<'_> {
         self.client.abandon_proposals();
         self.send_client_outputs()?;
         self.is_client_stopped = true;
-        let deadline = self.now + PROGRESS_TIMEOUT;
+        let timeout = self.scenario.progress_timeout;
+        let deadline = self.now + timeout;
         while let Some(description) = self.find_busy_gauge() {
             require!(
                 self.now < deadline,
                 "bounds",
-                "after {PROGRESS_TIMEOUT:?} without load, {description}"
+                "after {timeout:?} without load, {description}"
             );
             self.run_for(millis(50))?;
         }

@@ -1,6 +1,6 @@
 //! Builders that the scenario tests share.
 
-use std::{fs::File, io::BufWriter, path::PathBuf, time::Duration};
+use std::{fs::File, io::BufWriter, ops::Range, path::PathBuf, time::Duration};
 
 use kiroa_ledger::Genesis;
 use kiroa_simulator::{Coverage, Fault, FaultKind, Phase, Scenario, run_scenario, trace_scenario};
@@ -88,6 +88,39 @@ pub(crate) fn assert_scenario_passes(mut scenario: Scenario, counters: &[&str]) 
     }
     assert_counters_occur(&coverage, counters);
     coverage
+}
+
+/// Checks a known issue that delays blocks. Every run must pass with `known_bound` as its limit on
+/// latency and progress. The panic message begins with "within the known bound" only if they do, and
+/// one of `seeds` breaks the scenario's own limit.
+pub(crate) fn assert_no_known_delay(
+    mut scenario: Scenario,
+    seeds: Range<u64>,
+    known_bound: Duration,
+) {
+    /// An early delay does not end the check of the bound before this many seeds.
+    const MIN_SEED_COUNT: usize = 100;
+    let mut bounded_scenario = scenario.clone();
+    bounded_scenario.progress_timeout = scenario.progress_timeout.max(known_bound);
+    for phase in &mut bounded_scenario.phases {
+        if let Some(limit) = &mut phase.latency_limit {
+            limit.max_latency = known_bound;
+        }
+    }
+    let mut first_delay = None;
+    for (index, seed) in seeds.enumerate() {
+        if first_delay.is_some() && index >= MIN_SEED_COUNT {
+            break;
+        }
+        (scenario.seed, bounded_scenario.seed) = (seed, seed);
+        if let Some(violation) = run_scenario(&scenario).violation {
+            assert_run_passes(&bounded_scenario);
+            first_delay.get_or_insert(format!("{violation}, with seed {seed}"));
+        }
+    }
+    if let Some(description) = first_delay {
+        panic!("within the known bound: {description}");
+    }
 }
 
 pub(crate) fn assert_counters_occur(coverage: &Coverage, counters: &[&str]) {

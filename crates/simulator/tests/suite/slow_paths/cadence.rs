@@ -14,7 +14,9 @@ use kiroa_types::{
     Topology,
 };
 
-use crate::support::{assert_run_passes, build_topology, millis, name_replica};
+use crate::support::{
+    assert_no_known_delay, assert_run_passes, build_topology, millis, name_replica,
+};
 
 const LEADER: NodeId = Coordinator(0);
 const STANDBY: NodeId = Coordinator(1);
@@ -95,10 +97,10 @@ fn statuses_bypass_a_link_with_a_low_rate() {
     assert_seeds_pass(scenario, 100);
 }
 
-/// A known issue; see README.md. Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
+/// A known issue; see docs/known-issues.md. Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
 /// low too, and return to the slower direct link when that relay has a queue.
 #[test]
-#[should_panic(expected = "cadence")]
+#[should_panic(expected = "within the known bound: cadence")]
 fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     let get_replica = |partition| name_replica(partition, 0);
     let links = [
@@ -127,13 +129,13 @@ fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     });
     (scenario.client.window, scenario.client.query_probability) = (1, 0.2);
     scenario.client.speculation_probability = 0.3;
-    assert_seeds_pass(scenario, 3000);
+    assert_no_known_delay(scenario, 0..3000, millis(1000));
 }
 
-/// A known issue; see README.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
+/// A known issue; see docs/known-issues.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
 /// usable shard has a low rate, and blocks do not overlap.
 #[test]
-#[should_panic(expected = "cadence")]
+#[should_panic(expected = "within the known bound: cadence")]
 fn leader_whose_only_route_to_a_shard_has_a_low_rate_is_replaced_in_time() {
     let [first, second] = [0, 1].map(|partition| name_replica(partition, 0));
     let mut links = vec![
@@ -154,13 +156,13 @@ fn leader_whose_only_route_to_a_shard_has_a_low_rate_is_replaced_in_time() {
     scenario.options.coordinator.pipeline_depth = 1;
     scenario.client.window = 40;
     scenario.client.upload_probability = 1.0;
-    assert_seeds_pass(scenario, 2000);
+    assert_no_known_delay(scenario, 0..2000, millis(500));
 }
 
-/// A known issue; see README.md. Seed 7036583 at `d1c0908`: the leader's rate suffices for its
+/// A known issue; see docs/known-issues.md. Seed 7036583 at `d1c0908`: the leader's rate suffices for its
 /// probes, but not for the runs that it forwards for a burst of proposals.
 #[test]
-#[should_panic(expected = "cadence")]
+#[should_panic(expected = "within the known bound: cadence")]
 fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
     let mut scenario = build_scenario(build_topology(2, 3, 1, 3), &[]);
     let faults = [
@@ -173,13 +175,13 @@ fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
     scenario.client.speculation_probability = 0.3;
     scenario.client.preload_probability = 0.9;
     scenario.client.upload_probability = 1.0;
-    assert_seeds_pass(scenario, 2000);
+    assert_no_known_delay(scenario, 0..2000, millis(600));
 }
 
-/// A known issue; see README.md. Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
+/// A known issue; see docs/known-issues.md. Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
 /// heartbeats to the replicas fill its link, and assignments and programs queue behind them.
 #[test]
-#[should_panic(expected = "cadence")]
+#[should_panic(expected = "within the known bound: cadence")]
 fn leader_that_is_slow_only_under_its_heartbeats_is_replaced_in_time() {
     let mut scenario = build_scenario(build_topology(3, 2, 2, 3), &[]);
     let kind = FaultKind::LimitRate(2_000_000);
@@ -190,13 +192,13 @@ fn leader_that_is_slow_only_under_its_heartbeats_is_replaced_in_time() {
     (scenario.client.interval, scenario.client.window) = (millis(100), 40);
     scenario.client.preload_probability = 0.2;
     scenario.client.upload_probability = 1.0;
-    assert_seeds_pass(scenario, 2000);
+    assert_no_known_delay(scenario, 0..2000, millis(600));
 }
 
-/// A known issue; see README.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
+/// A known issue; see docs/known-issues.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
 /// link with a low rate, and few of its relays work.
 #[test]
-#[should_panic(expected = "cadence")]
+#[should_panic(expected = "within the known bound: cadence")]
 fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
     let [first, second, third] = [0, 1, 2].map(|replica| name_replica(0, replica));
     let links = [
@@ -219,17 +221,17 @@ fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
     scenario.options.coordinator.pipeline_depth = 2;
     scenario.client.interval = millis(100);
     scenario.client.speculation_probability = 0.3;
-    assert_seeds_pass(scenario, 2000);
+    assert_no_known_delay(scenario, 0..2000, millis(2000));
 }
 
-/// A known issue; see README.md. Probes pass between the shards, so only blocks find each pair that
+/// A known issue; see docs/known-issues.md. Probes pass between the shards, so only blocks find each pair that
 /// drops their data, with a retry each time.
 #[test]
-#[should_panic(expected = "cadence")]
+#[should_panic(expected = "within the known bound: cadence")]
 fn shards_that_all_drop_each_others_data_are_separated_in_time() {
     let mut scenario = build_scenario(build_topology(1, 4, 1, 1), &[]);
     let kind = FaultKind::affect_links(NodeSet::Shards, FrameFilter::DataPath, Drop);
     let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, NodeSet::Shards, kind);
     scenario.phases[2].faults.push(fault);
-    assert_seeds_pass(scenario, 2000);
+    assert_no_known_delay(scenario, 0..2000, millis(1500));
 }
