@@ -11,3 +11,5 @@
 **Test.** `backlog_drains_above_the_interval_only_if_no_block_was_within_it`. The tests of `kiroa chaos` now pass with that delay.
 
 **Cost.** None. A host that cannot sustain the blocks' rate still fails the run.
+
+**Reverted.** The rule had no upper bound: a run that was slow from its first block counted as recovered at any latency, so a regression of every block passed. It also changed a limit after a failure. A fault again ends only when a block commits within `--interval`; on a slow disk, pass a longer one.

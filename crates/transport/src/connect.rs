@@ -16,7 +16,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::PeerCertificate;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection that has not authenticated after this time is closed.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The kernel probes an idle connection at this interval, which reveals a rebooted peer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel closes a peer connection that accepts no data or probe for this long. It bounds the

@@ -23,7 +23,7 @@ mod timer;
 mod transport;
 
 pub use budget::{Admission, ConnectionBudget, ConnectionUse};
-pub use connect::{ApiConnection, ServerStream};
+pub use connect::{ApiConnection, HANDSHAKE_TIMEOUT, ServerStream};
 pub use descriptors::{cap_connection_limit, scale_connection_limit};
 pub use dial::Dialer;
 pub use faults::{Faults, Stall};

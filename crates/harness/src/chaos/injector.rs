@@ -35,19 +35,6 @@ pub(super) struct Progress {
     pub(super) latency: Duration,
     /// The lower quartile of the recent blocks' latencies.
     pub(super) typical_latency: Duration,
-    /// The lowest latency of the run.
-    pub(super) min_latency: Duration,
-}
-
-impl Progress {
-    /// Returns whether the block committed within `interval`. If no block of the run has, as on a
-    /// slow disk, only its latency above `min_latency` counts.
-    fn is_backlog_drained(&self, interval: Duration) -> bool {
-        match self.min_latency < interval {
-            true => self.latency < interval,
-            false => self.latency.saturating_sub(self.min_latency) < interval,
-        }
-    }
 }
 
 /// The cluster did not reach an awaited state within the timeout.
@@ -122,7 +109,7 @@ impl<'a> Injector<'a> {
             self.perform_step(step).await?;
         }
         let interval = self.load.interval.unwrap_or(Duration::MAX);
-        self.wait_for_progress("the backlog drains", |it| it.is_backlog_drained(interval))
+        self.wait_for_progress("the backlog drains", |last| last.latency < interval)
             .await?;
         self.recorder.record_event(Event::Recovery);
         let duration = started_at.elapsed();
@@ -303,27 +290,5 @@ impl<'a> Injector<'a> {
         let resident_bytes = answers.into_iter().collect::<Result<BTreeMap<_, _>>>()?;
         self.recorder.record_event(Event::Memory { resident_bytes });
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn backlog_drains_above_the_interval_only_if_no_block_was_within_it() {
-        for (min_ms, limit_ms) in [(5, 100), (99, 100), (110, 210)] {
-            let is_drained = |latency_ms| {
-                let progress = Progress {
-                    height: 1,
-                    scheduled_at: Instant::now(),
-                    latency: Duration::from_millis(latency_ms),
-                    typical_latency: Duration::ZERO,
-                    min_latency: Duration::from_millis(min_ms),
-                };
-                progress.is_backlog_drained(Duration::from_millis(100))
-            };
-            assert_eq!([limit_ms - 1, limit_ms].map(is_drained), [true, false]);
-        }
     }
 }

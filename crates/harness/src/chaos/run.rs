@@ -92,20 +92,18 @@ async fn submit_blocks(
     progress: watch::Sender<Progress>,
     stop: oneshot::Receiver<()>,
 ) -> Result<Measurement> {
-    let (mut latencies, mut min_latency) = (VecDeque::new(), Duration::MAX);
+    let mut latencies = VecDeque::new();
     let result = session.measure_load_until(stop, |record| {
         record_block(&recorder, record);
         latencies.push_front(record.get_latency());
         latencies.truncate(LATENCY_WINDOW);
         let mut sorted = Vec::from(latencies.clone());
         sorted.sort();
-        min_latency = min_latency.min(record.get_latency());
         progress.send_replace(Progress {
             height: record.get_height(),
             scheduled_at: record.scheduled_at,
             latency: record.get_latency(),
             typical_latency: sorted[sorted.len() / 4],
-            min_latency,
         });
     });
     let result = result.await;
@@ -141,7 +139,6 @@ async fn measure_faults(
         scheduled_at: Instant::now(),
         latency: Duration::ZERO,
         typical_latency: Duration::ZERO,
-        min_latency: Duration::ZERO,
     });
     let (stop, stopped) = oneshot::channel();
     // Killing a process or deleting a disk blocks this thread, so the load needs its own task.

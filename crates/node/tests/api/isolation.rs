@@ -10,6 +10,7 @@ use kiroa_api::{
 use kiroa_config::{ClientRole, HTTP2_ALPN, Identity, Tuning, get_server_name};
 use kiroa_node::NodeOptions;
 use kiroa_protocol::api::ApiError;
+use kiroa_transport::HANDSHAKE_TIMEOUT;
 use kiroa_types::limits::MAX_QUERY_KEYS;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::{
@@ -69,11 +70,19 @@ async fn send_largest_query(coordinator: &CoordinatorClient<Channel>) -> Result<
 #[tokio::test]
 async fn idle_connections_without_credentials_keep_out_nobody_p5() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
-    let mut sockets = Vec::new();
-    for _ in 0..2100 {
-        sockets.push(cluster.connect_socket().await);
-    }
-    cluster.check_new_connections().await;
+    let connect_beside_idle_sockets = async || {
+        let mut sockets = Vec::new();
+        for _ in 0..2100 {
+            sockets.push(cluster.connect_socket().await);
+        }
+        cluster.check_new_connections().await;
+    };
+    // A slower attempt proves nothing, because the node has closed the idle sockets by then.
+    wait_until("clients connect before a handshake times out", async || {
+        let attempt = timeout(HANDSHAKE_TIMEOUT, connect_beside_idle_sockets());
+        attempt.await.is_ok()
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -85,12 +85,14 @@ fn reply_from_another_partition_starts_the_hedge_timer() {
 #[test]
 fn unanswered_read_cycles_through_the_replicas_with_backoff() {
     let mut cluster = start_reading(1, &[]);
-    cluster.advance_time(7100);
-    let replicas = take_requests(&mut cluster)
-        .into_iter()
-        .map(|(replica, _)| replica);
-    // The requests are due at 0, 10, 30, 1,030, 3,030 and 7,030 ms.
-    assert_eq!(Vec::from_iter(replicas), [0, 1, 2, 0, 1, 2]);
+    assert_eq!(take_requests(&mut cluster)[0].0, 0);
+    for (delay_ms, expected_replica) in [(10, 1), (20, 2), (1000, 0), (2000, 1), (4000, 2)] {
+        cluster.advance_time(delay_ms - 1);
+        assert_eq!(take_requests(&mut cluster), []);
+        cluster.advance_time(1);
+        let replicas = Vec::from_iter(take_requests(&mut cluster).iter().map(|it| it.0));
+        assert_eq!(replicas, [expected_replica], "after {delay_ms} ms");
+    }
     cluster.advance_time(8000);
     cluster.finish_attempt("seventh request");
 }
@@ -118,8 +120,10 @@ fn refusals_hedge_at_once_until_every_replica_has_refused() {
         );
         cluster.run_shards();
     }
+    // Only a replica that has not refused is given a whole second.
+    cluster.advance_time(159);
     assert_eq!(take_requests(&mut cluster), []);
-    cluster.advance_time(200);
+    cluster.advance_time(1);
     cluster.finish_attempt("request after the backoff");
 }
 
