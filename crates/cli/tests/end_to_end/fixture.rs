@@ -165,6 +165,11 @@ impl PipedSubmit {
     }
 }
 
+/// With the default pools on 32 cores, a cluster has up to 1,400 threads, and concurrent tests come
+/// near `kernel.pid_max`.
+const THREAD_FLAGS: &str =
+    "--set threads.critical_count=3 --set threads.bulk_count=2 --set threads.background_count=2";
+
 /// A cluster over the genesis of a vector.
 pub(crate) struct Fixture {
     pub(crate) vector: Vector,
@@ -201,7 +206,7 @@ impl Fixture {
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(40).unwrap());
         let path = directory.path().join("cluster");
         let arguments = format!(
-            "--base-port {} --set coordinator.min_slice_transactions=1 {init_arguments}",
+            "--base-port {} --set coordinator.min_slice_transactions=1 {THREAD_FLAGS} {init_arguments}",
             ports.base_port
         );
         run_successfully(
