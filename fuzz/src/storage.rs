@@ -40,7 +40,7 @@ static FILES: LazyLock<BTreeMap<String, Vec<u8>>> = LazyLock::new(|| {
             ..header
         };
         let record = BlockRecord {
-builds: vec![kiroa_types::BuildId(7)],
+            builds: vec![kiroa_types::BuildId(7)],
             version: header.version,
             base_version,
             block_hash,
@@ -70,6 +70,7 @@ fn open_disk(disk: &MemoryDisk) -> Result<Opened, StorageError> {
     kiroa_storage::open(
         Arc::new(disk.clone()),
         &IDENTITY,
+        &Default::default(),
         &Options::for_tests(),
         Some(&*GENESIS),
     )

@@ -7,8 +7,8 @@ mod rounds;
 use std::{collections::VecDeque, time::Duration};
 
 use kiroa_protocol::{
-    Build, Input, Machine, Message, Metrics, Outbox, QueryAnswer, ReplicaStatus, RequestId, Stage,
-    Timestamp, VotingStatus,
+    Build, Input, Machine, Message, Metrics, Outbox, QueryAnswer, ReplicaStatus, RequestId,
+    RulesFence, Stage, Timestamp, VotingStatus,
     api::{ApiError, Request, Response},
 };
 use kiroa_types::{Header, NodeId, StateVersion, Topology};
@@ -75,6 +75,7 @@ pub struct Coordinator {
     /// See [`Self::with_stored_commit`].
     stored_commit: Option<StateVersion>,
     health: Health,
+    rules_fence: RulesFence,
     /// Whether `health` outlasts the election that this coordinator chose to repeat. Otherwise it
     /// would select the shards again whose failure ended the epoch.
     is_evidence_kept: bool,
@@ -112,6 +113,7 @@ impl Coordinator {
             next_shard_heartbeat: Timestamp::ZERO,
             commits: Commits::new(base),
             stored_commit: None,
+            rules_fence: RulesFence::new(build.rules.clone()),
             health: Health::new(build, topology.shard_count),
             is_evidence_kept: false,
             pipeline: Pipeline::new(options, incarnation),
@@ -254,7 +256,11 @@ impl Coordinator {
                 if self.heartbeats.is_issued(status.heartbeat)
                     && self.replicas.topology().contains(from) =>
             {
-                self.handle_replica_status(from, *status);
+                match self.rules_fence.admit_claim(from, status.as_ref().into()) {
+                    Ok(true) => self.handle_replica_status(from, *status),
+                    Ok(false) => self.ignored_message_count += 1,
+                    Err(error) => outbox.stop_node(error),
+                }
                 return Change::ReplicaStatus;
             }
             (NodeId::Coordinator(_), Message::HeightRequest(id)) => {

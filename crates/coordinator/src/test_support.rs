@@ -63,6 +63,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         is_leader_silent: false,
         leader_latency: Default::default(),
         headers: vec![create_genesis()],
+        rules: Default::default(),
         committed_root: SubtreeRoot::Empty,
         versions: Vec::from_iter(report),
         missing_slices: Vec::new(),

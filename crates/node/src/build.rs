@@ -24,22 +24,13 @@ pub fn get_build_id() -> io::Result<BuildId> {
 /// Lists the versions of this program, as the labels of `kiroa_build_info`. The rules have the form
 /// `1,2@1000` if version 2 begins at height 1000.
 pub fn list_versions(runtime: &dyn Runtime) -> io::Result<Vec<(&'static str, String)>> {
-    let format_rule = |(height, version): (u64, u32)| match height {
-        0 => version.to_string(),
-        _ => format!("{version}@{height}"),
-    };
-    let rules: Vec<_> = runtime
-        .get_rules()
-        .iter_schedule()
-        .map(format_rule)
-        .collect();
     Ok(vec![
         ("release", env!("CARGO_PKG_VERSION").to_owned()),
         ("build", get_build_id()?.to_string()),
         ("protocol", kiroa_protocol::PROTOCOL_VERSION.to_string()),
         ("storage", kiroa_storage::DIRECTORY_VERSION.to_string()),
         ("runtime", runtime.name().to_owned()),
-        ("rules", rules.join(",")),
+        ("rules", runtime.get_rules().to_string()),
     ])
 }
 

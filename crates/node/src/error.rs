@@ -130,12 +130,15 @@ impl NodeError {
                 ReplicaError::Storage(
                     StorageError::Foreign { .. }
                     | StorageError::UnsupportedVersion { .. }
+                    | StorageError::Rules { .. }
                     | StorageError::Bootstrap { .. },
                 )
+                | ReplicaError::ForeignRules(_)
                 | ReplicaError::DamagedWithoutPeer(_)
                 | ReplicaError::ForeignHistory { .. }
                 | ReplicaError::AbandonedHistory { .. },
             ) => STARTUP_EXIT_CODE,
+            _ if cause.is::<kiroa_protocol::ForeignRules>() => STARTUP_EXIT_CODE,
             _ => 1,
         }
     }

@@ -347,6 +347,7 @@ impl Node {
                 let disk = ReplicaDisk {
                     disk,
                     identity: get_storage_identity(config, partition, replica),
+                    rules: runtime.get_rules(),
                     genesis,
                 };
                 let options = ReplicaOptions {

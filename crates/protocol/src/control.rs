@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiroa_types::{
-    AttemptId, BuildId, Hash, Header, KeyList, MembershipRecord, SessionId, StateVersion,
+    AttemptId, BuildId, Hash, Header, KeyList, MembershipRecord, Rules, SessionId, StateVersion,
     SubtreeRoot, ValueList,
 };
 use serde::{Deserialize, Serialize};
@@ -260,6 +260,8 @@ pub struct Leadership {
     pub headers: Vec<Header>,
     /// The root of the recipient's partition at each of `headers`, if the coordinator knows it.
     pub committed_roots: Vec<Option<SubtreeRoot>>,
+    /// The rules of the leader's program.
+    pub rules: Rules,
     /// The current record of the recipient's partition.
     pub record: MembershipRecord,
     /// Whether the operator has removed the recipient, and a record without it is durable. It then
@@ -356,6 +358,8 @@ pub struct ReplicaStatus {
     pub headers: Vec<Header>,
     /// The partition's root at the replica's watermark.
     pub committed_root: SubtreeRoot,
+    /// The rules of the replica's program, which are those of every block that it holds.
+    pub rules: Rules,
     /// Every staged version above the replica's watermark, parents before children.
     pub versions: Vec<VersionReport>,
     /// For each of the lowest live attempts whose version is not staged with the attempt's build:

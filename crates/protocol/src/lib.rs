@@ -17,6 +17,7 @@ mod link;
 mod machine;
 mod metrics;
 mod packing;
+mod rules_fence;
 mod scheduler;
 mod session;
 mod shard_status;
@@ -43,6 +44,7 @@ pub use link::{LinkOptions, MAX_MESSAGE_BYTES, are_peers};
 pub use machine::{DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};
 pub use metrics::{MetricKind, Metrics, Sample};
 pub use packing::PackedContribution;
+pub use rules_fence::{ForeignRules, RulesClaim, RulesFence};
 pub use scheduler::RunScheduler;
 pub use session::{BlockRun, Body, Contribution, ReadId, ReadRefusal, SliceFailure};
 pub use shard_status::{

@@ -65,6 +65,7 @@ fn check_record(record: &MembershipRecord) -> bool {
 fn check_replica_status(status: &ReplicaStatus) -> bool {
     check_headers(&status.headers)
         && status.record.as_ref().is_none_or(check_record)
+        && status.rules.iter_schedule().count() <= MAX_LIST_LENGTH
         && status.versions.len() <= MAX_LIST_LENGTH
         && status.versions.iter().all(|report| {
             report.session.height <= MAX_HEIGHT && report.builds.len() <= MAX_LIST_LENGTH
@@ -79,6 +80,7 @@ fn check_replica_status(status: &ReplicaStatus) -> bool {
 fn check_leadership(leadership: &Leadership) -> bool {
     check_headers(&leadership.headers)
         && check_record(&leadership.record)
+        && leadership.rules.iter_schedule().count() <= MAX_LIST_LENGTH
         && check_live_attempts(&leadership.live_attempts)
         && leadership.start.height <= MAX_HEIGHT
         && leadership.adopted_builds.len() <= MAX_LIST_LENGTH

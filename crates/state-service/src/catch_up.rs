@@ -10,7 +10,7 @@ mod transfer;
 
 use std::time::Duration;
 
-use kiroa_protocol::{Backlogs, Message, Metrics, Timestamp, precedes_recovery};
+use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, precedes_recovery};
 use kiroa_storage::{AcceptOutcome, Identity, StorageError, TransferReceiver, TransferRequest};
 use kiroa_types::{NodeId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
@@ -217,6 +217,7 @@ impl CatchUp {
         now: Timestamp,
         peer: NodeId,
         bytes: &[u8],
+        rules_fence: &mut RulesFence,
         state: Option<&mut LoadedState>,
     ) -> Result<bool> {
         match kiroa_types::decode_bounded(bytes) {
@@ -224,7 +225,12 @@ impl CatchUp {
             Ok(CatchUpMessage::Request { id, target, body }) => {
                 self.serve_peer(peer, id, target, body, state.as_deref())
             }
-            Ok(CatchUpMessage::Reply { id, reply }) => {
+            Ok(CatchUpMessage::Reply { id, reply, source }) => {
+                if let Some(source) = &source
+                    && !rules_fence.admit_claim(peer, source.into())?
+                {
+                    return Ok(false);
+                }
                 let is_useful = |piece| match &reply {
                     Ok(Reply::Piece(_)) => piece == self.transfer.find_next_request(),
                     Ok(Reply::Records(range)) => {
@@ -271,10 +277,9 @@ impl CatchUp {
         let Some(state) =
             state.filter(|state| self.serving_count < MAX_SERVED_REQUESTS && !state.is_replaying())
         else {
-            return self.actions.push(CatchUpAction::Send(
-                peer,
-                create_reply(id, Err(Refusal::Unavailable)),
-            ));
+            return self
+                .actions
+                .push(CatchUpAction::Send(peer, create_refusal(id)));
         };
         if let Request::Piece(piece) = request {
             // The peer repeats a slow request and accepts the late reply. A second export of a
@@ -289,11 +294,16 @@ impl CatchUp {
         self.counters.served_count += 1;
         let (epoch, max_bytes) = (self.epoch, self.max_reply_bytes);
         let chain = DurableChain::new(state.chain(), state.storage(), epoch);
-        let serve = move || CatchUpEvent::Served {
-            peer,
-            id,
-            epoch,
-            message: create_reply(id, chain.answer_request(target, request, max_bytes)),
+        let serve = move || {
+            let reply = chain.answer_request(target, request, max_bytes);
+            let source = Some(chain.describe_rules());
+            let message = Box::new(CatchUpMessage::Reply { id, reply, source }.into());
+            CatchUpEvent::Served {
+                peer,
+                id,
+                epoch,
+                message,
+            }
         };
         self.actions.push(CatchUpAction::Run(Box::new(serve)));
     }
@@ -362,7 +372,7 @@ impl CatchUp {
                 (self.served_pieces).retain(|&(sender, other, _)| (sender, other) != (peer, id));
                 // A new epoch may have replaced the uncommitted records under the job.
                 if epoch != self.epoch {
-                    message = create_reply(id, Err(Refusal::Unavailable));
+                    message = create_refusal(id);
                 }
                 self.actions.push(CatchUpAction::Send(peer, message));
                 return Ok(TransferProgress::None);
@@ -556,8 +566,9 @@ impl CatchUp {
     }
 }
 
-fn create_reply(id: u64, reply: Result<Reply, Refusal>) -> Box<Message> {
-    Box::new(CatchUpMessage::Reply { id, reply }.into())
+fn create_refusal(id: u64) -> Box<Message> {
+    let (reply, source) = (Err(Refusal::Unavailable), None);
+    Box::new(CatchUpMessage::Reply { id, reply, source }.into())
 }
 
 /// Returns whether `range` ends with a record or a header that `state` lacks.

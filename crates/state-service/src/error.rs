@@ -1,6 +1,6 @@
 //! The errors that stop a replica, and those that only refuse a request.
 
-use kiroa_protocol::ReadRefusal;
+use kiroa_protocol::{ForeignRules, ReadRefusal};
 use kiroa_storage::StorageError;
 use kiroa_trie::StoreError;
 use kiroa_types::StateVersion;
@@ -16,6 +16,9 @@ pub enum ReplicaError {
         "{0}; the partition has no other replica, so restore the cluster with `kiroa snapshot import` and resubmit the later blocks (see docs/operations.md)"
     )]
     DamagedWithoutPeer(StorageError),
+    /// The cluster committed a block under other rules than this program's.
+    #[error(transparent)]
+    ForeignRules(#[from] ForeignRules),
     /// Two attempts or two replicas produced different results for one block.
     #[error("results disagree at version {version}: {detail}")]
     Divergence {

@@ -219,7 +219,15 @@ mod tests {
         };
         write_base_snapshot(disk.clone(), base, &[]).unwrap();
         kiroa_storage::write_bootstrap_marker(disk.clone(), &identity).unwrap();
-        match kiroa_storage::open(disk, &identity, &Default::default(), None).unwrap() {
+        match kiroa_storage::open(
+            disk,
+            &identity,
+            &Default::default(),
+            &Default::default(),
+            None,
+        )
+        .unwrap()
+        {
             Opened::Recovered(recovered) => recovered.storage,
             Opened::Empty(_) => panic!("expected the base state"),
         }

@@ -4,8 +4,8 @@ mod actions;
 
 use kiroa_protocol::{
     Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase, Query,
-    RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, Timestamp,
-    VotingStatus, get_epoch_owner, may_precede_recovery,
+    RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, RulesFence,
+    Timestamp, VotingStatus, get_epoch_owner, may_precede_recovery,
 };
 use kiroa_storage::StorageError;
 use kiroa_types::{NodeId, Topology};
@@ -36,7 +36,7 @@ kiroa_protocol::define_counters! {
     late_output_count => "late_outputs": "Outputs that became complete after the other replicas committed their block.",
     invalid_output_count => "invalid_outputs": "Outputs dropped for invalid receipts or updates.",
     ignored_message_count => "ignored_messages": "Messages of a kind that a replica does not accept from their sender.",
-    rejected_heartbeat_count => "rejected_directives": "Heartbeats with a lower epoch, another coordinator's epoch or invalid headers.",
+    rejected_heartbeat_count => "rejected_directives": "Heartbeats with a lower epoch, another coordinator's epoch, other rules or invalid headers.",
     replay_count => "catch_up_replays": "Runs of fetched log records that were applied together.",
 }
 
@@ -67,6 +67,7 @@ pub struct Replica {
     epochs: Epochs,
     promisees: Promisees,
     lease: Lease,
+    rules_fence: RulesFence,
     intake: Intake,
     queries: Queries,
     catch_up: CatchUp,
@@ -97,6 +98,7 @@ impl Replica {
             epochs: Epochs::default(),
             promisees: Promisees::default(),
             lease: Lease::default(),
+            rules_fence: RulesFence::new(disk.rules.clone()),
             intake: Intake::new(topology.partitioning, disk.identity.partition),
             queries: Queries::default(),
             catch_up: CatchUp::new(
@@ -258,9 +260,13 @@ impl Replica {
                 self.queries.handle_query(from, id, query, state)
             }
             (_, Message::CatchUp(bytes)) => {
-                let is_accepted =
-                    self.catch_up
-                        .handle_message(now, from, &bytes, self.slot.get_loaded_mut())?;
+                let is_accepted = self.catch_up.handle_message(
+                    now,
+                    from,
+                    &bytes,
+                    &mut self.rules_fence,
+                    self.slot.get_loaded_mut(),
+                )?;
                 self.counters.ignored_message_count += u64::from(!is_accepted);
                 self.request_pass();
             }
@@ -275,6 +281,12 @@ impl Replica {
         from: NodeId,
         heartbeat: ReplicaHeartbeat,
     ) -> Result {
+        if let Phase::Lead(leadership) = &heartbeat.phase
+            && !self.rules_fence.admit_claim(from, leadership.into())?
+        {
+            self.counters.rejected_heartbeat_count += 1;
+            return Ok(());
+        }
         if !self.coordinators.record_heartbeat(from, &heartbeat) {
             return Ok(());
         }
@@ -471,6 +483,7 @@ impl Replica {
             epochs: &self.epochs,
             promisees: &self.promisees,
             lease: &self.lease,
+            rules: self.rules_fence.rules(),
             intake: &self.intake,
             restart: &self.restart,
         };

@@ -1,7 +1,7 @@
 //! The content of the replica's statuses.
 
 use kiroa_protocol::{ReplicaGenerations, ReplicaStatus, Timestamp, VotingStatus};
-use kiroa_types::SubtreeRoot;
+use kiroa_types::{Rules, SubtreeRoot};
 
 use crate::{
     epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, restart::Restart,
@@ -10,6 +10,7 @@ use crate::{
 
 /// The components that a status describes.
 pub(crate) struct StatusSources<'a> {
+    pub(crate) rules: &'a Rules,
     pub(crate) incarnation: u64,
     pub(crate) slot: &'a StateSlot,
     pub(crate) generations: &'a ReplicaGenerations,
@@ -54,6 +55,7 @@ impl StatusSources<'_> {
             is_leader_silent: self.lease.is_expired(),
             leader_latency: self.lease.leader_latency(),
             headers: Vec::new(),
+            rules: self.rules.clone(),
             committed_root: SubtreeRoot::Empty,
             versions: Vec::new(),
             missing_slices: self.intake.list_missing_slices(state),

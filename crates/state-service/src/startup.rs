@@ -9,7 +9,7 @@ use kiroa_protocol::RECENT_HEADER_COUNT;
 use kiroa_storage::{
     CommittedHeader, Disk, Identity, Opened, Recovered, Storage, StorageError, TransferReceiver,
 };
-use kiroa_types::GenesisSource;
+use kiroa_types::{GenesisSource, Rules};
 
 use crate::{
     error::{ReplicaError, Result},
@@ -25,6 +25,8 @@ pub struct ReplicaDisk {
     pub disk: Arc<dyn Disk>,
     /// The cluster, partition and replica that own the directory.
     pub identity: Identity,
+    /// The rules of this program. The replica holds no block of other rules.
+    pub rules: Rules,
     /// The records of `identity.base`; needed only if the directory has a bootstrap marker.
     pub genesis: Option<Arc<dyn GenesisSource>>,
 }
@@ -61,6 +63,7 @@ impl Loaded {
 pub(crate) struct Loader {
     disk: Arc<dyn Disk>,
     identity: Identity,
+    rules: Rules,
     options: kiroa_storage::Options,
     has_peers: bool,
     quarantine_count: Arc<AtomicU64>,
@@ -75,6 +78,7 @@ impl Loader {
         Self {
             disk: disk.disk.clone(),
             identity: disk.identity,
+            rules: disk.rules.clone(),
             options: kiroa_storage::Options {
                 is_sole_replica: !has_peers,
                 ..options
@@ -90,7 +94,13 @@ impl Loader {
     }
 
     fn open_directory(&self, genesis: Option<&dyn GenesisSource>) -> Result<Loaded, StorageError> {
-        match kiroa_storage::open(self.disk.clone(), &self.identity, &self.options, genesis)? {
+        match kiroa_storage::open(
+            self.disk.clone(),
+            &self.identity,
+            &self.rules,
+            &self.options,
+            genesis,
+        )? {
             Opened::Recovered(recovered) => {
                 Loaded::from_recovered(*recovered, self.identity.base.version.height)
             }
@@ -125,7 +135,8 @@ impl Loader {
                 tracing::error!(%error, "refusing the base snapshot; copying a peer's state if one has any");
                 let (disk, identity) = (self.disk.clone(), &self.identity);
                 Loaded::Empty(
-                    kiroa_storage::open_without_base(disk, identity, &self.options)?.into(),
+                    kiroa_storage::open_without_base(disk, identity, &self.rules, &self.options)?
+                        .into(),
                 )
             }
             Err(error) if error.is_damage() => return Err(ReplicaError::DamagedWithoutPeer(error)),

@@ -62,7 +62,13 @@ fn open_directory(path: &Path, genesis: Option<&dyn GenesisSource>) -> Result<Op
     if genesis.is_some() {
         write_bootstrap_marker(disk.clone(), &identity)?;
     }
-    Ok(open(disk, &identity, &Options::default(), genesis)?)
+    Ok(open(
+        disk,
+        &identity,
+        &Default::default(),
+        &Options::default(),
+        genesis,
+    )?)
 }
 
 fn open_replica(path: &Path, genesis: Option<&dyn GenesisSource>) -> Result<Box<Recovered>> {

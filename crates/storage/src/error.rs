@@ -3,6 +3,7 @@
 use std::io;
 
 use kiroa_trie::StoreError;
+use kiroa_types::RulesMismatch;
 use rustix::io::Errno;
 
 /// The reason that a storage call failed.
@@ -35,6 +36,16 @@ pub enum StorageError {
         expected: String,
         /// The stored value.
         found: String,
+    },
+    /// The directory holds a block of other rules than this program's. It is unchanged.
+    #[error(
+        "in data directory {path}, {mismatch}; start this node with a program that has the chain's rules"
+    )]
+    Rules {
+        /// The directory.
+        path: String,
+        /// The heights and versions.
+        mismatch: Box<RulesMismatch>,
     },
     /// A file is intact, but has a format version that this build cannot read.
     #[error("{path} has format version {found}, but this build reads version {expected}")]

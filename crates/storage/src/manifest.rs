@@ -1,5 +1,6 @@
 //! The file whose replacement completes a checkpoint or records the progress of a transfer.
 
+use kiroa_types::Rules;
 use serde::{Deserialize, Serialize};
 
 use crate::{Identity, checkpoint::Checkpoint, sealed::SealedFile};
@@ -21,17 +22,20 @@ pub(crate) struct Manifest {
     pub(crate) log_epoch: u64,
     /// The identity under which the state was written. Version 1 has none.
     pub(crate) owner: Option<Identity>,
+    /// The rules of every block in the directory. Versions 1 and 2 have none.
+    pub(crate) rules: Option<Rules>,
 }
 
 impl SealedFile for Manifest {
     const NAME: &'static str = "manifest";
     const MAGIC: &'static [u8; 8] = b"KIROAMAN";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
 
     fn decode_body(version: u32, body: &[u8]) -> postcard::Result<Self> {
-        const ABSENT_OWNER: &[u8] = &[0];
+        const NONE: &[u8] = &[0];
         match version {
-            1 => postcard::from_bytes(&[body, ABSENT_OWNER].concat()),
+            1 => postcard::from_bytes(&[body, NONE, NONE].concat()),
+            2 => postcard::from_bytes(&[body, NONE].concat()),
             _ => postcard::from_bytes(body),
         }
     }

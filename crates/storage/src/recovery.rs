@@ -67,7 +67,7 @@ pub struct UncommittedBlock {
 /// everything is verified.
 pub(crate) fn recover(
     context: &Context,
-    manifest: Manifest,
+    mut manifest: Manifest,
     loaded_store: Option<Store>,
     min_extent: Option<LogExtent>,
 ) -> Result<Recovered> {
@@ -87,6 +87,13 @@ pub(crate) fn recover(
     }
     log::check_links(directory, index.end, min_extent.is_some())?;
     let committed = index.get_committed();
+    // A logged block above the watermark may be committed too.
+    let logged_height = index.get_block_heights().end.saturating_sub(1);
+    context.check_rules(
+        manifest.rules.as_ref(),
+        logged_height.max(committed.get_height()),
+    )?;
+    manifest.rules = Some(context.rules.clone());
     let first_height = (committed.get_height())
         .saturating_sub(REQUIRED_HEADER_COUNT - 1)
         .clamp(base_height, header_end - 1);

@@ -15,7 +15,8 @@ use std::{
 
 use kiroa_trie::{Layout, Store, StoreBuilder, decode_records, fold_roots, fold_subtree_roots};
 use kiroa_types::{
-    Hash, Header, Key, Partitioning, StateVersion, SubtreeRoot, Value, limits::MAX_PARTITIONS,
+    Hash, Header, Key, Partitioning, Rules, StateVersion, SubtreeRoot, Value,
+    limits::MAX_PARTITIONS,
 };
 use rayon::prelude::*;
 
@@ -204,10 +205,16 @@ impl Snapshot {
         self.get_metadata().header
     }
 
-    /// Returns the name of the exported cluster's runtime; `None` for format 1. The header does not
-    /// authenticate it.
+    /// Returns the name of the exported cluster's runtime; `None` for format 1. Only the header
+    /// hash authenticates it.
     pub fn get_runtime(&self) -> Option<&str> {
         self.get_metadata().runtime.as_deref()
+    }
+
+    /// Returns the rules of the blocks up to the snapshot's height; `None` for formats 1 and 2. Only
+    /// the header hash authenticates them.
+    pub fn get_rules(&self) -> Option<&Rules> {
+        self.get_metadata().rules.as_ref()
     }
 
     /// Returns the partitioning that has one file for each partition.

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use kiroa_trie::{Layout, Store, StoreBuilder};
-use kiroa_types::GenesisSource;
+use kiroa_types::{GenesisSource, Rules};
 
 use crate::{
     BASE_SNAPSHOT_NAME, CommittedHeader, Disk, Identity, Options, Recovered, Snapshot,
@@ -167,10 +167,12 @@ pub fn count_quarantined_files(path: &Path) -> u64 {
 
 /// Opens a replica's directory after any crash. `genesis` supplies the records of
 /// `identity.base`, and is used only if the directory has a bootstrap marker and no
-/// [`BASE_SNAPSHOT_NAME`] file.
+/// [`BASE_SNAPSHOT_NAME`] file. `rules` must equal the stored ones for every block in the directory,
+/// and replace them: the caller may append only blocks that were executed under `rules`.
 pub fn open(
     disk: Arc<dyn Disk>,
     identity: &Identity,
+    rules: &Rules,
     options: &Options,
     genesis: Option<&dyn GenesisSource>,
 ) -> Result<Opened> {
@@ -178,6 +180,7 @@ pub fn open(
         directory: Directory::new(disk),
         identity: *identity,
         options: *options,
+        rules: rules.clone(),
     };
     let directory = &context.directory;
     let has_marker = directory.contains_file(MARKER_NAME)?;
@@ -227,6 +230,14 @@ pub fn open(
             min_extent = LogExtent::load_from(directory)?;
         }
     }
+    if !manifest.is_complete {
+        // Recovery checks a complete state. The rest of a transfer comes from a peer with `rules`.
+        let header_height = manifest
+            .header_count
+            .checked_sub(1)
+            .map_or(0, |index| context.get_base_height().saturating_add(index));
+        context.check_rules(manifest.rules.as_ref(), header_height)?;
+    }
     let recovered = (manifest.is_complete)
         .then(|| recover(&context, manifest.clone(), store, min_extent))
         .transpose()
@@ -237,7 +248,8 @@ pub fn open(
         })?;
     // An earlier release then refuses the directory. It would take new log frames for damage.
     identity.upgrade_in(directory)?;
-    if is_owner_missing && directory.contains_file(Manifest::NAME)? {
+    let are_rules_new = manifest.rules.replace(rules.clone()).as_ref() != Some(rules);
+    if (is_owner_missing || are_rules_new) && directory.contains_file(Manifest::NAME)? {
         manifest.write_to(directory)?;
     }
     remove_bootstrap_files(directory)?;
@@ -255,12 +267,14 @@ pub fn open(
 pub fn open_without_base(
     disk: Arc<dyn Disk>,
     identity: &Identity,
+    rules: &Rules,
     options: &Options,
 ) -> Result<TransferReceiver> {
     let context = Context {
         directory: Directory::new(disk),
         identity: *identity,
         options: *options,
+        rules: rules.clone(),
     };
     identity.upgrade_in(&context.directory)?;
     let manifest = Manifest::read_from(&context.directory)?;
@@ -273,6 +287,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
         directory,
         identity,
         options,
+        ..
     } = context;
     let create_layout = |record_count| {
         let default_segment_count = Layout::choose_segment_count(record_count);
@@ -295,6 +310,7 @@ fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Re
             );
             return Err(report_invalid_snapshot(directory, reason));
         }
+        context.check_rules(snapshot.get_rules(), context.get_base_height())?;
         let result = snapshot.load_base_partition(create_layout(snapshot.count_records())?);
         return result.map_err(convert_error);
     }
@@ -318,6 +334,7 @@ fn write_base_state(
         directory,
         identity,
         options,
+        rules,
     } = context;
     let store = load_base_state(context, genesis)?;
     let base = CommittedHeader {
@@ -350,6 +367,7 @@ fn write_base_state(
         header_count: 1,
         promised_epoch,
         owner: Some(*identity),
+        rules: Some(rules.clone()),
         ..Manifest::default()
     };
     manifest.write_to(directory)?;

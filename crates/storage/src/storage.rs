@@ -16,6 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use kiroa_trie::Store;
+use kiroa_types::Rules;
 use parking_lot::{Mutex, RwLock};
 
 use move_count::MoveCountFile;
@@ -45,11 +46,25 @@ pub(crate) struct Context {
     pub(crate) directory: Directory,
     pub(crate) identity: Identity,
     pub(crate) options: Options,
+    /// The rules of this program.
+    pub(crate) rules: Rules,
 }
 
 impl Context {
     pub(crate) fn get_base_height(&self) -> u64 {
         self.identity.base.version.height
+    }
+
+    /// Fails unless this program has the `stored` rules up to `last_height`. Data of a release that
+    /// stored none is taken to have this program's.
+    pub(crate) fn check_rules(&self, stored: Option<&Rules>, last_height: u64) -> Result<()> {
+        let result = self
+            .rules
+            .check_against(stored.unwrap_or(&self.rules), last_height);
+        result.map_err(|mismatch| StorageError::Rules {
+            path: self.directory.get_path(),
+            mismatch: mismatch.into(),
+        })
     }
 
     pub(crate) fn report_closed(&self, cause: &str) -> StorageError {
@@ -138,6 +153,11 @@ impl Storage {
     /// Returns the options that the directory was opened with.
     pub fn options(&self) -> &Options {
         &self.context.options
+    }
+
+    /// Returns the rules that the directory was opened with.
+    pub fn rules(&self) -> &Rules {
+        &self.context.rules
     }
 
     fn check_open(&self) -> Result<()> {
@@ -380,6 +400,7 @@ impl Storage {
             promised_epoch: index.promised_epoch,
             log_epoch: index.log_epoch,
             owner: Some(self.context.identity),
+            rules: Some(self.context.rules.clone()),
         };
         Ok((
             manifest,

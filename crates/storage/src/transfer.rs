@@ -12,7 +12,7 @@ mod receiver;
 use std::time::Duration;
 
 use kiroa_trie::{Layout, Store};
-use kiroa_types::Hash;
+use kiroa_types::{Hash, Rules};
 use serde::{Deserialize, Serialize};
 
 pub use cursor::TransferCursor;
@@ -76,6 +76,11 @@ pub enum TransferRequest {
         /// Number of segments in the receiver's layout.
         segment_count: usize,
     },
+    /// Asks for the rules of the blocks up to a committed or logged height.
+    Rules {
+        /// Height of the last block.
+        height: u64,
+    },
 }
 
 /// The answer to a [`TransferRequest`]: a prefix of the requested items, of bounded size.
@@ -119,6 +124,8 @@ pub enum TransferPiece {
     /// Answers [`TransferRequest::Fragment`], or a request for segments that are too large for one
     /// message. `None` if the source does not have the piece.
     Fragment(Option<Fragment>),
+    /// Answers [`TransferRequest::Rules`]. `None` if the source's log ends below the height.
+    Rules(Option<Rules>),
 }
 
 impl Storage {
@@ -148,6 +155,10 @@ impl Storage {
             TransferRequest::Fragment { digest, offset } => {
                 self.fragments
                     .read_fragment(digest, offset, max_piece_bytes)
+            }
+            TransferRequest::Rules { height } => {
+                let is_logged = height <= committed.height || height < self.get_block_heights().end;
+                TransferPiece::Rules(is_logged.then(|| self.rules().truncate_above(height)))
             }
             TransferRequest::Headers { first_height } => TransferPiece::Headers {
                 first_height,

@@ -41,7 +41,7 @@ fn open_partition(
         retained_block_count: 8,
         ..Options::for_tests()
     };
-    match open(disk, &identity, &options, genesis).unwrap() {
+    match open(disk, &identity, &Default::default(), &options, genesis).unwrap() {
         Opened::Recovered(recovered) => *recovered,
         Opened::Empty(_) => panic!("expected a bootstrap"),
     }
@@ -206,21 +206,25 @@ fn verify_file(path: &Path, header: Header) -> Result<Snapshot, SnapshotError> {
 }
 
 fn get_fixture_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/snapshot-v2.bin")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/snapshot-v3.bin")
 }
 
 /// Returns the file of one partition as the import of an earlier release wrote it.
 fn remove_partition_roots(bytes: &[u8]) -> Vec<u8> {
     let (content, index_offset) = bytes.split_last_chunk().unwrap();
     let (records, index) = content.split_at(u64::from_le_bytes(*index_offset) as usize);
-    let ((header, runtime, _, _), chunks) =
-        postcard::take_from_bytes::<(Header, Option<String>, Vec<SubtreeRoot>, u16)>(
-            &index[12..index.len() - 4],
-        )
-        .unwrap();
+    let ((header, runtime, _, _, _), chunks) = postcard::take_from_bytes::<(
+        Header,
+        Option<String>,
+        Option<Rules>,
+        Vec<SubtreeRoot>,
+        u16,
+    )>(&index[12..index.len() - 4])
+    .unwrap();
     let metadata = (header, runtime, Vec::<SubtreeRoot>::new(), 0u16);
     let index = [
-        &index[..12],
+        &index[..8],
+        &2u32.to_le_bytes(),
         &postcard::to_stdvec(&metadata).unwrap(),
         chunks,
     ]
@@ -239,6 +243,7 @@ fn load_base_file(identity: Identity, bytes: &[u8]) -> Result<SubtreeRoot, Strin
     match open(
         Arc::new(disk.clone()),
         &identity,
+        &Default::default(),
         &Options::for_tests(),
         None,
     ) {
@@ -288,7 +293,7 @@ fn imported_file_is_loaded_only_by_its_own_partition() {
         let message = load_base_file(whole, &bytes).unwrap_err();
         assert!(message.contains("the records have state root"), "{message}");
 
-        for name in ["snapshot-v1.bin", "snapshot-v2.bin"] {
+        for name in ["snapshot-v1.bin", "snapshot-v2.bin", "snapshot-v3.bin"] {
             let bytes = fs::read(get_fixture_path().with_file_name(name)).unwrap();
             assert_eq!(load_file(partition, &bytes), Ok(root));
         }
@@ -318,8 +323,9 @@ fn corrected_base_snapshot_is_loaded_with_the_promise_made_meanwhile() {
     let disk: Arc<dyn Disk> = Arc::new(memory_disk.clone());
     write_bootstrap_marker(disk.clone(), &identity).unwrap();
     for epoch in [4, 5] {
-        open(disk.clone(), &identity, &options, None).unwrap_err();
-        let mut receiver = open_without_base(disk.clone(), &identity, &options).unwrap();
+        open(disk.clone(), &identity, &Default::default(), &options, None).unwrap_err();
+        let mut receiver =
+            open_without_base(disk.clone(), &identity, &Default::default(), &options).unwrap();
         receiver.promise_epoch(epoch).unwrap();
     }
     let mut files = memory_disk.export_files();
@@ -328,7 +334,9 @@ fn corrected_base_snapshot_is_loaded_with_the_promise_made_meanwhile() {
         fs::read(get_fixture_path()).unwrap(),
     );
     memory_disk.replace_files(files);
-    let Ok(Opened::Recovered(recovered)) = open(disk, &identity, &options, None) else {
+    let Ok(Opened::Recovered(recovered)) =
+        open(disk, &identity, &Default::default(), &options, None)
+    else {
         panic!("expected the base state");
     };
     assert_eq!(
@@ -382,6 +390,14 @@ fn every_partition_count_writes_the_fixture() {
         let header = cluster.export_to(&path).unwrap();
         let snapshot = verify_file(&get_fixture_path(), header).unwrap();
         assert_eq!(snapshot.get_runtime(), Some("test-runtime"));
+        assert_eq!(snapshot.get_rules(), Some(&Rules::default()));
+        let format_2 = verify_file(
+            &get_fixture_path().with_file_name("snapshot-v2.bin"),
+            header,
+        )
+        .unwrap();
+        assert_eq!(format_2.get_runtime(), Some("test-runtime"));
+        assert_eq!(format_2.get_rules(), None);
         let format_1 = verify_file(
             &get_fixture_path().with_file_name("snapshot-v1.bin"),
             header,
@@ -563,8 +579,14 @@ fn node_loads_only_its_own_partition_file_with_the_right_records() {
         disk.replace_files([(BASE_SNAPSHOT_NAME.to_owned(), bytes.to_vec())].into());
         let identity = create_identity(cluster.partitioning, partition, header);
         write_bootstrap_marker(Arc::new(disk.clone()), &identity).unwrap();
-        open(Arc::new(disk), &identity, &Options::for_tests(), None)
-            .map_err(|error| error.to_string())
+        open(
+            Arc::new(disk),
+            &identity,
+            &Default::default(),
+            &Options::for_tests(),
+            None,
+        )
+        .map_err(|error| error.to_string())
     };
     let mut bytes = fs::read(path.join("partition-1.snapshot")).unwrap();
     assert!(matches!(

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Key, limits::MAX_PARTITIONS};
+use crate::{Hash, Key, RulesDigest, limits::MAX_PARTITIONS};
 
 /// Names the state after a sequence of blocks. It is known before the last block executes.
 #[derive(
@@ -92,6 +92,23 @@ impl Header {
             state_root,
             receipts_root: Hash::ZERO,
         }
+    }
+
+    /// Returns the header hash, as docs/ledger.md defines it. `rules` is the digest at this height.
+    pub fn compute_hash(&self, rules: &RulesDigest) -> Hash {
+        /// The value for a block format without a timestamp.
+        const TIMESTAMP_MS: u64 = 0;
+        Hash::digest_parts(&[
+            b"kiroa/header/v1",
+            &self.version.height.to_le_bytes(),
+            &TIMESTAMP_MS.to_le_bytes(),
+            &rules.version.to_le_bytes(),
+            &rules.hash.0,
+            &self.version.lineage.0,
+            &self.block_hash.0,
+            &self.state_root.0,
+            &self.receipts_root.0,
+        ])
     }
 }
 

@@ -15,6 +15,7 @@ mod ids;
 pub mod limits;
 mod membership;
 mod packed;
+mod rules;
 mod run;
 mod runtime;
 mod value;
@@ -26,7 +27,7 @@ pub use block::{
     append_batch, compute_block_hash, encode_batch, split_batch,
 };
 pub use block_file::{BLOCK_FILE_MAGIC, BlockFileError, BlockReader};
-pub use build::{BuildId, Rules};
+pub use build::BuildId;
 pub use cache::{prefetch_ahead, prefetch_line};
 pub use cells::{CellChange, Cells};
 pub use cluster_members::{ClusterMembers, PartitionTarget};
@@ -45,6 +46,7 @@ pub use membership::{MembershipRecord, RecordPosition, VoterAnswer, VoterSet};
 pub use packed::{
     KeyList, PackedError, Update, UpdateList, UpdateListBuilder, ValueList, ValueListBuilder,
 };
+pub use rules::{ParseRulesError, Rules, RulesDigest, RulesMismatch};
 pub use run::{ParsedRun, Run, RunDescriptor, compose_batch_digests};
 pub use runtime::{
     Access, AccessMode, AccessSets, CompactRuntime, GenesisSource, RecordSink, Runtime,

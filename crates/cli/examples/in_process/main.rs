@@ -64,6 +64,7 @@ fn start_cluster(cluster: &Cluster) -> anyhow::Result<CallSender<Coordinator>> {
             }
             NodeId::State { partition, replica } => {
                 let disk = ReplicaDisk {
+                    rules: Default::default(),
                     disk: Arc::new(FileDisk::open(cluster.get_data_directory(node))?),
                     identity: get_storage_identity(config, partition, replica),
                     genesis: Some(genesis.clone()),

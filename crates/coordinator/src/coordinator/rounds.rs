@@ -62,6 +62,7 @@ impl Coordinator {
                 } => Phase::Lead(Leadership {
                     start,
                     best_log_epoch: self.election.get_best_log_epoch(partition),
+                    rules: self.rules_fence.rules().clone(),
                     committed_roots: history.list_roots(partition, &headers),
                     headers,
                     admitted_incarnation,

@@ -96,7 +96,13 @@ impl Checker {
     fn read_synced_log(&self, node: NodeId) -> CheckResult<SyncedLog> {
         let disk = Arc::new(self.replicas[&node].disk.copy_synced_contents());
         let identity = self.build_identity(node);
-        match kiroa_storage::open(disk, &identity, &Options::default(), None) {
+        match kiroa_storage::open(
+            disk,
+            &identity,
+            &Default::default(),
+            &Options::default(),
+            None,
+        ) {
             Ok(Opened::Recovered(recovered)) => Ok(SyncedLog {
                 node,
                 log_epoch: recovered.log_epoch,

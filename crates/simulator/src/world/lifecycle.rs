@@ -129,6 +129,7 @@ impl World<'_> {
                 let disk = ReplicaDisk {
                     disk: Arc::new(self.checker.replicas[&id].disk.clone()),
                     identity: self.checker.build_identity(id),
+                    rules: self.shard_runtimes[0].get_rules(),
                     genesis: (self.scenario.base_height == 0).then(|| self.genesis.clone() as _),
                 };
                 let replica_options = ReplicaOptions {

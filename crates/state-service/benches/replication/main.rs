@@ -135,6 +135,7 @@ impl Coordinator {
             replica_count: self.arguments.replicas,
         };
         let disk = ReplicaDisk {
+            rules: Default::default(),
             disk: Arc::new(FileDisk::open(self.directories[index].path()).unwrap()),
             identity: Identity {
                 cluster_id: Hash::ZERO,
@@ -174,6 +175,7 @@ impl Coordinator {
             let phase = Phase::Lead(Leadership {
                 are_holders_pending: false,
                 best_log_epoch: 0,
+                rules: Default::default(),
                 committed_roots: Vec::new(),
                 start: self.headers[0].version,
                 headers: self.headers[self.headers.len().saturating_sub(RECENT_HEADER_COUNT)..]

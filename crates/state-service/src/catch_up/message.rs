@@ -1,8 +1,8 @@
 //! The content of [`Message::CatchUp`].
 
-use kiroa_protocol::Message;
+use kiroa_protocol::{Message, RulesClaim};
 use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
-use kiroa_types::StateVersion;
+use kiroa_types::{Rules, StateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +29,8 @@ pub(super) enum CatchUpMessage {
     Reply {
         id: u64,
         reply: Result<Reply, Refusal>,
+        /// `None` if the peer refused without reading its state.
+        source: Option<SourceRules>,
     },
     /// Asks whether the peer votes. Only one that has a state answers.
     StateQuery {
@@ -38,6 +40,24 @@ pub(super) enum CatchUpMessage {
         id: u64,
         is_voting: bool,
     },
+}
+
+/// The rules of the blocks that a reply may depend on.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SourceRules {
+    pub(super) rules: Rules,
+    pub(super) committed_height: u64,
+    pub(super) last_height: u64,
+}
+
+impl<'a> From<&'a SourceRules> for RulesClaim<'a> {
+    fn from(source: &'a SourceRules) -> Self {
+        Self {
+            rules: &source.rules,
+            committed_height: source.committed_height,
+            last_height: source.last_height,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use kiroa_types::StateVersion;
 
 use super::message::{
     MAX_HELD_VERSIONS, MAX_REPLY_HEADERS, MAX_REPLY_RECORDS, RecordRange, Refusal, Reply, Request,
+    SourceRules,
 };
 use crate::{chain::Chain, error::convert_storage_error};
 
@@ -110,6 +111,19 @@ impl DurableChain {
             records,
             headers: self.read_headers(header_height, last.height.min(max_header_height))?,
         })
+    }
+
+    /// Call it after [`Self::answer_request`], whose pieces follow later commits.
+    pub(super) fn describe_rules(&self) -> SourceRules {
+        let committed_height = self
+            .watermark_height
+            .max(self.storage.get_committed().get_height());
+        let logged_height = self.uncommitted.last().map_or(0, |version| version.height);
+        SourceRules {
+            rules: self.storage.rules().clone(),
+            committed_height,
+            last_height: committed_height.max(logged_height),
+        }
     }
 
     pub(super) fn answer_request(

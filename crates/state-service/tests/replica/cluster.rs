@@ -116,6 +116,7 @@ impl Cluster {
         node.deferred_jobs.clear();
         node.error = None;
         let disk = ReplicaDisk {
+            rules: Default::default(),
             disk: Arc::new(node.disk.clone()),
             identity: create_identity(index),
             genesis: Some(Arc::new(Genesis)),

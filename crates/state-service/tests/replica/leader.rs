@@ -232,6 +232,7 @@ impl Cluster {
         Leadership {
             start: leader.start,
             best_log_epoch: leader.best_log_epoch,
+            rules: Default::default(),
             committed_roots: headers.iter().map(compute_root).collect(),
             headers,
             admitted_incarnation: leader.is_admitting.then_some(self.nodes[index].incarnation),

@@ -13,7 +13,7 @@ use super::{
     wrap_io,
     writer::{SnapshotWriter, get_parent},
 };
-use crate::error::Result;
+use crate::{TransferPiece, TransferRequest, error::Result};
 
 /// The files of an export.
 #[derive(Clone, Debug)]
@@ -69,7 +69,7 @@ impl Export<'_> {
             roots.push(self.write_records(&spool, &header, &mut writer)?);
         }
         check_root(&header, &roots)?;
-        writer.finish(self.build_metadata(header, Vec::new()), 0)?;
+        writer.finish(self.build_metadata(header, 0, Vec::new())?, 0)?;
         Ok(header)
     }
 
@@ -103,7 +103,8 @@ impl Export<'_> {
                 .map(|committed| committed.subtree_root),
         };
         let roots = (0..self.partitioning.partition_count()).map(find_root);
-        let metadata = self.build_metadata(header, roots.collect::<Result<_, _>>()?);
+        let metadata =
+            self.build_metadata(header, partitions[0], roots.collect::<Result<_, _>>()?)?;
         check_root(&header, &metadata.partition_roots)?;
         (writers.into_par_iter().zip(partitions))
             .try_for_each(|(writer, &partition)| writer.finish(metadata.clone(), partition))?;
@@ -140,11 +141,29 @@ impl Export<'_> {
         write().map_err(|error| spool.report_failure(error))
     }
 
-    fn build_metadata(&self, header: Header, partition_roots: Vec<SubtreeRoot>) -> Metadata {
-        Metadata {
+    /// Fetches the rules from `partition`, whose records were exported.
+    fn build_metadata(
+        &self,
+        header: Header,
+        partition: u16,
+        partition_roots: Vec<SubtreeRoot>,
+    ) -> Result<Metadata, SnapshotError> {
+        let find_rules = |piece: &TransferPiece| match piece {
+            TransferPiece::Rules(rules) => rules.clone(),
+            _ => None,
+        };
+        let request = TransferRequest::Rules {
+            height: header.version.height,
+        };
+        let piece = self
+            .source
+            .fetch_piece(partition, request, &|piece| find_rules(piece).is_some());
+        let piece = piece.map_err(|reason| SnapshotError::Partition { partition, reason })?;
+        Ok(Metadata {
             header,
             runtime: Some(self.runtime.to_owned()),
+            rules: find_rules(&piece),
             partition_roots,
-        }
+        })
     }
 }

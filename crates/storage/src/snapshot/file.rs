@@ -3,14 +3,14 @@
 use std::{fs::File, ops::Range, path::Path};
 
 use kiroa_trie::{StoreBuilder, StoreError, decode_records};
-use kiroa_types::{Header, Partitioning, SubtreeRoot, Value};
+use kiroa_types::{Header, Partitioning, Rules, SubtreeRoot, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{list_key_bytes, wrap_io};
 use crate::{directory::NamedFile, error::Result, sealed::unseal_value};
 
 pub(super) const MAGIC: &[u8; 8] = b"KIROASNP";
-pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const FORMAT_VERSION: u32 = 3;
 /// A chunk ends with the record that reaches this size.
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
 const MAX_INDEX_BYTES: u64 = 256 << 20;
@@ -22,6 +22,8 @@ pub(super) struct Metadata {
     pub(super) header: Header,
     /// The `Runtime::name` of the exported cluster. Format 1 has none.
     pub(super) runtime: Option<String>,
+    /// The rules of the blocks up to the header's height. Formats 1 and 2 have none.
+    pub(super) rules: Option<Rules>,
     /// In the file of one partition, the root of every partition, so that it can be verified
     /// alone. Empty in other files.
     pub(super) partition_roots: Vec<SubtreeRoot>,
@@ -47,18 +49,25 @@ pub(super) struct Chunk {
 
 impl Index {
     fn decode(bytes: &[u8], file: &NamedFile) -> Result<Self> {
-        if !bytes.starts_with(&[&MAGIC[..], &1u32.to_le_bytes()].concat()) {
+        let has_version =
+            |version: u32| bytes.starts_with(&[&MAGIC[..], &version.to_le_bytes()].concat());
+        let (header, runtime, partition_roots, partition, chunks) = if has_version(1) {
+            let (header, chunks) = unseal_value(MAGIC, 1, bytes, file)?;
+            (header, None, Vec::new(), 0, chunks)
+        } else if has_version(2) {
+            unseal_value(MAGIC, 2, bytes, file)?
+        } else {
             return unseal_value(MAGIC, FORMAT_VERSION, bytes, file);
-        }
-        let (header, chunks) = unseal_value(MAGIC, 1, bytes, file)?;
+        };
         let metadata = Metadata {
             header,
-            runtime: None,
-            partition_roots: Vec::new(),
+            runtime,
+            rules: None,
+            partition_roots,
         };
         Ok(Self {
             metadata,
-            partition: 0,
+            partition,
             chunks,
         })
     }

@@ -50,6 +50,7 @@ pub fn write_base_snapshot(disk: Arc<dyn Disk>, header: Header, records: &[u8]) 
     let metadata = Metadata {
         header,
         runtime: None,
+        rules: None,
         partition_roots: Vec::new(),
     };
     writer.finish(metadata, 0)?;

@@ -69,10 +69,14 @@ impl std::fmt::Debug for TransferReceiver {
 impl TransferReceiver {
     /// Continues the transfer that the incomplete `manifest` describes.
     pub(crate) fn resume(context: Context, manifest: Manifest) -> Result<Self> {
-        let owner = Some(context.identity);
+        let (owner, rules) = (Some(context.identity), Some(context.rules.clone()));
         let mut receiver = Self {
             context,
-            manifest: Manifest { owner, ..manifest },
+            manifest: Manifest {
+                owner,
+                rules,
+                ..manifest
+            },
             last_header: None,
             phase: Phase::Headers,
         };
@@ -347,6 +351,7 @@ impl TransferReceiver {
             directory,
             identity,
             options,
+            ..
         } = &self.context;
         // The log may have no block up to the last stored header, so it cannot advance an older segment.
         let heights = self.get_header_end() - 1..u64::MAX;

@@ -159,7 +159,15 @@ fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_out
         for seed in 0..400 {
             let disk = MemoryDisk::new();
             disk.replace_files(files.clone());
-            let open_copy = || open(share_disk(&disk), &CHAIN.identity, &options, None);
+            let open_copy = || {
+                open(
+                    share_disk(&disk),
+                    &CHAIN.identity,
+                    &Default::default(),
+                    &options,
+                    None,
+                )
+            };
             disk.fail_after(seed / 10);
             assert!(!open_copy().is_err_and(|error| error.is_damage()));
             disk.lose_power(seed);

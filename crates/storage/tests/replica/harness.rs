@@ -169,6 +169,7 @@ pub(crate) fn open_disk(disk: &MemoryDisk) -> Result<Opened> {
     open(
         share_disk(disk),
         &CHAIN.identity,
+        &Default::default(),
         &Options::for_tests(),
         Some(&CHAIN.genesis),
     )
@@ -202,7 +203,13 @@ impl Replica {
     }
 
     pub(crate) fn open_with(disk: Arc<dyn Disk>, options: &Options) -> Result<Self> {
-        match open(disk, &CHAIN.identity, options, Some(&CHAIN.genesis))? {
+        match open(
+            disk,
+            &CHAIN.identity,
+            &Default::default(),
+            options,
+            Some(&CHAIN.genesis),
+        )? {
             Opened::Recovered(recovered) => Self::verify(*recovered),
             Opened::Empty(_) => panic!("expected a state, found an empty directory"),
         }

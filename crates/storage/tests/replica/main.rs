@@ -11,6 +11,7 @@ mod links;
 mod log;
 mod ownership;
 mod retention;
+mod rules;
 mod salvage;
 mod scrub;
 mod spares;

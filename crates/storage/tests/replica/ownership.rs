@@ -22,7 +22,13 @@ fn install_bundle(mut files: Files, identity: &Identity) -> MemoryDisk {
 #[track_caller]
 fn assert_refused(disk: &MemoryDisk, identity: &Identity, expected: &str) {
     let (files, options) = (disk.export_files(), Options::for_tests());
-    let Err(error) = open(share_disk(disk), identity, &options, Some(&CHAIN.genesis)) else {
+    let Err(error) = open(
+        share_disk(disk),
+        identity,
+        &Default::default(),
+        &options,
+        Some(&CHAIN.genesis),
+    ) else {
         panic!("expected a refusal with `{expected}`");
     };
     assert!(

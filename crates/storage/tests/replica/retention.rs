@@ -56,7 +56,13 @@ fn retained_blocks_survive_repeated_transfers() {
         let mut source = Replica::open_with(share_disk(&create_marked_disk()), &options).unwrap();
         source.commit_through(220).unwrap();
         for _ in 0..3 {
-            let opened = open(Arc::new(MemoryDisk::new()), &CHAIN.identity, &options, None);
+            let opened = open(
+                Arc::new(MemoryDisk::new()),
+                &CHAIN.identity,
+                &Default::default(),
+                &options,
+                None,
+            );
             let Ok(Opened::Empty(mut receiver)) = opened else {
                 panic!("expected an empty directory");
             };

@@ -189,14 +189,16 @@ fn damage_in_a_salvaged_segment_is_counted_once_and_named_until_its_repair() {
 
 #[test]
 fn transfer_keeps_the_blocks_before_a_lost_one_through_a_power_loss_at_every_operation() {
-    let open_receiver =
-        |disk: &MemoryDisk| match open(share_disk(disk), &CHAIN.identity, &create_options(), None)?
-        {
-            Opened::Empty(receiver) => Ok(*receiver),
-            Opened::Recovered(_) => {
-                Err(StorageError::InvalidTransfer("it has finished".to_owned()))
-            }
-        };
+    let open_receiver = |disk: &MemoryDisk| match open(
+        share_disk(disk),
+        &CHAIN.identity,
+        &Default::default(),
+        &create_options(),
+        None,
+    )? {
+        Opened::Empty(receiver) => Ok(*receiver),
+        Opened::Recovered(_) => Err(StorageError::InvalidTransfer("it has finished".to_owned())),
+    };
     let (_, source) = create_damaged_replica();
     repair_log(&source).unwrap();
     let copy_state = |disk: &MemoryDisk| {

@@ -33,7 +33,14 @@ fn foreign_directory_is_refused_with_its_cause_and_left_unchanged() {
         ),
         (Identity { base, ..own }, "(genesis) state root"),
     ] {
-        let error = open(share_disk(&disk), &identity, &Options::for_tests(), None).unwrap_err();
+        let error = open(
+            share_disk(&disk),
+            &identity,
+            &Default::default(),
+            &Options::for_tests(),
+            None,
+        )
+        .unwrap_err();
         assert!(
             error.to_string().contains(expected) && !error.is_damage(),
             "{error}"
@@ -68,6 +75,7 @@ fn marked_directory_without_genesis_source_stays_marked() {
     let error = open(
         share_disk(&disk),
         &CHAIN.identity,
+        &Default::default(),
         &Options::for_tests(),
         None,
     )
@@ -122,7 +130,14 @@ fn base_snapshot_without_write_access_is_read() {
     std::os::unix::fs::symlink(path, directory.path().join(BASE_SNAPSHOT_NAME)).unwrap();
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
     write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
-    let error = open(disk, &CHAIN.identity, &Options::for_tests(), None).unwrap_err();
+    let error = open(
+        disk,
+        &CHAIN.identity,
+        &Default::default(),
+        &Options::for_tests(),
+        None,
+    )
+    .unwrap_err();
     assert!(
         error.to_string().contains("replace base.snapshot"),
         "{error}"
@@ -158,6 +173,6 @@ fn log_that_is_shorter_than_in_the_inventory_is_damage() {
     replica.0.storage.write_inventory().unwrap();
     let segment = disk.open_file("log-0000000000000000", false).unwrap();
     segment.set_length(4096).unwrap();
-    let error = open(disk, &CHAIN.identity, &options, None).unwrap_err();
+    let error = open(disk, &CHAIN.identity, &Default::default(), &options, None).unwrap_err();
     assert!(error.to_string().contains("that the node left"), "{error}");
 }
