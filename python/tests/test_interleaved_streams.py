@@ -3,6 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from blake3 import blake3
+
 import kiroa
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
@@ -14,12 +16,13 @@ NICENESS_FLAGS = " ".join(f"--set threads.{it}_nice=0" for it in ("critical", "b
 def test_waiting_streams_do_not_hold_back_their_predecessor(start_cluster):
     cluster = start_cluster(NICENESS_FLAGS)
     batches = [kiroa.encode_batch([b"\xff" * (64 << 10)] * 32)]
-
-    def create_request(height):
-        block = proto.Block(encoded=kiroa.Block(height, bytes(32), batches).encode())
-        return proto.SubmitRequest(block=block, is_interleaved=True)
-
-    requests = {height: create_request(height) for height in range(1, BLOCK_COUNT + 1)}
+    requests, lineage = {}, cluster.open_client().get_status().committed.lineage
+    for height in range(1, BLOCK_COUNT + 1):
+        block = kiroa.Block(height, bytes(32), batches)
+        requests[height] = proto.SubmitRequest(
+            block=proto.Block(encoded=block.encode()), is_interleaved=True, parent_lineage=lineage
+        )
+        lineage = blake3(lineage + block.compute_hash()).digest()
 
     def run_stream(first_height):
         if first_height == 1:

@@ -6,10 +6,8 @@ import shutil
 import subprocess
 import time
 
-import grpc
 import kiroa
 import pytest
-from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 from support import REPOSITORY, Cluster, Vector, run_command
 
 from expectation import check_goal, expect_known_issue
@@ -53,23 +51,6 @@ def test_paused_old_processes_of_two_moved_replicas_commit_nothing(
         cluster.resume_node(node)
     with pytest.raises(kiroa.ClusterTimeoutError):
         cluster.open_client(RECOVERY_SECONDS).submit_block(vector.blocks[0])
-
-
-def test_interleaved_block_without_a_parent_does_not_precede_a_refused_one(create_cluster, vector):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    client = cluster.open_client()
-    client.submit_block(kiroa.Block(1, bytes(32), []))
-
-    def submit_on_new_stream(block):
-        content = kiroa_pb2.Block(encoded=block.encode())
-        request = kiroa_pb2.SubmitRequest(block=content, is_interleaved=True)
-        with client.open_channel("coordinator-0") as channel:
-            return list(kiroa_pb2_grpc.CoordinatorStub(channel).SubmitBlocks(iter([request])))
-
-    for block in reversed(vector.blocks[:2]):
-        with pytest.raises(grpc.RpcError):
-            submit_on_new_stream(block)
 
 
 def test_every_height_that_the_first_release_logged_can_be_exported(create_cluster, tmp_path):

@@ -51,8 +51,8 @@ pub struct ChainSubmission {
     pub submission: Submission,
     /// The lineage of the previous height. On another chain, the block gets
     /// `ApiError::UnknownVersion`. `None` follows the last block that this client committed if that
-    /// has the previous height, and otherwise whichever block is final. It is required with
-    /// [`SubmitOptions::is_interleaved`].
+    /// has the previous height, and otherwise the block that is committed there. It is required
+    /// with [`SubmitOptions::is_interleaved`].
     pub parent_lineage: Option<Hash>,
 }
 
@@ -105,7 +105,7 @@ struct Submitter<T> {
     input: mpsc::Receiver<T>,
     is_input_open: bool,
     /// Why the last submission was invalid. It is reported after the results of the earlier ones.
-    input_error: Option<ApiError>,
+    input_error: Option<ClientError>,
     output: mpsc::Sender<Result<Commit, ClientError>>,
     /// The unacknowledged blocks, lowest height first.
     pending: VecDeque<PendingBlock>,
@@ -159,6 +159,26 @@ impl Client {
         self.spawn_submitter(options)
     }
 
+    /// Makes sure that the parent of a block at `height` is committed and acknowledged, which names
+    /// it within this client's history. Returns its lineage if that took a query of its header.
+    async fn fetch_parent_lineage(&self, height: u64) -> Result<Option<Hash>, ClientError> {
+        let base_height = self.cluster().config.base.version.height;
+        let parent_height = height.saturating_sub(1);
+        if parent_height <= self.get_acknowledged_height().max(base_height) {
+            return Ok(None);
+        }
+        let committed = self.get_committed_header().await?.version;
+        if committed.height < parent_height {
+            let expected_height = committed.height + 1;
+            return Err(ApiError::HeightGap {
+                expected_height,
+                height,
+            }
+            .into());
+        }
+        Ok((committed.height == parent_height).then_some(committed.lineage))
+    }
+
     fn spawn_submitter<T: Into<ChainSubmission> + Send + 'static>(
         &self,
         options: SubmitOptions,
@@ -206,7 +226,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             let leader = timeout_at(self.deadline, self.client.find_leader()).await;
             let leader = leader.map_err(|_| self.client.create_timeout_error())??;
             let Err(cause) = self.run_stream(leader).await else {
-                return (self.input_error.take()).map_or(Ok(()), |error| Err(error.into()));
+                return self.input_error.take().map_or(Ok(()), Err);
             };
             // Later preloaded blocks probably refer to the same lost shard, so they are sent whole
             // too. A late run may only mean overload, which more whole blocks would increase.
@@ -235,7 +255,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
         }
     }
 
-    async fn add_block(&mut self, input: T) -> Result<(), ApiError> {
+    async fn add_block(&mut self, input: T) -> Result<(), ClientError> {
         let ChainSubmission {
             submission,
             mut parent_lineage,
@@ -245,7 +265,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
         if self.options.is_interleaved && parent_lineage.is_none() {
             return Err(ApiError::InvalidRequest(format!(
                 "block {height} has `is_interleaved` but no `parent_lineage`, so it could follow a rival of its parent; set it with `Client::start_chain_submitter`"
-            )));
+            )).into());
         }
         let pending_parent = self.pending.back().map(|it| &it.submission.block);
         parent_lineage =
@@ -254,6 +274,9 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             self.restart_timeout();
         }
         let (accepted_at, block) = (Instant::now(), &submission.block);
+        if self.pending.is_empty() && parent_lineage.is_none() {
+            parent_lineage = self.client.fetch_parent_lineage(height).await?;
+        }
         let is_preloaded = submission.references.is_some()
             || (self.client.start_sender()).is_some_and(|it| it.find_manifest(block).is_some());
         self.pending_bytes += block.as_bytes().len();

@@ -3,7 +3,7 @@
 mod block;
 
 pub use block::{
-    BatchReference, BlockContent, ManifestRun, Parent, RunPlacement, RunSource, SubmittedBlock,
+    BatchReference, BlockContent, ManifestRun, RunPlacement, RunSource, SubmittedBlock,
     check_block_bytes,
 };
 use bytes::Bytes;
@@ -17,13 +17,16 @@ use crate::{BlockRun, VotingStatus};
 pub enum Request {
     /// Commit a final block. Blocks must be requested in height order, but need not wait for each
     /// other. Answered by [`Response::Result`]. Repeating it is harmless.
+    ///
+    /// The request must name the block's parent: by [`SubmittedBlock::parent_lineage`], as the
+    /// previous block of `stream`, or as a committed block up to `acknowledged_height`.
     Submit {
         /// The block.
         block: SubmittedBlock,
         /// The highest height that the client has seen committed.
         acknowledged_height: u64,
-        /// A block does not name its parent, so none is accepted after a refused one of the same
-        /// stream. The driver chooses the identifier.
+        /// No block is accepted after a refused one of the same stream. The driver chooses the
+        /// identifier.
         stream: Option<u64>,
     },
     /// No further block of `stream` follows, and its responses are no longer read. Its pending

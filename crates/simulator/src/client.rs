@@ -305,7 +305,14 @@ impl<'a> Client<'a> {
 
     pub(crate) fn send_blocks(&mut self, now: Timestamp, checker: &mut Checker) -> CheckResult {
         while self.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            let block = self.encode_block(self.chain[self.next_height as usize], checker)?;
+            let mut block = self.encode_block(self.chain[self.next_height as usize], checker)?;
+            // The lineage is left out where possible, because it would hide a defect of the streams.
+            let parent = self.chain[self.next_height as usize - 1];
+            if parent.height > self.acknowledged_height
+                && self.streams.last_height() != Some(parent.height)
+            {
+                block.parent_lineage = Some(parent.lineage);
+            }
             self.send_submission(
                 now,
                 Request::Submit {
@@ -314,7 +321,8 @@ impl<'a> Client<'a> {
                     stream: Some(self.streams.current()),
                 },
             );
-            self.streams.record_submission(self.last_request_id);
+            self.streams
+                .record_submission(self.last_request_id, self.next_height);
             self.next_height += 1;
         }
         Ok(())

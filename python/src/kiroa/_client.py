@@ -36,6 +36,7 @@ from kiroa._uploader import Uploader
 from kiroa.v1 import kiroa_pb2 as proto
 
 _MAX_QUERY_KEYS = 1024
+_MAX_HEIGHT = 2**64 - 1
 
 
 def _report_deposed_coordinator() -> ApiError:
@@ -142,18 +143,18 @@ class Client:
 
     def submit_block(self, block: Block) -> BlockResult:
         """Commits a final block. A block that is already committed returns its original result."""
-        (result,) = self._run_submitter([block], 1, start_height=0)
+        (result,) = self._run_submitter([block], 1)
         return result
 
     def _run_submitter(
-        self, blocks: Iterable[Block], max_pending_blocks: int, start_height: int
+        self, blocks: Iterable[Block], max_pending_blocks: int
     ) -> Generator[BlockResult, None, None]:
         lifetime = self._cluster.lifetime
         lifetime.check_open()
         submitter = Submitter(
-            lifetime, self._tracker, self._uploader, self._parents, max_pending_blocks, start_height
+            lifetime, self._tracker, self._uploader, self._parents, max_pending_blocks
         )
-        return submitter.iter_results(self._sources.get_source(blocks))
+        return submitter.iter_results(self._sources.get_source(blocks), self._get_committed_header)
 
     def submit_blocks(
         self, blocks: Iterable[Block], *, max_pending_blocks: int = 8
@@ -168,8 +169,7 @@ class Client:
         if max_pending_blocks < 1:
             raise ValueError(f"max_pending_blocks must be at least 1, not {max_pending_blocks}")
         self._tracker.is_submitting = True
-        start_height = self.get_status().committed.height
-        yield from self._run_submitter(blocks, max_pending_blocks, start_height)
+        yield from self._run_submitter(blocks, max_pending_blocks)
 
     def speculate_block(self, block: Block, parent: Header | None = None) -> BlockResult:
         """Executes a proposal on `parent`, or on the last final block, without persisting it.
@@ -237,6 +237,16 @@ class Client:
         request = proto.GetResultRequest(height=height)
         _, response = self._tracker.call_leader(lambda stub: stub.GetResult.future(request))
         return self._acknowledge_result(response, height)
+
+    def _get_committed_header(self) -> Header:
+        """Unlike the header of a status, this one is confirmed by a quorum as the latest."""
+        try:
+            return self.get_result(_MAX_HEIGHT).header
+        except ApiError as error:
+            if error.kind != "not_committed":
+                raise
+            committed_height: int = error.fields["committed_height"]
+        return self.get_result(committed_height).header
 
     def _request_receipts(self, height: int) -> proto.BlockResult:
         """Returns the result with receipts, and waits for any silent replica that may have them."""

@@ -85,16 +85,12 @@ class Submitter:
         uploader: Uploader,
         parents: ExpectedParents,
         max_pending_blocks: int,
-        start_height: int,
     ) -> None:
         self._lifetime = lifetime
         self._tracker = tracker
         self._uploader = uploader
         self._parents = parents
         self._max_pending_blocks = max_pending_blocks
-        # The committed height before the first submission. No later block is sent until every
-        # block up to it has its result, so nothing commits on top of a block that conflicts.
-        self._start_height = start_height
         self._deadline = tracker.compute_deadline()
         # The condition protects the fields below it.
         self._condition = threading.Condition()
@@ -115,9 +111,8 @@ class Submitter:
         self._condition.wait_for(lambda: self._is_stopped or is_satisfied())
 
     def _is_accepting(self) -> bool:
-        is_replaying = self._pending and self._pending[-1].block.height == self._start_height
         has_room = len(self._pending) < self._max_pending_blocks
-        return has_room and self._pending_bytes < _MAX_PENDING_BYTES and not is_replaying
+        return has_room and self._pending_bytes < _MAX_PENDING_BYTES
 
     def _iter_consecutive_blocks(self, source: BlockSource) -> Iterator[Block]:
         height = None
@@ -202,11 +197,27 @@ class Submitter:
         finally:
             call.cancel()
 
-    def iter_results(self, source: BlockSource) -> Generator[BlockResult, None, None]:
+    def _name_first_parent(self, get_committed_header: Callable[[], Header]) -> None:
+        """Queries the first block's parent, unless its lineage or its commit is known."""
+        entry = self._pending[0]
+        height = entry.block.height
+        if entry.parent_lineage or height - 1 <= self._tracker.acknowledged_height:
+            return
+        committed = get_committed_header()
+        if height > (expected_height := committed.height + 1):
+            message = f"height gap: the next block must have height {expected_height}, not {height}"
+            fields = {"expected_height": expected_height, "height": height}
+            raise ApiError("height_gap", message, False, fields)
+        entry.attach_parent(committed)
+
+    def iter_results(
+        self, source: BlockSource, get_committed_header: Callable[[], Header]
+    ) -> Generator[BlockResult, None, None]:
         source.has_failed = False
         threading.Thread(target=self._read_input, args=[source], daemon=True).start()
         try:
-            self._wait_for_block()
+            if self._wait_for_block():
+                self._name_first_parent(get_committed_header)
             self._deadline = self._tracker.compute_deadline()
             while self._wait_for_block():
                 try:

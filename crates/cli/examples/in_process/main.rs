@@ -138,7 +138,7 @@ async fn main() -> anyhow::Result<()> {
         let request = Request::Submit {
             block: SubmittedBlock::from_runs(*block.context(), runs).expect("the block is valid"),
             acknowledged_height: 0,
-            stream: None,
+            stream: Some(0),
         };
         print_result(send_request(&coordinator, request), scheduled)
     };

@@ -18,7 +18,7 @@ use kiroa_client::{
 };
 use kiroa_ledger::RecordId;
 use kiroa_protocol::{api::BlockContent, get_epoch_owner};
-use kiroa_types::{Block, BlockContext, Hash, NodeId, encode_batch};
+use kiroa_types::{Block, BlockContext, Hash, NodeId, StateVersion, encode_batch};
 use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, copy, copy_bidirectional},
@@ -437,16 +437,21 @@ async fn idle_submitter_lets_other_calls_poll_the_standby() {
     assert_standby_is_polled(&client, &standby, 3).await;
 }
 
-/// Submits a block that no vector has, on an interleaved stream of its own and without a parent.
-async fn submit_interleaved_rival(client: Client, height: u64) -> Result<(), ClientError> {
+/// Returns a block that no vector has.
+fn create_rival(height: u64) -> Block {
     let context = BlockContext {
         height,
         fee_recipient: [7; 32],
     };
-    let block = Block::from_batches(context, &[encode_batch(&[[1]])]).unwrap();
+    Block::from_batches(context, &[encode_batch(&[[1]])]).unwrap()
+}
+
+/// Submits the rival that follows `parent`, on an interleaved stream of its own.
+async fn submit_interleaved_rival(client: Client, parent: StateVersion) -> Result<(), ClientError> {
     let request = SubmitRequest {
-        block: Some(BlockContent::Full(block).into()),
+        block: Some(BlockContent::Full(create_rival(parent.height + 1)).into()),
         is_interleaved: true,
+        parent_lineage: Some(parent.lineage.0.to_vec().into()),
         ..Default::default()
     };
     let deadline = Instant::now() + TIMEOUT;
@@ -478,7 +483,16 @@ fn assert_conflict(result: Result<impl std::fmt::Debug, ClientError>) {
 }
 
 pub(crate) async fn assert_interleaved_rival_is_refused(client: Client, height: u64) {
-    assert_conflict(submit_interleaved_rival(client, height).await);
+    let committed = client.get_committed_header().await.unwrap().version;
+    let parent = StateVersion {
+        height: height - 1,
+        lineage: Hash::ZERO,
+    };
+    let result = submit_interleaved_rival(client, parent).await;
+    match height <= committed.height {
+        true => assert_conflict(result),
+        false => assert_final_rival(result.unwrap_err()),
+    }
 }
 
 /// Both rivals become due at once if two blocks commit within one poll, so the test has many rounds.
@@ -491,28 +505,34 @@ async fn interleaved_block_does_not_follow_a_rival_of_its_waiting_parent() {
     while refusal_count < 10 {
         assert!(committed_height < 200, "only {refusal_count} rivals lost");
         let (blocks, mut commits) = client.start_submitter(SubmitOptions::default());
-        let mut rivals = Vec::new();
-        for height in [committed_height + 2, committed_height + 3] {
-            rivals.push(tokio::spawn(submit_interleaved_rival(
-                feeder.clone(),
-                height,
-            )));
-            tokio::time::sleep(Duration::from_millis(700 + committed_height)).await;
-        }
-        for height in [committed_height + 1, committed_height + 2] {
+        let own_blocks = [1, 2].map(|offset| {
             let context = BlockContext {
-                height,
+                height: committed_height + offset,
                 fee_recipient: [0; 32],
             };
-            let block = Block::from_batches(context, &[] as &[&[u8]]).unwrap();
+            Block::from_batches(context, &[] as &[&[u8]]).unwrap()
+        });
+        let committed = feeder.get_committed_header().await.unwrap().version;
+        let mut parent = committed.derive_child(&own_blocks[0].compute_hash());
+        let mut rivals = Vec::new();
+        for _ in 0..2 {
+            rivals.push(tokio::spawn(submit_interleaved_rival(
+                feeder.clone(),
+                parent,
+            )));
+            parent = parent.derive_child(&create_rival(parent.height + 1).compute_hash());
+            tokio::time::sleep(Duration::from_millis(700 + committed_height)).await;
+        }
+        for block in own_blocks {
             blocks.send(block.into()).await.unwrap();
         }
         commits.recv().await.unwrap().unwrap();
         // The first rival wins if the client's first block commits before its second one arrives.
         let result = commits.recv().await.unwrap();
-        let rival_results = try_join_all(rivals).await.unwrap();
+        let mut rival_results = try_join_all(rivals).await.unwrap();
         if result.is_ok() {
-            rival_results.into_iter().for_each(assert_conflict);
+            assert_conflict(rival_results.remove(0));
+            assert_final_rival(rival_results.remove(0).unwrap_err());
             (committed_height, refusal_count) = (committed_height + 2, refusal_count + 1);
         } else {
             assert_conflict(result);

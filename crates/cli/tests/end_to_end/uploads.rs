@@ -480,6 +480,7 @@ async fn submit_manifest_without_runs(fixture: &Fixture, height: usize) {
     let (context, runs) = (*block.context(), runs.collect());
     let request = SubmitRequest {
         block: Some(BlockContent::Manifest { context, runs }.into()),
+        acknowledged_height: context.height - 1,
         ..SubmitRequest::default()
     };
     let channel = client.get_channel(NodeId::Coordinator(0)).unwrap();

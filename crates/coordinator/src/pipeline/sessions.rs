@@ -360,7 +360,7 @@ mod tests {
                 shard: None,
             }],
             source: RunSource::Sender,
-            parent: None,
+            parent_lineage: None,
         };
         let id = sessions.insert_block(Timestamp::ZERO, base_version, block, false)?;
         Ok(id.derive_version())

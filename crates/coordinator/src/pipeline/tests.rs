@@ -54,7 +54,7 @@ impl Fixture {
             hash: Hash::digest(&[name]),
             runs: vec![run; run_count],
             source,
-            parent: None,
+            parent_lineage: None,
         };
         let id = (self.pipeline).insert_block(Timestamp::ZERO, base, block, false);
         id.unwrap().derive_version()

@@ -2,11 +2,39 @@
 
 use kiroa_protocol::{
     Stage,
-    api::{ApiError, Parent, SubmittedBlock},
+    api::{ApiError, SubmittedBlock},
 };
 use kiroa_types::{Hash, StateVersion};
 
 use super::{Condition, Expectation, RequestContext};
+
+/// A final block, with the parts of its request that can name its parent.
+#[derive(Clone)]
+pub(super) struct Submission {
+    pub(super) block: SubmittedBlock,
+    pub(super) acknowledged_height: u64,
+    /// The height of the previous block of its stream.
+    pub(super) previous_height: Option<u64>,
+}
+
+impl Submission {
+    /// Fails if the block could follow one that its sender does not know. No height up to
+    /// `base_height` has a rival.
+    fn check_parent_is_named(&self, base_height: u64) -> Result<(), ApiError> {
+        let height = self.block.context.height;
+        if self.block.parent_lineage.is_some()
+            || self.previous_height == Some(height - 1)
+            || self.acknowledged_height.max(base_height) >= height - 1
+        {
+            return Ok(());
+        }
+        Err(ApiError::InvalidRequest(format!(
+            "block {height} names no parent: it does not follow block {} on its stream, and `acknowledged_height` is {}; set `parent_lineage`",
+            height - 1,
+            self.acknowledged_height
+        )))
+    }
+}
 
 fn check_acknowledged(
     acknowledged_height: u64,
@@ -33,9 +61,7 @@ fn validate_block(block: &SubmittedBlock) -> Result<u64, ApiError> {
 }
 
 fn get_parent_version(block: &SubmittedBlock) -> Option<StateVersion> {
-    let Some(Parent::Lineage(lineage)) = block.parent else {
-        return None;
-    };
+    let lineage = block.parent_lineage?;
     let height = block.context.height - 1;
     Some(StateVersion { height, lineage })
 }
@@ -52,32 +78,20 @@ fn check_parent(
     tip: StateVersion,
     context: &RequestContext<'_>,
 ) -> Result<(), ApiError> {
-    let (height, session) = (tip.height, context.pipeline.sessions().find_session(tip));
-    let committed_hash = context.commits.history().committed().block_hash;
-    let existing = session.map_or(committed_hash, |it| it.id().block_hash);
-    let error = match block.parent.filter(|_| block.context.height - 1 == height) {
-        Some(Parent::Lineage(lineage)) if lineage != tip.lineage => ApiError::UnknownVersion {
-            version: StateVersion { height, lineage },
-            has_final_rival: true,
-        },
-        Some(Parent::Candidates(hashes))
-            if let Some(submitted) = hashes.into_iter().find(|&hash| hash != existing) =>
-        {
-            ApiError::ConflictingBlock {
-                height,
-                existing,
-                submitted,
-            }
-        }
-        _ => return Ok(()),
+    let is_rival = |parent: &StateVersion| parent.height == tip.height && *parent != tip;
+    let Some(version) = get_parent_version(block).filter(is_rival) else {
+        return Ok(());
     };
-    Err(match session {
+    Err(match context.pipeline.sessions().find_session(tip) {
         Some(_) => ApiError::Stalled {
-            height,
+            height: tip.height,
             detail: "a rival of the block's parent is final, but not committed yet".to_owned(),
             is_batch_missing: false,
         },
-        None => error,
+        None => ApiError::UnknownVersion {
+            version,
+            has_final_rival: true,
+        },
     })
 }
 
@@ -127,9 +141,7 @@ fn match_final_block(
     let id = context.pipeline.sessions().find_final(height)?.id();
     if id.block_hash == block.hash {
         // The commit would reveal another parent only after the stream's later blocks are accepted.
-        if get_parent_version(block).is_some()
-            && let Err(error) = check_parent(block, id.base_version, context)
-        {
+        if let Err(error) = check_parent(block, id.base_version, context) {
             return Some(Err(error));
         }
         let session = (context.pipeline).insert_block(now, id.base_version, block.clone(), true);
@@ -171,16 +183,21 @@ fn accept_block(
 }
 
 pub(super) fn submit_block(
-    block: SubmittedBlock,
-    acknowledged_height: u64,
+    submission: Submission,
+    base_height: u64,
     context: &mut RequestContext<'_>,
 ) -> Result<Condition, ApiError> {
-    check_acknowledged(acknowledged_height, context)?;
-    validate_block(&block)?;
+    check_acknowledged(submission.acknowledged_height, context)?;
+    let height = validate_block(&submission.block)?;
+    let tip = context.pipeline.get_final_tip(context.commits);
+    // A higher block gets `HeightGap`, which tells its sender more.
+    if height <= tip.height + 1 {
+        submission.check_parent_is_named(base_height)?;
+    }
+    let block = submission.block;
     if let Some(answer) = match_final_block(&block, true, context) {
         return answer;
     }
-    let tip = context.pipeline.get_final_tip(context.commits);
     check_parent(&block, tip, context)?;
     let expectation = create_expectation(&block);
     let version = accept_block(tip, block, true, context)?;

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use kiroa_protocol::{
     Message, Outbox, RequestId, Timestamp,
-    api::{ApiError, BlockResult, Request, Response, RunSource, SubmittedBlock},
+    api::{ApiError, BlockResult, Request, Response, RunSource},
 };
 use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
 
 pub(crate) use self::queries::{Assembled, Queries};
 use self::{
-    admission::{finalize_proposal, speculate_block, submit_block},
-    streams::Streams,
+    admission::{Submission, finalize_proposal, speculate_block, submit_block},
+    streams::{Predecessor, Streams},
 };
 use crate::{
     Coordinator,
@@ -100,10 +100,7 @@ enum Condition {
     /// it, a paused coordinator could refuse a valid block or return an outdated record as the latest.
     Confirmed { sequence: u64, answer: Box<Answer> },
     /// The earlier blocks of the stream are accepted. This one then is submitted.
-    Preceded {
-        block: Box<SubmittedBlock>,
-        acknowledged_height: u64,
-    },
+    Preceded(Box<Submission>),
     /// The placement has another revision than this one.
     PlacementChanged(u64),
     /// None: this is the response.
@@ -253,7 +250,12 @@ impl Requests {
             } => to_sequence(context.now.saturating_sub(RESPONSE_WINDOW)),
             _ => context.heartbeats.get_next_sequence(),
         };
-        let is_preceded = stream.is_some_and(|stream| self.streams.add_submission(stream));
+        let predecessor = match &request {
+            Request::Submit { block, .. } => {
+                stream.and_then(|id| self.streams.add_submission(id, block.context.height))
+            }
+            _ => None,
+        };
         let peers = self.waiters.iter().filter(|it| it.is_query == is_query);
         let result = match stream.and_then(|stream| self.streams.get_refusal(stream)) {
             _ if let Request::CloseStream { stream } = request => {
@@ -269,7 +271,7 @@ impl Requests {
                 unit: "requests".to_owned(),
                 limit: MAX_WAITERS,
             }),
-            None => self.start_request(request, is_preceded, context),
+            None => self.start_request(request, predecessor, context),
         };
         self.waiters.push(Waiter {
             id,
@@ -286,7 +288,7 @@ impl Requests {
     fn start_request(
         &mut self,
         request: Request,
-        is_preceded: bool,
+        predecessor: Option<Predecessor>,
         context: &mut RequestContext<'_>,
     ) -> Result<Condition, ApiError> {
         let answer_with = |response| Ok(Condition::Answered(Ok(response).into()));
@@ -295,13 +297,17 @@ impl Requests {
                 block,
                 acknowledged_height,
                 ..
-            } => match is_preceded {
-                true => Ok(Condition::Preceded {
-                    block: block.into(),
+            } => {
+                let submission = Submission {
+                    block,
                     acknowledged_height,
-                }),
-                false => submit_block(block, acknowledged_height, context),
-            },
+                    previous_height: predecessor.map(|it| it.height),
+                };
+                match predecessor.is_some_and(|it| it.is_undecided) {
+                    true => Ok(Condition::Preceded(submission.into())),
+                    false => submit_block(submission, self.base_height, context),
+                }
+            }
             Request::Speculate {
                 block,
                 parent_lineage,
@@ -389,18 +395,13 @@ impl Requests {
         let (mut waiters, mut undecided_streams) = (std::mem::take(&mut self.waiters), Vec::new());
         let mut has_submitted = false;
         waiters.retain_mut(|waiter| {
-            if let (
-                Some(stream),
-                Condition::Preceded {
-                    block,
-                    acknowledged_height,
-                },
-            ) = (waiter.stream, &waiter.condition)
+            if let (Some(stream), Condition::Preceded(submission)) =
+                (waiter.stream, &waiter.condition)
                 && !undecided_streams.contains(&stream)
             {
                 let result = match self.streams.get_refusal(stream) {
                     Some(refusal) => Ok(Condition::Answered(Err(refusal.clone()).into())),
-                    None => submit_block((**block).clone(), *acknowledged_height, context),
+                    None => submit_block((**submission).clone(), self.base_height, context),
                 };
                 waiter.condition = Condition::from_result(result, context);
                 has_submitted = true;
@@ -475,7 +476,7 @@ impl Requests {
                 ref answer,
             } => (context.replicas.confirms_epoch(context.epoch, sequence))
                 .then(|| (**answer).clone()),
-            Condition::Preceded { .. } => None,
+            Condition::Preceded(_) => None,
             Condition::PlacementChanged(revision) => Some(context.pipeline.placement())
                 .filter(|placement| is_expired || placement.revision != revision)
                 .map(|placement| Ok(Response::Placement(placement.clone()))),

@@ -1,7 +1,7 @@
 //! The order of the blocks of one stream.
 //!
-//! A block does not name its parent. If it were accepted after a refused one, it would execute on a
-//! chain that its sender did not mean.
+//! A block can name its parent by following it on a stream. If it were accepted after a refused one,
+//! it would execute on a chain that its sender did not mean.
 
 use std::collections::BTreeMap;
 
@@ -14,19 +14,31 @@ struct Stream {
     waiter_count: usize,
     /// The number of those that are neither accepted nor refused yet.
     undecided_count: usize,
+    last_height: Option<u64>,
     is_closed: bool,
+}
+
+/// The block that precedes a submission on its stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Predecessor {
+    pub(super) height: u64,
+    /// Whether it is neither accepted nor refused yet, so that the submission must wait.
+    pub(super) is_undecided: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Streams(BTreeMap<u64, Stream>);
 
 impl Streams {
-    /// Registers a submission as undecided, and returns whether it must wait for an earlier one.
-    pub(super) fn add_submission(&mut self, id: u64) -> bool {
+    /// Registers the submission of a block at `height` as undecided.
+    pub(super) fn add_submission(&mut self, id: u64, height: u64) -> Option<Predecessor> {
         let stream = self.0.entry(id).or_default();
         stream.waiter_count += 1;
         stream.undecided_count += 1;
-        stream.undecided_count > 1
+        Some(Predecessor {
+            height: stream.last_height.replace(height)?,
+            is_undecided: stream.undecided_count > 1,
+        })
     }
 
     /// Records that a submission is part of the chain, or has its response.
@@ -64,9 +76,13 @@ mod tests {
     #[test]
     fn refusal_outlives_the_close_until_the_last_response() {
         let mut streams = Streams::default();
-        assert!(!streams.add_submission(1));
-        assert!(streams.add_submission(1));
-        assert!(!streams.add_submission(2));
+        let predecessor = Predecessor {
+            height: 5,
+            is_undecided: true,
+        };
+        assert_eq!(streams.add_submission(1, 5), None);
+        assert_eq!(streams.add_submission(1, 6), Some(predecessor));
+        assert_eq!(streams.add_submission(2, 7), None);
         streams.close_stream(1);
         for expected in [Some(&ApiError::Timeout), None] {
             streams.decide_submission(1);

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use kiroa_protocol::{
     Build,
-    api::{Parent, RunSource, SubmittedBlock},
+    api::{RunSource, SubmittedBlock},
 };
 use kiroa_types::BlockContext;
 
@@ -23,7 +23,7 @@ fn create_submission(height: u64, stream: u64) -> Request {
         hash: Hash::ZERO,
         runs: Vec::new(),
         source: RunSource::Sender,
-        parent: None,
+        parent_lineage: None,
     };
     Request::Submit {
         block,
@@ -114,7 +114,7 @@ fn no_block_follows_a_copy_of_a_final_block_that_names_another_parent() {
             let (context, height) = (&mut components.create_context(&replicas), parent.height + 1);
             let mut copy = create_submission(height, 8);
             if let Request::Submit { block, .. } = &mut copy {
-                block.parent = Some(Parent::Lineage(lineage));
+                block.parent_lineage = Some(lineage);
             }
             let final_blocks = (1..=height).map(|it| create_submission(it, 7));
             let submissions = final_blocks.chain([copy, create_submission(height + 1, 8)]);
@@ -125,6 +125,34 @@ fn no_block_follows_a_copy_of_a_final_block_that_names_another_parent() {
             let successor = context.pipeline.sessions().find_final(height + 1);
             assert_eq!(successor.is_some(), is_accepted);
         }
+    }
+}
+
+#[test]
+fn block_follows_one_of_another_stream_only_if_it_names_it() {
+    let replicas = create_replicas(Default::default());
+    let first = create_genesis().version.derive_child(&Hash::ZERO);
+    let lineage = first.derive_child(&Hash::ZERO).lineage;
+    for (earlier_heights, parent_lineage, is_accepted) in [
+        (&[][..], None, false),
+        (&[1], None, false),
+        (&[1, 2], None, true),
+        (&[], Some(lineage), true),
+    ] {
+        let (mut components, mut requests) = (Components::new(), Requests::new(0));
+        let context = &mut components.create_context(&replicas);
+        let mut child = create_submission(3, 8);
+        if let Request::Submit { block, .. } = &mut child {
+            block.parent_lineage = parent_lineage;
+        }
+        let final_blocks = (1..=2).map(|height| create_submission(height, 7));
+        let earlier_blocks = earlier_heights.iter().map(|&it| create_submission(it, 8));
+        for (id, request) in (1..).zip(final_blocks.chain(earlier_blocks).chain([child])) {
+            requests.handle_request(id, request, context);
+            requests.resolve_waiters(context);
+        }
+        let session = context.pipeline.sessions().find_final(3);
+        assert_eq!(session.is_some(), is_accepted, "{earlier_heights:?}");
     }
 }
 

@@ -1,14 +1,14 @@
 //! Height order for the blocks that several streams submit in turn.
 //!
-//! The machine checks every height itself, so a wrong guess here only costs a resubmission.
+//! The machine checks every height and parent itself, so a wrong guess here only costs a resubmission.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::FutureExt;
 use kiroa_api::{encode_status, proto};
 use kiroa_coordinator::Coordinator;
-use kiroa_protocol::api::{ApiError, Parent, Request, Response};
-use kiroa_types::{Hash, limits::MAX_LIVE_BYTES};
+use kiroa_protocol::api::{ApiError, Request, Response};
+use kiroa_types::limits::MAX_LIVE_BYTES;
 use tokio::{sync::watch, time::timeout};
 use tonic::Status;
 
@@ -23,8 +23,6 @@ use super::{
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// Limit on the wait for a predecessor. The client then submits the block again.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bound on `Progress::block_hashes`, which keeps the lowest heights.
-const MAX_BLOCK_HASHES: usize = 1 << 16;
 
 #[derive(Default)]
 struct Progress {
@@ -34,26 +32,9 @@ struct Progress {
     /// The bytes of each uncommitted block that went to the machine. They are at most
     /// `MAX_STREAM_BLOCKS` above `committed_height`.
     byte_counts: BTreeMap<u64, usize>,
-    /// The first block that arrived at each height from `committed_height` on, whatever its answer,
-    /// and its last rival; both are the first if it has none. Either may be the parent of a block
-    /// that names none.
-    block_hashes: BTreeMap<u64, [Hash; 2]>,
 }
 
 impl Progress {
-    fn record_hash(&mut self, height: u64, hash: Hash) {
-        if height < self.committed_height {
-            return;
-        }
-        let [first, rival] = self.block_hashes.entry(height).or_insert([hash; 2]);
-        if hash != *first {
-            *rival = hash;
-        }
-        if self.block_hashes.len() > MAX_BLOCK_HASHES {
-            self.block_hashes.pop_last();
-        }
-    }
-
     /// A block also waits while the machine would refuse it as `Busy`. Its sender would learn of
     /// that only after all earlier blocks had committed, with the pipeline empty.
     fn is_due(&self, height: u64, byte_count: usize) -> bool {
@@ -79,24 +60,16 @@ impl Sequencer {
             let is_new = height > progress.committed_height;
             progress.committed_height = progress.committed_height.max(height);
             (progress.byte_counts).retain(|&pending_height, _| pending_height > height);
-            (progress.block_hashes).retain(|&parent_height, _| parent_height >= height);
             is_new
         });
     }
 
-    fn record_submission(&self, height: u64, hash: Hash, byte_count: usize) {
+    fn record_submission(&self, height: u64, byte_count: usize) {
         self.0.send_modify(|progress| {
-            progress.record_hash(height, hash);
             progress.submitted_height = progress.submitted_height.max(height);
             (progress.byte_counts)
                 .extend((height > progress.committed_height).then_some((height, byte_count)));
         });
-    }
-
-    fn find_parent(&self, height: u64) -> Option<Parent> {
-        let progress = self.0.borrow();
-        let hashes = progress.block_hashes.get(&height.checked_sub(1)?);
-        hashes.copied().map(Parent::Candidates)
     }
 
     /// Makes the blocks above `height` wait until it is submitted again.
@@ -107,9 +80,8 @@ impl Sequencer {
 }
 
 impl Service<Coordinator> {
-    /// Records a block before its wait, because its child can become due at the same time. If the
-    /// committed height has fallen, it first discards the progress, which a recovery has given up.
-    async fn record_arrival(&self, height: u64, hash: Hash) -> Result<(), Status> {
+    /// Discards the progress if the committed height has fallen, because a recovery has given it up.
+    async fn check_progress(&self) -> Result<(), Status> {
         let progress = &self.driver.resources.sequencer.0;
         let known_height = progress.borrow().committed_height;
         let answer = self.driver.send_request(Request::GetStatus, None).await;
@@ -127,7 +99,6 @@ impl Service<Coordinator> {
                     ..Progress::default()
                 };
             }
-            progress.record_hash(height, hash);
         });
         Ok(())
     }
@@ -169,15 +140,18 @@ impl Service<Coordinator> {
         received: Received<proto::SubmitRequest>,
         stream: u64,
     ) -> PendingResult {
-        let (mut block, acknowledged_height) =
-            (received.block, received.message.acknowledged_height);
-        let (height, hash, byte_count) = (block.context.height, block.hash, block.count_bytes());
-        self.record_arrival(height, hash).await?;
+        let (block, acknowledged_height) = (received.block, received.message.acknowledged_height);
+        let (height, byte_count) = (block.context.height, block.count_bytes());
+        if block.parent_lineage.is_none() {
+            return Err(encode_status(ApiError::InvalidRequest(format!(
+                "block {height} has `is_interleaved` but no `parent_lineage`, so it could follow a rival of its parent"
+            ))));
+        }
+        self.check_progress().await?;
         let turn = self.wait_for_turn((height, byte_count), acknowledged_height);
         let is_due = (timeout(PREDECESSOR_TIMEOUT, turn).await)
             .map_err(|_| encode_status(ApiError::Timeout))??;
         let resources = self.driver.resources.clone();
-        block.parent = block.parent.or(resources.sequencer.find_parent(height));
         let request = Request::Submit {
             block,
             acknowledged_height,
@@ -185,7 +159,7 @@ impl Service<Coordinator> {
         };
         let answer = self.send_command(request, received.byte_count).await?;
         if is_due {
-            (resources.sequencer).record_submission(height, hash, byte_count);
+            (resources.sequencer).record_submission(height, byte_count);
         }
         let result = async move {
             let answer = answer.await.map_err(report_stop)?;
@@ -212,7 +186,7 @@ mod tests {
         let is_due = |height| sequencer.0.borrow().is_due(height, byte_count);
         for height in 1..=4 {
             assert!(is_due(height));
-            sequencer.record_submission(height, Hash::ZERO, byte_count);
+            sequencer.record_submission(height, byte_count);
         }
         assert_eq!([2, 4, 5].map(is_due), [true, true, false]);
         sequencer.record_commit(1);

@@ -8,11 +8,11 @@ use kiroa_coordinator::Coordinator;
 use kiroa_protocol::{
     BlockRun,
     api::{
-        ApiError, BlockContent, ManifestRun, Parent, Placement, Request, Response, RunSource,
+        ApiError, BlockContent, ManifestRun, Placement, Request, Response, RunSource,
         SubmittedBlock,
     },
 };
-use kiroa_types::{BlockParser, NodeId, Run, RunCutter};
+use kiroa_types::{BlockParser, Hash, NodeId, Run, RunCutter};
 use tonic::Status;
 
 use super::{
@@ -32,8 +32,8 @@ const MAX_FIELD_BYTES: usize = 8 << 20;
 pub(super) trait BlockRequest: prost::Message + Default {
     fn take_block(&mut self) -> Option<proto::Block>;
 
-    /// Returns the parent of a final block.
-    fn parse_parent(&self) -> Result<Option<Parent>, ApiError> {
+    /// Returns the `parent_lineage` of a final block.
+    fn parse_parent(&self) -> Result<Option<Hash>, ApiError> {
         Ok(None)
     }
 }
@@ -43,8 +43,8 @@ impl BlockRequest for proto::SubmitRequest {
         self.block.take()
     }
 
-    fn parse_parent(&self) -> Result<Option<Parent>, ApiError> {
-        let parse_lineage = |bytes| parse_hash("parent_lineage", bytes).map(Parent::Lineage);
+    fn parse_parent(&self) -> Result<Option<Hash>, ApiError> {
+        let parse_lineage = |bytes| parse_hash("parent_lineage", bytes);
         self.parent_lineage
             .as_deref()
             .map(parse_lineage)
@@ -201,7 +201,7 @@ impl Service<Coordinator> {
             Some(block) => block,
             None => self.convert_block(decoded).await.map_err(encode_status)?,
         };
-        block.parent = message.parse_parent().map_err(encode_status)?;
+        block.parent_lineage = message.parse_parent().map_err(encode_status)?;
         Ok(Some(Received {
             message,
             block,

@@ -80,18 +80,16 @@ async fn upload_run(cluster: &TestCluster, height: u64, run: &Run) {
     (retry_call(async || shard.upload_run(request.clone()).await).await).unwrap();
 }
 
-fn create_request(block: proto::Block, is_interleaved: bool) -> proto::SubmitRequest {
+fn create_request(block: proto::Block) -> proto::SubmitRequest {
     proto::SubmitRequest {
         block: Some(block),
-        is_interleaved,
         ..Default::default()
     }
 }
 
-/// Sends each block, with its `is_interleaved`, on one stream. Returns the error that ends it.
-async fn submit_once(cluster: &TestCluster, blocks: &[(proto::Block, bool)]) -> Result<(), Status> {
-    let requests = (blocks.iter().cloned()).map(|(block, flag)| create_request(block, flag));
-    send_requests(cluster, requests.collect()).await
+/// Sends `block` on a new stream. Returns the error that ends it.
+async fn submit_once(cluster: &TestCluster, block: &proto::Block) -> Result<(), Status> {
+    send_requests(cluster, vec![create_request(block.clone())]).await
 }
 
 async fn send_requests(
@@ -147,7 +145,7 @@ async fn get_epoch(cluster: &TestCluster) -> u64 {
 #[tokio::test]
 async fn p3_rival_replaces_a_manifest_without_runs_only_in_a_new_epoch() {
     let cluster = start_cluster().await;
-    let manifest = [(encode_manifest(&create_block(1, 1, 2)), false)];
+    let manifest = encode_manifest(&create_block(1, 1, 2));
     let rival = encode_whole(&create_block(1, 2, 2));
     wait_for_missing_run(1, async || submit_once(&cluster, &manifest).await).await;
     let epoch = get_epoch(&cluster).await;
@@ -158,7 +156,7 @@ async fn p3_rival_replaces_a_manifest_without_runs_only_in_a_new_epoch() {
 #[tokio::test]
 async fn proposal_replaces_no_final_manifest() {
     let cluster = start_cluster().await;
-    let manifest = [(encode_manifest(&create_block(1, 1, 2)), false)];
+    let manifest = encode_manifest(&create_block(1, 1, 2));
     let rival = encode_whole(&create_block(1, 2, 2));
     wait_for_missing_run(1, async || submit_once(&cluster, &manifest).await).await;
     let error = expect_refusal(async || speculate_once(&cluster, &rival, None).await).await;
@@ -175,8 +173,13 @@ async fn no_rival_replaces_a_final_block_that_lacks_a_preloaded_batch() {
         "{error}"
     );
     // The child's error arrives after the request timeout, and names its ancestor.
-    let child = [(encode_block(2, &[]), false)];
-    let error = decode_status(&submit_once(&cluster, &child).await.unwrap_err());
+    let genesis = cluster.cluster.config.base.version;
+    let parent = genesis.derive_child(&create_block(1, 1, 2).compute_hash());
+    let child = proto::SubmitRequest {
+        parent_lineage: Some(parent.lineage.0.to_vec().into()),
+        ..create_request(encode_block(2, &[]))
+    };
+    let error = decode_status(&send_requests(&cluster, vec![child]).await.unwrap_err());
     assert!(
         error.as_ref().is_some_and(ApiError::is_retryable),
         "{error:?}"
@@ -198,7 +201,7 @@ async fn no_rival_replaces_a_preloaded_block_that_is_resubmitted_as_a_manifest()
         matches!(error, ApiError::BatchUnavailable { .. }),
         "{error}"
     );
-    let manifest = [(encode_manifest(&block), false)];
+    let manifest = encode_manifest(&block);
     wait_for_missing_run(1, async || submit_once(&cluster, &manifest).await).await;
     let error = get_refusal(&cluster, encode_whole(&create_block(1, 2, 2))).await;
     assert!(
@@ -208,65 +211,93 @@ async fn no_rival_replaces_a_preloaded_block_that_is_resubmitted_as_a_manifest()
     commit_block(&cluster, encode_whole(&block)).await;
 }
 
+fn create_interleaved_request(block: &Block, parent: StateVersion) -> proto::SubmitRequest {
+    proto::SubmitRequest {
+        is_interleaved: true,
+        parent_lineage: Some(parent.lineage.0.to_vec().into()),
+        ..create_request(encode_whole(block))
+    }
+}
+
 #[tokio::test]
 async fn no_block_follows_a_refusal_on_its_stream_if_either_is_interleaved() {
     let cluster = start_cluster().await;
+    let mut parent = cluster.cluster.config.base.version;
     for (height, flags) in (1..).zip([[true, true], [true, false], [false, true]]) {
-        commit_block(&cluster, encode_whole(&create_block(height, 1, 1))).await;
-        let blocks = [0, 1].map(|index| {
-            let block = create_block(height + index as u64, 2, 1);
-            (encode_whole(&block), flags[index])
+        let block = create_block(height, 1, 1);
+        commit_block(&cluster, encode_whole(&block)).await;
+        // The second block names the committed one, so only its stream can keep it out.
+        let parents = [parent, parent.derive_child(&block.compute_hash())];
+        let requests = [0, 1].map(|index| proto::SubmitRequest {
+            is_interleaved: flags[index],
+            ..create_interleaved_request(&create_block(height + index as u64, 2, 1), parents[index])
         });
-        let error = expect_refusal(async || submit_once(&cluster, &blocks).await).await;
+        let error = expect_refusal(async || send_requests(&cluster, requests.to_vec()).await).await;
         assert!(error.message().contains("conflicting block"), "{error}");
+        parent = parents[1];
     }
     commit_block(&cluster, encode_whole(&create_block(4, 1, 1))).await;
 }
 
-/// Sends `block` on an interleaved stream of its own, until the answer is final.
-async fn submit_interleaved(
+/// Sends `request` on a stream of its own, until the answer is final.
+async fn submit_alone(
     cluster: &TestCluster,
-    block: &Block,
-    parent: Option<StateVersion>,
+    request: proto::SubmitRequest,
 ) -> Result<(), ApiError> {
-    let request = proto::SubmitRequest {
-        parent_lineage: parent.map(|version| version.lineage.0.to_vec().into()),
-        ..create_request(encode_whole(block), true)
-    };
     let result = retry_call(async || send_requests(cluster, vec![request.clone()]).await).await;
     result.map_err(|status| decode_status(&status).unwrap())
 }
 
+async fn submit_interleaved(
+    cluster: &TestCluster,
+    block: &Block,
+    parent: StateVersion,
+) -> Result<(), ApiError> {
+    submit_alone(cluster, create_interleaved_request(block, parent)).await
+}
+
 #[tokio::test]
-async fn interleaved_block_does_not_follow_a_refusal_on_another_stream() {
+async fn interleaved_rival_stops_its_own_child_and_no_other_block() {
     let cluster = start_cluster().await;
-    let [first, second] = [1, 2].map(|height| create_block(height, 1, 1));
-    commit_block(&cluster, encode_whole(&first)).await;
-    for height in [1, 2] {
-        let result = submit_interleaved(&cluster, &create_block(height, 2, 1), None).await;
+    let genesis = cluster.cluster.config.base.version;
+    let [first, rival] = [1, 2].map(|name| create_block(1, name, 1));
+    submit_interleaved(&cluster, &first, genesis).await.unwrap();
+    let result = submit_interleaved(&cluster, &rival, genesis).await;
+    assert!(
+        matches!(result, Err(ApiError::ConflictingBlock { height: 1, .. })),
+        "{result:?}"
+    );
+    let [parent, version] = [first, rival].map(|it| genesis.derive_child(&it.compute_hash()));
+    let expected = ApiError::UnknownVersion {
+        version,
+        has_final_rival: true,
+    };
+    let result = submit_interleaved(&cluster, &create_block(2, 2, 1), version).await;
+    assert_eq!(result, Err(expected));
+    let result = submit_interleaved(&cluster, &create_block(2, 1, 1), parent).await;
+    assert_eq!(result, Ok(()));
+}
+
+#[tokio::test]
+async fn first_block_of_a_stream_is_refused_unless_it_names_its_parent() {
+    let cluster = start_cluster().await;
+    commit_block(&cluster, encode_whole(&create_block(1, 1, 1))).await;
+    let submit = async |name, is_interleaved, acknowledged_height| {
+        let request = proto::SubmitRequest {
+            is_interleaved,
+            acknowledged_height,
+            ..create_request(encode_whole(&create_block(2, name, 1)))
+        };
+        submit_alone(&cluster, request).await
+    };
+    for (is_interleaved, acknowledged_height) in [(false, 0), (true, 0), (true, 1)] {
+        let result = submit(2, is_interleaved, acknowledged_height).await;
         assert!(
-            matches!(result, Err(ApiError::ConflictingBlock { height: 1, .. })),
+            matches!(&result, Err(ApiError::InvalidRequest(it)) if it.contains("parent_lineage")),
             "{result:?}"
         );
     }
-    let genesis = cluster.cluster.config.base.version;
-    let parent = genesis.derive_child(&first.compute_hash());
-    (submit_interleaved(&cluster, &second, Some(parent)).await).unwrap();
-    commit_block(&cluster, encode_whole(&create_block(3, 1, 1))).await;
-    (submit_interleaved(&cluster, &create_block(4, 1, 1), None).await).unwrap();
-}
-
-/// The committed block is both the first and the last one that arrives at height 1.
-#[tokio::test]
-async fn interleaved_block_does_not_follow_an_interleaved_rival_of_its_parent() {
-    let cluster = start_cluster().await;
-    for (height, name) in [(1, 1), (1, 2), (1, 1), (2, 2)] {
-        let result = submit_interleaved(&cluster, &create_block(height, name, 1), None).await;
-        match (name, result) {
-            (1, Ok(())) | (2, Err(ApiError::ConflictingBlock { height: 1, .. })) => {}
-            (_, result) => panic!("block {height} of chain {name} got {result:?}"),
-        }
-    }
+    assert_eq!(submit(1, false, 1).await, Ok(()));
 }
 
 #[tokio::test]
@@ -299,7 +330,7 @@ async fn block_that_names_its_parent_follows_no_other_chain() {
         let rival = create_block(block.context().height, 2, 1);
         // The other chain's second submission finds its block committed on another parent.
         for other_block in [&rival, &block] {
-            let result = submit_interleaved(&cluster, other_block, Some(other_parent)).await;
+            let result = submit_interleaved(&cluster, other_block, other_parent).await;
             assert!(
                 matches!(
                     result,
@@ -310,9 +341,7 @@ async fn block_that_names_its_parent_follows_no_other_chain() {
                 ),
                 "{result:?}"
             );
-            submit_interleaved(&cluster, &block, Some(parent))
-                .await
-                .unwrap();
+            submit_interleaved(&cluster, &block, parent).await.unwrap();
         }
         [parent, other_parent] =
             [parent, other_parent].map(|version| version.derive_child(&block.compute_hash()));
@@ -324,7 +353,7 @@ async fn interleaved_block_above_lost_blocks_gets_behind_client() {
     let cluster = start_cluster().await;
     let request = proto::SubmitRequest {
         acknowledged_height: 4,
-        ..create_request(encode_whole(&create_block(6, 1, 1)), true)
+        ..create_interleaved_request(&create_block(6, 1, 1), StateVersion::default())
     };
     let error = expect_refusal(async || send_requests(&cluster, vec![request.clone()]).await).await;
     let expected = ApiError::BehindClient {
@@ -333,8 +362,8 @@ async fn interleaved_block_above_lost_blocks_gets_behind_client() {
     };
     assert_eq!(decode_status(&error), Some(expected));
     // The refused block lets no other skip the wait for its predecessor, which would end in a gap.
-    let blocks = [(encode_whole(&create_block(3, 1, 1)), true)];
-    let error = submit_once(&cluster, &blocks).await.unwrap_err();
+    let request = create_interleaved_request(&create_block(3, 1, 1), StateVersion::default());
+    let error = send_requests(&cluster, vec![request]).await.unwrap_err();
     assert!(error.is_transient(), "{error}");
 }
 

@@ -251,6 +251,9 @@ pub(crate) async fn submit_blocks(
 ) -> (Vec<u64>, Option<Status>) {
     let mut heights = Vec::new();
     let exchange = async || {
+        let request = proto::GetStatusRequest {};
+        let status = connect_coordinator(client).get_status(request).await?;
+        let committed = status.into_inner().committed.unwrap().version.unwrap();
         let requests =
             Vec::from_iter(
                 blocks[heights.len()..]
@@ -259,7 +262,7 @@ pub(crate) async fn submit_blocks(
                         is_interleaved: false,
                         parent_lineage: None,
                         block: Some(block.clone()),
-                        acknowledged_height: 0,
+                        acknowledged_height: committed.height,
                     }),
             );
         let mut results = connect_coordinator(client)

@@ -110,13 +110,13 @@ impl TestCluster {
 }
 
 /// Returns one gRPC message that repeats the `block` field for each of `blocks`.
-fn frame_request(blocks: &[&[u8]]) -> Vec<u8> {
+fn frame_request(blocks: &[&[u8]], acknowledged_height: u64) -> Vec<u8> {
     let encode_field = |bytes: &&[u8]| {
         prost::Message::encode_to_vec(&proto::SubmitRequest {
             is_interleaved: false,
             parent_lineage: None,
             block: Some(wrap_bytes(bytes.to_vec())),
-            acknowledged_height: 0,
+            acknowledged_height,
         })
     };
     let message: Vec<u8> = blocks.iter().flat_map(encode_field).collect();
@@ -128,7 +128,10 @@ async fn large_blocks_and_proposals_are_forwarded_unless_committed_p1() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
     let submit_block = async |block: &Block| {
         let hash = cluster
-            .submit_raw_body(frame_request(&[block.as_bytes()]))
+            .submit_raw_body(frame_request(
+                &[block.as_bytes()],
+                block.context().height - 1,
+            ))
             .await?;
         assert_eq!(hash, block.compute_hash().0);
         Ok(())
@@ -163,9 +166,9 @@ async fn large_blocks_and_proposals_are_forwarded_unless_committed_p1() {
 async fn slices_of_a_truncated_invalid_or_replaced_block_are_not_executed_p1_p4() {
     let cluster = TestCluster::start(NodeOptions::default()).await;
     let (rejected, accepted) = (create_large_block(1, 7), create_large_block(1, 8));
-    let mut truncated = frame_request(&[rejected.as_bytes()]);
+    let mut truncated = frame_request(&[rejected.as_bytes()], 0);
     truncated.pop();
-    let invalid = frame_request(&[&[rejected.as_bytes(), &[0][..]].concat()]);
+    let invalid = frame_request(&[&[rejected.as_bytes(), &[0][..]].concat()], 0);
     for (body, expected) in [(truncated, "ends inside"), (invalid, "unexpected bytes")] {
         let initial_count = cluster.count_forwarded_slices().await;
         // If a shard is suspected meanwhile, the only slice ends with the block and is never cut.
@@ -179,7 +182,7 @@ async fn slices_of_a_truncated_invalid_or_replaced_block_are_not_executed_p1_p4(
     }
     let initial_count = cluster.count_forwarded_slices().await;
     // In protobuf, the last occurrence of a field wins.
-    let repeated = frame_request(&[rejected.as_bytes(), accepted.as_bytes()]);
+    let repeated = frame_request(&[rejected.as_bytes(), accepted.as_bytes()], 0);
     let hash = retry_call(async || cluster.submit_raw_body(repeated.clone()).await).await;
     assert_eq!(hash.unwrap(), accepted.compute_hash().0);
     assert!(cluster.count_forwarded_slices().await > initial_count);
@@ -293,7 +296,7 @@ async fn send_unpaced_streams(
             fee_recipient: [0; 32],
         };
         let block = Block::from_batches(context, &batches).unwrap();
-        let frame = frame_request(&[block.as_bytes()]);
+        let frame = frame_request(&[block.as_bytes()], 0);
         counter.fetch_add(frame.len(), Ordering::Relaxed);
         Ok::<_, Status>(frame)
     };

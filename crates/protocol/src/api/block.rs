@@ -102,18 +102,8 @@ pub struct SubmittedBlock {
     pub runs: Vec<RunPlacement>,
     /// Where a missing run comes from.
     pub source: RunSource,
-    /// What a final block must follow. Without it, the block follows whichever block is final.
-    pub parent: Option<Parent>,
-}
-
-/// The predecessor that the sender of a block means.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parent {
-    /// The version with this lineage, and thus every earlier block.
-    Lineage(Hash),
-    /// A block with one of these hashes, on any ancestors. The sender's choice is unknown, so the
-    /// final block must match both.
-    Candidates([Hash; 2]),
+    /// The lineage of the version that a final block must follow. See [`super::Request::Submit`].
+    pub parent_lineage: Option<Hash>,
 }
 
 impl From<BlockError> for ApiError {
@@ -180,7 +170,7 @@ impl SubmittedBlock {
             hash: compute_block_hash(&context, &digests),
             runs: runs.iter().map(place_run).collect(),
             source,
-            parent: None,
+            parent_lineage: None,
         })
     }
 

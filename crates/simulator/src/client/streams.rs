@@ -19,6 +19,8 @@ struct Outcomes {
 #[derive(Default)]
 pub(super) struct Streams {
     current: u64,
+    /// The height of the last block of the current stream.
+    last_height: Option<u64>,
     /// The stream of each unanswered submission.
     submissions: BTreeMap<RequestId, u64>,
     outcomes: BTreeMap<u64, Outcomes>,
@@ -32,10 +34,16 @@ impl Streams {
     /// Starts another stream, and returns the one that ends.
     pub(super) fn replace_stream(&mut self) -> u64 {
         self.current += 1;
+        self.last_height = None;
         self.current - 1
     }
 
-    pub(super) fn record_submission(&mut self, id: RequestId) {
+    pub(super) fn last_height(&self) -> Option<u64> {
+        self.last_height
+    }
+
+    pub(super) fn record_submission(&mut self, id: RequestId, height: u64) {
+        self.last_height = Some(height);
         self.submissions.insert(id, self.current);
     }
 

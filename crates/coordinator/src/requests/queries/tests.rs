@@ -130,7 +130,7 @@ fn closed_stream_cancels_the_query_of_its_resubmission() {
                 hash: Default::default(),
                 runs: Vec::new(),
                 source: RunSource::Sender,
-                parent: None,
+                parent_lineage: Some(Default::default()),
             };
             let request = Request::Submit {
                 block,
