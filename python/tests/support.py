@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -20,6 +21,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("KIROA_PROGRAM", REPOSITORY / "target/debug/kiroa")).resolve()
 TIMEOUT_SECONDS = 120
 """Only a hung test reaches it."""
+PORTS = range(2000, 10_000)
+"""Below those of the Rust tests, and enough for over 100 concurrent clusters."""
 
 
 def run_command(*arguments: object) -> str:
@@ -45,7 +48,7 @@ def reserve_ports(port_count: int, resources: ExitStack) -> int:
 
     `resources` holds the UDP ports of the same numbers, so no other reservation overlaps them.
     """
-    for base_port in random.sample(range(8000, 9000 - port_count), 100):
+    for base_port in random.sample(PORTS[:-port_count], 100):
         with ExitStack() as sockets:
             try:
                 for port in range(base_port, base_port + port_count):
@@ -135,6 +138,11 @@ class Cluster:
 
     def resume_node(self, node: str) -> None:
         self.processes[node].send_signal(signal.SIGCONT)
+
+    def copy_client_directory(self, name: str) -> Path:
+        """Returns a copy of the cluster directory, which neither gets nor publishes a change."""
+        ignore = shutil.ignore_patterns("data", "*.log")
+        return shutil.copytree(self.directory, self.directory.with_name(name), ignore=ignore)
 
     def open_client(self, timeout: float = TIMEOUT_SECONDS, **options) -> kiroa.Client:
         client = kiroa.Client(self.directory, timeout=timeout, **options)

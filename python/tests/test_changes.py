@@ -55,15 +55,10 @@ def test_revoked_client_gets_the_cause_without_retries(start_cluster, tmp_path):
             client.get_config()
 
 
-def copy_client_directory(cluster, directory):
-    """Returns a copy of the cluster directory, whose changes reach no node."""
-    return shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data"))
-
-
 def test_client_refuses_revoked_nodes_on_open_and_new_connections(start_cluster, dense, tmp_path):
     cluster = start_cluster("--set storage.is_feed_enabled=true")
     list(cluster.open_client().submit_blocks(dense.blocks[:2]))
-    directory = copy_client_directory(cluster, tmp_path / "client")
+    directory = cluster.copy_client_directory("client")
     client = cluster.resources.enter_context(kiroa.Client(directory, timeout=3))
     results = client.stream_results(1)
     next(results)
@@ -86,7 +81,7 @@ def test_client_refuses_revoked_nodes_on_open_and_new_connections(start_cluster,
 def test_client_uses_no_coordinator_that_lacks_a_move(start_cluster, dense, tmp_path, monkeypatch):
     monkeypatch.setattr("kiroa._cluster._RELOAD_INTERVAL_SECONDS", 0)
     cluster = start_cluster()
-    directory = copy_client_directory(cluster, tmp_path / "client")
+    directory = cluster.copy_client_directory("client")
     client = cluster.resources.enter_context(kiroa.Client(directory, timeout=3))
     client.get_config()
     run_command("cluster", "--dir", directory, "move", "state-0-0", "--host", "127.0.0.2")
@@ -98,7 +93,7 @@ def test_client_uses_no_coordinator_that_lacks_a_move(start_cluster, dense, tmp_
 
 def test_client_refuses_a_revoked_authority_that_its_file_still_has(start_cluster, tmp_path):
     cluster = start_cluster()
-    directory = copy_client_directory(cluster, tmp_path / "client")
+    directory = cluster.copy_client_directory("client")
     run_command("credentials", "--dir", directory, "rotate", "ca")
     edited = shutil.copytree(directory, tmp_path / "edited")
     for step in ("rotate --all", "revoke --previous ca"):
@@ -113,7 +108,7 @@ def test_client_refuses_a_revoked_authority_that_its_file_still_has(start_cluste
 
 
 def test_client_refuses_a_file_whose_revocation_is_damaged(start_cluster, tmp_path):
-    directory = copy_client_directory(start_cluster(), tmp_path / "client")
+    directory = start_cluster().copy_client_directory("client")
     for step in ("add indexer --role query", "revoke shard-0"):
         run_command("credentials", "--dir", directory, *step.split())
     kiroa.Client(directory).close()
@@ -201,9 +196,9 @@ def test_client_accepts_every_generation_that_is_not_revoked(start_cluster, dens
     cluster = start_cluster()
     for step in ("rotate", "revoke --previous"):
         apply_change(cluster, "credentials", *step.split(), "coordinator-0")
-    behind = copy_client_directory(cluster, tmp_path / "behind")
+    behind = cluster.copy_client_directory("behind")
     apply_change(cluster, "credentials", "rotate", "coordinator-0")
-    ahead = copy_client_directory(cluster, tmp_path / "ahead")
+    ahead = cluster.copy_client_directory("ahead")
     run_command("credentials", "--dir", ahead, "rotate", "coordinator-0")
     for directory in (behind, ahead):
         with kiroa.Client(directory) as client:

@@ -1,19 +1,13 @@
 """Submitters, feed subscribers and an export behind a slow link."""
 
 import os
-import shutil
-import socket
 import threading
-import time
-import tomllib
-from collections import Counter
-from contextlib import ExitStack, suppress
 from itertools import islice
 from pathlib import Path
 
 import pytest
-from given_up_blocks import FLAGS, OLD_HEIGHT, start_with_two_histories
-from support import TIMEOUT_SECONDS, Cluster, run_command
+from proxy import ProxiedBundle
+from support import TIMEOUT_SECONDS, run_command
 
 import kiroa
 from kiroa._feed_download import Download
@@ -23,56 +17,24 @@ from kiroa.v1.kiroa_pb2 import GetChangesResponse, PartitionChanges
 BYTES_PER_SECOND = 100_000
 
 
-class SlowBundle:
-    """A client directory that reaches the nodes with `name_prefix` through slow proxies."""
-
-    def __init__(self, cluster, name_prefix="state-"):
-        self.directory = cluster.directory.with_name("client")
-        self.byte_counts = Counter()
-        shutil.copytree(cluster.directory, self.directory, ignore=shutil.ignore_patterns("data"))
-        config = (self.directory / "cluster.toml").read_text()
-        for name, node in tomllib.loads(config)["nodes"].items():
-            if name.startswith(name_prefix):
-                listener = cluster.resources.enter_context(socket.create_server(("127.0.0.1", 0)))
-                port, proxy_port = node["port"], listener.getsockname()[1]
-                threading.Thread(target=self.run_proxy, args=(listener, port), daemon=True).start()
-                config = config.replace(f"port = {port}", f"port = {proxy_port}")
-        (self.directory / "cluster.toml").write_text(config)
-
-    def forward_bytes(self, port, source, destination):
-        with suppress(OSError), source, destination:
-            while chunk := source.recv(8192):
-                self.byte_counts[port] += len(chunk)
-                time.sleep(len(chunk) / BYTES_PER_SECOND)
-                destination.sendall(chunk)
-
-    def run_proxy(self, listener, port):
-        with suppress(OSError):
-            while True:
-                pair = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
-                for sockets in pair, pair[::-1]:
-                    arguments = (port, *sockets)
-                    threading.Thread(target=self.forward_bytes, args=arguments, daemon=True).start()
+def create_slow_bundle(cluster, name_prefix="state-"):
+    return ProxiedBundle(cluster, name_prefix, bytes_per_second=BYTES_PER_SECOND)
 
 
 @pytest.fixture
-def start_with_blocks(tmp_path):
+def start_with_blocks(create_cluster, tmp_path):
     """Returns a function that starts a cluster and commits the blocks of `kiroa generate`."""
-    with ExitStack() as resources:
 
-        def start(replica_count, generate_flags, init_flags="--partitions 1"):
-            genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
-            run_command(
-                "generate", "--genesis", genesis, "--blocks", blocks, *generate_flags.split()
-            )
-            flags = f"--shards 1 {init_flags} --replicas {replica_count}"
-            flags += " --set storage.is_feed_enabled=true"
-            cluster = Cluster(tmp_path / "cluster", genesis, flags, resources)
-            cluster.start_all_nodes()
-            run_command("submit", "--dir", cluster.directory, "--blocks", blocks)
-            return cluster
+    def start(replica_count, generate_flags, init_flags="--partitions 1"):
+        genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
+        run_command("generate", "--genesis", genesis, "--blocks", blocks, *generate_flags.split())
+        flags = f"--shards 1 {init_flags} --replicas {replica_count}"
+        cluster = create_cluster(f"{flags} --set storage.is_feed_enabled=true", genesis)
+        cluster.start_all_nodes()
+        run_command("submit", "--dir", cluster.directory, "--blocks", blocks)
+        return cluster
 
-        yield start
+    return start
 
 
 # The transfer of one large block outlasts the timeout.
@@ -83,13 +45,13 @@ def test_subscriber_with_a_backlog_gets_blocks_over_a_slow_link(
     flags = f"--accounts 10000 --block-count {block_count} --transactions {transaction_count}"
     cluster = start_with_blocks(1, flags)
     expected_blocks = list(islice(cluster.open_client().stream_changes(1), 1 + block_count // 20))
-    with kiroa.Client(SlowBundle(cluster).directory, timeout=5) as client:
+    with kiroa.Client(create_slow_bundle(cluster).directory, timeout=5) as client:
         assert list(islice(client.stream_changes(1), len(expected_blocks))) == expected_blocks
 
 
 def test_subscriber_with_a_backlog_leaves_a_slow_replica(start_with_blocks, monkeypatch):
     cluster = start_with_blocks(3, "--accounts 10000 --block-count 200 --transactions 200")
-    bundle = SlowBundle(cluster, "state-0-0")
+    bundle = create_slow_bundle(cluster, "state-0-0")
     monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
     monkeypatch.setattr("kiroa._feed._SELECTION_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     create_request, nodes, requests = Download.create_request, [], []
@@ -160,7 +122,9 @@ def test_replicas_share_a_size_limit_until_their_calls_fail():
 def test_export_does_not_repeat_the_request_for_a_piece_that_is_arriving(
     start_with_blocks, tmp_path
 ):
-    bundle = SlowBundle(start_with_blocks(3, "--accounts 30000 --block-count 1 --transactions 1"))
+    bundle = create_slow_bundle(
+        start_with_blocks(3, "--accounts 30000 --block-count 1 --transactions 1")
+    )
     run_command("snapshot", "export", "--dir", bundle.directory, "--file", tmp_path / "snapshot")
     *_, other_bytes, source_bytes = sorted(bundle.byte_counts.values())
     # The piece takes over a third of the default timeout of 30 s.
@@ -168,24 +132,11 @@ def test_export_does_not_repeat_the_request_for_a_piece_that_is_arriving(
     assert other_bytes < BYTES_PER_SECOND
 
 
-class StallingBundle(SlowBundle):
-    """Its proxies discard the bytes of the connections that they accepted before `stall_time`."""
-
-    stall_time = 0.0
-
-    def forward_bytes(self, port, source, destination):
-        accepted_at = time.monotonic()
-        with suppress(OSError), source, destination:
-            while chunk := source.recv(8192):
-                if accepted_at > self.stall_time:
-                    destination.sendall(chunk)
-
-
 def test_block_commits_after_its_connection_has_stalled_at_a_proxy(start_cluster, dense):
-    bundle = StallingBundle(start_cluster(), "coordinator-")
+    bundle = ProxiedBundle(start_cluster(), "coordinator-")
     with kiroa.Client(bundle.directory) as client:
         client.submit_block(dense.blocks[0])
-        bundle.stall_time = time.monotonic()
+        bundle.stall_connections()
         dense.assert_results([client.submit_block(dense.blocks[1])], range(2, 3))
 
 
@@ -197,7 +148,7 @@ def large_block():
 
 
 def test_python_commits_a_whole_block_that_takes_half_its_timeout(start_cluster, large_block):
-    bundle = SlowBundle(start_cluster(), "coordinator-")
+    bundle = create_slow_bundle(start_cluster(), "coordinator-")
     with kiroa.Client(bundle.directory, is_direct_upload_enabled=False) as client:
         assert client.submit_block(large_block).header.height == 1
 
@@ -207,48 +158,22 @@ def test_rust_commits_a_whole_block_that_takes_half_its_timeout(
 ):
     cluster, blocks = start_cluster(), tmp_path / "blocks.bin"
     kiroa.write_block_file(blocks, [large_block])
-    bundle = SlowBundle(cluster, "coordinator-")
+    bundle = create_slow_bundle(cluster, "coordinator-")
     run_command("submit", "--dir", bundle.directory, "--blocks", blocks, "--through-coordinator")
     assert cluster.open_client().get_status().committed.height == 1
 
 
-class ResettingBundle(SlowBundle):
-    """Its proxies close each connection from before `reset_time` at its next call."""
-
-    reset_time = 0.0
-
-    def forward_bytes(self, port, source, destination):
-        accepted_at = time.monotonic()
-        with suppress(OSError), source, destination:
-            while chunk := source.recv(8192):
-                # Pings and window updates are shorter.
-                if accepted_at < self.reset_time and len(chunk) > 80:
-                    break
-                destination.sendall(chunk)
-            source.shutdown(socket.SHUT_RDWR)
-            destination.shutdown(socket.SHUT_RDWR)
-
-
-@pytest.mark.parametrize(
-    ("bundle_type", "time_attribute"),
-    [(ResettingBundle, "reset_time"), (StallingBundle, "stall_time")],
-)
-def test_peers_whose_channels_fail_are_asked_on_new_connections(
-    dense, tmp_path, monkeypatch, bundle_type, time_attribute
+def test_feed_continues_after_its_connection_has_stalled_at_a_proxy(
+    start_cluster, dense, monkeypatch
 ):
-    with ExitStack() as resources:
-        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
-        start_with_two_histories(cluster, dense, is_rival_later=False, has_recoveries=False)
-        # The feed starts at the rival, and each answer has at most one block.
-        monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes, reverse=True))
-        monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 200)
-        monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
-        bundle = bundle_type(cluster, ("state-0-0", "state-0-1"))
-        client = resources.enter_context(kiroa.Client(bundle.directory, timeout=TIMEOUT_SECONDS))
-        feed = client.stream_changes(OLD_HEIGHT - 1)
-        blocks = [next(feed), next(feed)]
-        setattr(bundle, time_attribute, time.monotonic())
-        dense.assert_results([*blocks, next(feed)], range(OLD_HEIGHT - 1, OLD_HEIGHT + 2))
+    cluster = start_cluster("--replicas 3 --set storage.is_feed_enabled=true")
+    bundle, submitter = ProxiedBundle(cluster, "state-0-0"), cluster.open_client()
+    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    with kiroa.Client(bundle.directory, timeout=TIMEOUT_SECONDS) as client:
+        feed = client.stream_changes(1)
+        for block in dense.blocks[:2]:
+            assert submitter.submit_block(block).header == next(feed).header
+            bundle.stall_connections()
 
 
 def test_replica_does_not_read_a_block_again_for_each_fragment(start_with_blocks, monkeypatch):

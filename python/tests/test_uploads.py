@@ -2,12 +2,10 @@
 
 import dataclasses
 import json
-import shutil
-import socket
-import tomllib
 
 import grpc
 import pytest
+from proxy import ProxiedBundle
 from support import run_command, wait_until
 
 import kiroa
@@ -27,15 +25,11 @@ def chain(tmp_path):
     return files[1], list(kiroa.read_block_file(files[3])), roots
 
 
-def open_cut_off_client(cluster, node, bundle):
-    """Returns a client whose connections to `node` reach a listener that never answers."""
-    silent = cluster.resources.enter_context(socket.create_server(("127.0.0.1", 0)))
-    config = (cluster.directory / "cluster.toml").read_text()
-    port = tomllib.loads(config)["nodes"][node]["port"]
-    shutil.copytree(cluster.directory / "credentials", bundle / "credentials")
-    config = config.replace(f"port = {port}", f"port = {silent.getsockname()[1]}")
-    (bundle / "cluster.toml").write_text(config)
-    return cluster.resources.enter_context(kiroa.Client(bundle))
+def open_cut_off_client(cluster, node):
+    """Returns a client whose connections to `node` get no answer."""
+    bundle = ProxiedBundle(cluster, node)
+    bundle.stall_connections(includes_new=True)
+    return cluster.resources.enter_context(kiroa.Client(bundle.directory))
 
 
 def upload_block(client, block):
@@ -138,18 +132,18 @@ def test_halted_cluster_returns_committed_results(start_cluster, dense):
         client.submit_block(dense.blocks[2])
 
 
-def test_blocks_commit_while_the_client_cannot_reach_a_shard(start_cluster, chain, tmp_path):
+def test_blocks_commit_while_the_client_cannot_reach_a_shard(start_cluster, chain):
     genesis, blocks, roots = chain
     cluster = start_cluster(genesis=genesis)
-    client = open_cut_off_client(cluster, "shard-0", tmp_path / "bundle")
+    client = open_cut_off_client(cluster, "shard-0")
     assert [run.shard for run in upload_block(client, blocks[0]).manifest.runs] == [1]
     assert [result.header.state_root.hex() for result in client.submit_blocks(blocks)] == roots
 
 
-def test_client_that_cannot_reach_the_leader_causes_a_takeover(start_cluster, dense, tmp_path):
+def test_client_that_cannot_reach_the_leader_causes_a_takeover(start_cluster, dense):
     cluster = start_cluster("--coordinators 2")
     leader = cluster.open_client().get_status().coordinator
-    client = open_cut_off_client(cluster, leader, tmp_path / "bundle")
+    client = open_cut_off_client(cluster, leader)
     dense.assert_results([client.submit_block(dense.blocks[0])], range(1, 2))
 
 

@@ -1,7 +1,6 @@
 """Gives each worker its own cores and ports."""
 
 import os
-from contextlib import ExitStack
 
 import pytest
 
@@ -20,9 +19,3 @@ def isolate_worker():
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[index * CORES_PER_WORKER :][:CORES_PER_WORKER])
     os.environ["KIROA_BASE_PORT"] = str(10_000 + index * PORTS_PER_WORKER)
-
-
-@pytest.fixture
-def resources():
-    with ExitStack() as stack:
-        yield stack

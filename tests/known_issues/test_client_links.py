@@ -1,15 +1,12 @@
 """The issues of clients with a long round trip."""
 
-import queue
-import threading
 import time
-from contextlib import suppress
 from itertools import islice
 
 import kiroa
 import pytest
-from support import Cluster, run_command
-from test_slow_link import SlowBundle
+from proxy import ProxiedBundle
+from support import run_command
 
 from expectation import check_goal, expect_known_issue
 
@@ -17,33 +14,14 @@ ROUND_TRIP_SECONDS = 0.6
 SLOT_SECONDS = 0.3
 
 
-class DelayedBundle(SlowBundle):
-    """Its proxies add a delay, without a rate limit."""
-
-    def forward_bytes(self, _port, source, destination):
-        chunks = queue.Queue()
-
-        def send_chunks():
-            with suppress(OSError), destination:
-                for due_time, chunk in iter(chunks.get, None):
-                    time.sleep(max(0, due_time - time.monotonic()))
-                    destination.sendall(chunk)
-
-        threading.Thread(target=send_chunks, daemon=True).start()
-        with suppress(OSError):
-            while chunk := source.recv(1 << 18):
-                chunks.put((time.monotonic() + ROUND_TRIP_SECONDS / 2, chunk))
-        chunks.put(None)
-
-
 @pytest.fixture
-def cluster(tmp_path, resources):
+def cluster(create_cluster, tmp_path):
     """A running cluster at height 0, with 30 blocks in `tmp_path / "blocks.bin"`."""
     genesis, blocks = tmp_path / "genesis.json", tmp_path / "blocks.bin"
     flags = "--accounts 20000 --block-count 30 --transactions 2000"
     run_command("generate", "--genesis", genesis, "--blocks", blocks, *flags.split())
     flags = "--shards 1 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true"
-    cluster = Cluster(tmp_path / "cluster", genesis, flags, resources)
+    cluster = create_cluster(flags, genesis)
     cluster.start_all_nodes()
     return cluster
 
@@ -51,7 +29,8 @@ def cluster(tmp_path, resources):
 @expect_known_issue(is_deterministic=False)
 def test_feed_with_a_long_round_trip_is_faster_than_the_cadence(cluster, tmp_path):
     run_command("submit", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
-    with kiroa.Client(DelayedBundle(cluster).directory) as client:
+    bundle = ProxiedBundle(cluster, "state-", delay_seconds=ROUND_TRIP_SECONDS / 2)
+    with kiroa.Client(bundle.directory) as client:
         feed = client.stream_changes(1)
         next(feed)
         start_time = time.monotonic()

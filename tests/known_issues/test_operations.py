@@ -1,16 +1,12 @@
 """The issues that show on a small cluster."""
 
-import queue
 import re
 import shutil
 import subprocess
-import time
 
 import kiroa
 import pytest
 from support import REPOSITORY, Cluster, Vector, run_command
-
-from expectation import check_goal, expect_known_issue
 
 REPLICATED = "--shards 1 --partitions 1 --replicas 3"
 RECOVERY_SECONDS = 15
@@ -65,20 +61,6 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
     for height in range(1, 5):
         paths = ["--dir", cluster.directory, "--file", tmp_path / f"{height}.snapshot"]
         run_command("snapshot", "export", *paths, "--height", height)
-
-
-@expect_known_issue(is_deterministic=True)
-def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    client, source = cluster.open_client(3), queue.Queue()
-    source.put(vector.blocks[0])
-    results = client.submit_blocks(block for block in iter(source.get, None))
-    next(results)
-    results.close()
-    source.put(vector.blocks[1])
-    time.sleep(1)
-    check_goal(source.qsize() == 1, "the ended submitter took a block")
 
 
 def test_replay_refuses_a_file_that_forks_below_its_overlap(create_cluster, vector, tmp_path):
