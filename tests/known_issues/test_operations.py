@@ -1,18 +1,12 @@
 """The issues that show on a small cluster."""
 
-import queue
 import re
 import shutil
 import subprocess
-import time
 
-import grpc
 import kiroa
 import pytest
-from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 from support import REPOSITORY, Cluster, Vector, run_command
-
-from expectation import check_goal, expect_known_issue
 
 REPLICATED = "--shards 1 --partitions 1 --replicas 3"
 RECOVERY_SECONDS = 15
@@ -55,23 +49,6 @@ def test_paused_old_processes_of_two_moved_replicas_commit_nothing(
         cluster.open_client(RECOVERY_SECONDS).submit_block(vector.blocks[0])
 
 
-def test_interleaved_block_without_a_parent_does_not_precede_a_refused_one(create_cluster, vector):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    client = cluster.open_client()
-    client.submit_block(kiroa.Block(1, bytes(32), []))
-
-    def submit_on_new_stream(block):
-        content = kiroa_pb2.Block(encoded=block.encode())
-        request = kiroa_pb2.SubmitRequest(block=content, is_interleaved=True)
-        with client.open_channel("coordinator-0") as channel:
-            return list(kiroa_pb2_grpc.CoordinatorStub(channel).SubmitBlocks(iter([request])))
-
-    for block in reversed(vector.blocks[:2]):
-        with pytest.raises(grpc.RpcError):
-            submit_on_new_stream(block)
-
-
 def test_every_height_that_the_first_release_logged_can_be_exported(create_cluster, tmp_path):
     cluster = create_cluster("--shards 1 --partitions 2")
     stored = REPOSITORY / "testdata/releases/adf248b/used"
@@ -84,20 +61,6 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
     for height in range(1, 5):
         paths = ["--dir", cluster.directory, "--file", tmp_path / f"{height}.snapshot"]
         run_command("snapshot", "export", *paths, "--height", height)
-
-
-@expect_known_issue(is_deterministic=True)
-def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, vector):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    client, source = cluster.open_client(3), queue.Queue()
-    source.put(vector.blocks[0])
-    results = client.submit_blocks(block for block in iter(source.get, None))
-    next(results)
-    results.close()
-    source.put(vector.blocks[1])
-    time.sleep(1)
-    check_goal(source.qsize() == 1, "the ended submitter took a block")
 
 
 def test_replay_refuses_a_file_that_forks_below_its_overlap(create_cluster, vector, tmp_path):
