@@ -6,7 +6,6 @@ use bytes::Bytes;
 use kiroa_protocol::{
     Outcome, RECEIPT_PARTITION, ReplicaStatus, Timestamp,
     api::{ApiError, BlockResult},
-    may_precede_recovery, precedes_recovery,
 };
 use kiroa_types::{
     BuildId, Hash, Header, NodeId, SessionId, StateVersion, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
@@ -15,7 +14,7 @@ use kiroa_types::{
 use crate::{
     history::History,
     receipt_requests::ReceiptRequests,
-    replicas::{Replica, Replicas, has_state, holds_version},
+    replicas::{Replica, Replicas, has_state},
 };
 
 /// What a majority of every partition must have done with a version.
@@ -38,14 +37,15 @@ fn collect_outcomes<'a>(
     session: &SessionId,
     requirement: Requirement,
 ) -> Result<Option<Vec<&'a Outcome>>, Disagreement> {
-    let majority = replicas.topology().majority();
+    let find_report = |replica: &'a Replica| {
+        let report = replica.find_report(epoch, session)?;
+        Some((report, report.outcome.as_ref()?))
+    };
     let (mut outcomes, mut common_builds) = (Vec::new(), Vec::<BuildId>::new());
     for partition in replicas.iter_partitions() {
         let (mut first, mut build_lists) = (None, Vec::new());
-        for replica in partition {
-            let Some((report, outcome)) = (replica.find_report(epoch, session))
-                .and_then(|report| Some((report, report.outcome.as_ref()?)))
-            else {
+        for replica in partition.members() {
+            let Some((report, outcome)) = find_report(replica) else {
                 continue;
             };
             let (first_node, first_outcome) = *first.get_or_insert((replica.node(), outcome));
@@ -53,20 +53,20 @@ fn collect_outcomes<'a>(
                 return Err((first_node, replica.node()));
             }
             if report.is_durable || (requirement == Requirement::Hashed && replica.is_reachable()) {
-                build_lists.push(&report.builds);
+                build_lists.push((replica.index(), &report.builds));
             }
         }
         if outcomes.is_empty() {
-            common_builds.extend(build_lists.iter().copied().flatten());
+            common_builds.extend(build_lists.iter().flat_map(|&(_, builds)| builds));
         }
         common_builds.retain(|build| {
-            let holders = build_lists.iter().filter(|builds| builds.contains(build));
-            holders.count() >= majority
+            partition.record().has_majority(|voter| {
+                let mut lists = build_lists.iter();
+                lists.any(|&(index, builds)| index == voter && builds.contains(build))
+            })
         });
         match first {
-            Some((_, outcome)) if build_lists.len() >= majority && !common_builds.is_empty() => {
-                outcomes.push(outcome)
-            }
+            Some((_, outcome)) if !common_builds.is_empty() => outcomes.push(outcome),
             _ => return Ok(None),
         }
     }
@@ -79,7 +79,7 @@ pub(crate) fn is_executed(replicas: &Replicas, epoch: u64, session: &SessionId) 
     matches!(outcomes, Ok(Some(_)))
 }
 
-/// Lists the replicas that keep their partition from a durable majority for `session`.
+/// Lists the voters that keep their partition from a durable majority for `session`.
 pub(crate) fn list_unlogged_replicas(
     replicas: &Replicas,
     epoch: u64,
@@ -89,9 +89,10 @@ pub(crate) fn list_unlogged_replicas(
         let report = replica.find_report(epoch, session);
         report.is_some_and(|report| report.is_durable && report.outcome.is_some())
     };
-    (replicas.iter_partitions())
-        .filter(|partition| !replicas.has_majority(partition, is_durable))
-        .flatten()
+    replicas
+        .iter_partitions()
+        .filter(|partition| !partition.has_majority(is_durable))
+        .flat_map(|partition| partition.iter_voters())
         .filter(|replica| !is_durable(replica))
         .map(Replica::node)
         .collect()
@@ -105,8 +106,6 @@ pub(crate) struct Commits {
     receipt_requests: ReceiptRequests,
     /// Set once results disagree. Nothing commits until the process restarts.
     divergence: Option<ApiError>,
-    /// The highest `log_epoch` in any status.
-    latest_log_epoch: u64,
     block_count: u64,
     transaction_count: u64,
 }
@@ -118,7 +117,6 @@ impl Commits {
             receipts: BTreeMap::new(),
             receipt_requests: ReceiptRequests::default(),
             divergence: None,
-            latest_log_epoch: 0,
             block_count: 0,
             transaction_count: 0,
         }
@@ -126,10 +124,6 @@ impl Commits {
 
     pub(crate) fn history(&self) -> &History {
         &self.history
-    }
-
-    pub(crate) fn latest_log_epoch(&self) -> u64 {
-        self.latest_log_epoch
     }
 
     pub(crate) fn divergence(&self) -> Option<&ApiError> {
@@ -154,32 +148,10 @@ impl Commits {
         }
     }
 
-    /// Returns whether a recovery may have given up the watermark of `status`. Until some log shows
-    /// an epoch, that holds for any copy.
-    fn may_be_given_up(&self, status: &ReplicaStatus) -> bool {
-        may_precede_recovery(status.log_epoch, self.latest_log_epoch)
-            || status.log_epoch.max(self.latest_log_epoch) == 0
-    }
-
-    /// A recovery may have given up blocks. So a log from before it is ignored, and the first log
-    /// from after it replaces a history that it does not continue.
     fn observe_headers(&mut self, from: NodeId, status: &ReplicaStatus, is_leading: bool) {
         let Some(header) = status.headers.last().filter(|_| has_state(status)) else {
             return;
         };
-        if self.may_be_given_up(status) {
-            return;
-        }
-        let committed = self.history.committed();
-        if precedes_recovery(self.latest_log_epoch, status.log_epoch)
-            && !is_leading
-            && !status.headers.contains(committed)
-            && !holds_version(status, committed.version)
-        {
-            tracing::info!(previous = %committed.version, "following a recovered history");
-            self.history = History::new(status.headers[0]);
-        }
-        self.latest_log_epoch = self.latest_log_epoch.max(status.log_epoch);
         let known = self.history.get_result(header.version.height);
         if known.is_some_and(|known| known.header != *header) {
             let detail = format!("{from} has committed another header");
@@ -188,25 +160,6 @@ impl Commits {
         if !is_leading {
             self.history.merge_headers(&status.headers);
         }
-    }
-
-    /// Returns the history with the headers of `logs`: each quorum's best log, and the copies whose
-    /// watermark those hold. If a best log precedes a recovery, a missing replica may still have
-    /// logged that. So only an election that is won may keep the result.
-    pub(crate) fn merge_best_logs<'a>(
-        &self,
-        logs: impl Iterator<Item = &'a ReplicaStatus>,
-    ) -> History {
-        let mut history = self.history.clone();
-        for status in logs.filter(|it| self.may_be_given_up(it)) {
-            history.merge_headers(&status.headers);
-        }
-        history
-    }
-
-    /// Keeps a result of [`Self::merge_best_logs`].
-    pub(crate) fn set_history(&mut self, history: History) {
-        self.history = history;
     }
 
     /// Takes the receipts from any `status`, also an overtaken one, and checks its watermark. A

@@ -7,20 +7,21 @@ mod rounds;
 use std::{collections::VecDeque, time::Duration};
 
 use kiroa_protocol::{
-    Build, Input, Machine, Message, Metrics, Outbox, QueryAnswer, ReplicaStatus, RequestId,
-    RulesFence, Stage, Timestamp, VotingStatus,
+    Build, Input, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId, RulesFence, Stage,
+    Timestamp, VotingStatus,
     api::{ApiError, Request, Response},
 };
-use kiroa_types::{Header, NodeId, StateVersion, Topology};
+use kiroa_types::{ClusterMembers, Header, NodeId, StateVersion, Topology};
 
 use self::refusals::DeferredRequest;
 use crate::{
     CoordinatorOptions,
     commits::Commits,
-    election::{Election, ElectionContext},
+    election::{Election, ElectionContext, WitnessReport},
     health::{Health, Selection},
     heartbeats::Heartbeats,
     load::Load,
+    membership::{MembershipContext, Reconciler},
     pipeline::{Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
@@ -60,8 +61,6 @@ pub struct Coordinator {
     options: CoordinatorOptions,
     /// Time of the input that is being handled.
     now: Timestamp,
-    /// Returns the Unix time of the input that is being handled.
-    wall_clock: fn(Timestamp) -> Duration,
     /// When the earliest timer was due after the last input.
     deadline: Option<Timestamp>,
     load: Load,
@@ -69,6 +68,7 @@ pub struct Coordinator {
     /// The epoch that `health`, `pipeline` and `requests` belong to, while this coordinator leads it.
     led_epoch: Option<u64>,
     replicas: Replicas,
+    reconciler: Reconciler,
     heartbeats: Heartbeats,
     next_shard_heartbeat: Timestamp,
     commits: Commits,
@@ -99,16 +99,16 @@ impl Coordinator {
         options: CoordinatorOptions,
     ) -> Self {
         let mut election = Election::new(id, incarnation);
-        election.set_members(0..topology.shard_count, 0..topology.coordinator_count);
+        election.set_members(&ClusterMembers::new(topology));
         Self {
             options,
             now: Timestamp::ZERO,
-            wall_clock: |_| Duration::ZERO,
             deadline: None,
             load: Load::default(),
             election,
             led_epoch: None,
             replicas: Replicas::new(topology),
+            reconciler: Reconciler::default(),
             heartbeats: Heartbeats::new(incarnation),
             next_shard_heartbeat: Timestamp::ZERO,
             commits: Commits::new(base),
@@ -124,16 +124,12 @@ impl Coordinator {
         }
     }
 
-    /// Sets the function that returns the Unix time of the current input from its timestamp. Only
-    /// the epoch of a recovery depends on it; see [`kiroa_protocol::compute_clock_epoch`].
-    pub fn with_wall_clock(self, wall_clock: fn(Timestamp) -> Duration) -> Self {
-        Self { wall_clock, ..self }
-    }
-
-    /// Sets the `version` that an earlier process of this coordinator saw committed. Replicas that
-    /// have never followed a leader then win no election without it.
+    /// Sets the `version` that an earlier process of this coordinator saw committed in this
+    /// history. No election is won without it.
     pub fn with_stored_commit(mut self, version: Option<StateVersion>) -> Self {
-        self.election.set_stored_commit(version);
+        if let Some(version) = version {
+            self.election.record_stored_commit(version);
+        }
         self.stored_commit = version;
         self
     }
@@ -153,13 +149,12 @@ impl Coordinator {
             .filter(|&latency| latency > RESPONSE_WINDOW && self.election.is_standby());
         let context = ElectionContext {
             now: self.now,
-            unix_time: (self.wall_clock)(self.now),
             lag: (self.load.get_lag(self.now)).max(round_latency.unwrap_or_default()),
             // On a busy host, a standby is faster than the leader only because it has no work.
             latency: (self.measure_latency())
                 .max(HEARTBEAT_INTERVAL * self.load.is_host_busy(self.now).into()),
             is_quiet: self.load.is_quiet(self.now),
-            replicas: &self.replicas,
+            replicas: &mut self.replicas,
             heartbeats: &mut self.heartbeats,
             commits: &mut self.commits,
         };
@@ -207,10 +202,6 @@ impl Coordinator {
     }
 
     fn handle_replica_status(&mut self, from: NodeId, mut status: ReplicaStatus) {
-        if !self.replicas.record_generations(from, &status.generations) {
-            self.ignored_message_count += 1;
-            return;
-        }
         let round_sequence = self.heartbeats.find_round(status.heartbeat.sequence);
         if let Some(latency) = (self.replicas).record_answer(self.now, from, round_sequence)
             && status.voting_status != VotingStatus::Loading
@@ -224,7 +215,28 @@ impl Coordinator {
         );
         self.election.observe_status(&status, height, sequence);
         (self.commits).observe_status(from, &mut status, self.election.is_leading());
-        (self.replicas).record_status(from, status, sequence);
+        self.replicas.record_status(from, status, sequence);
+        if let NodeId::State { partition, .. } = from
+            && self.election.is_active()
+        {
+            self.reconcile_membership(partition);
+        }
+    }
+
+    /// Issues the next record of the partition with `index`, if one is due.
+    fn reconcile_membership(&mut self, index: u16) {
+        let context = &MembershipContext {
+            now: self.now,
+            committed_height: self.get_committed_height(),
+            config_revision: self.replicas.config_revision(),
+            admissions: self.election.admissions(),
+        };
+        let partition = &mut self.replicas.partitions_mut()[usize::from(index)];
+        if let Some(record) = self.reconciler.poll_record(partition, context) {
+            tracing::info!(partition = index, ?record, "issuing a membership record");
+            partition.set_record(record);
+            self.heartbeats.request_round(self.now);
+        }
     }
 
     fn handle_message(
@@ -253,8 +265,7 @@ impl Coordinator {
                 (self.health).record_path_probe_reply(self.now, id, probe.sent_at)
             }
             (NodeId::State { .. }, Message::ReplicaStatus(status))
-                if self.heartbeats.is_issued(status.heartbeat)
-                    && self.replicas.topology().contains(from) =>
+                if self.heartbeats.is_issued(status.heartbeat) && self.replicas.contains(from) =>
             {
                 match self.rules_fence.admit_claim(from, status.as_ref().into()) {
                     Ok(true) => self.handle_replica_status(from, *status),
@@ -285,21 +296,21 @@ impl Coordinator {
             ) if self.heartbeats.is_issued(id) => {
                 let is_revision_unknown = matches!(from, NodeId::Shard(shard)
                     if revision > self.pipeline.create_shard_live_attempts(shard).revision);
+                let report = WitnessReport {
+                    node: from,
+                    sequence: id.sequence,
+                    epoch,
+                    is_revision_unknown,
+                    versions: Vec::from_iter(stored_commit.into_iter().chain([committed])),
+                };
                 let (election, context) = &mut self.borrow_election();
-                election.observe_height(
-                    context,
-                    (from, id.sequence),
-                    (epoch, is_revision_unknown),
-                    (committed, stored_commit),
-                )
+                election.observe_report(report, context)
             }
             (_, Message::QueryReply { id, answer }) if self.heartbeats.is_issued(id) => {
-                if let Ok(QueryAnswer::Ancestor(report)) = answer {
-                    self.election.record_ancestor_report(from, report);
-                } else {
-                    let (requests, context) = &mut self.borrow_requests(None, outbox);
-                    (requests.queries()).handle_reply((from, id.sequence), answer, context)
-                }
+                let (requests, context) = &mut self.borrow_requests(None, outbox);
+                requests
+                    .queries()
+                    .handle_reply((from, id.sequence), answer, context)
             }
             _ => self.ignored_message_count += 1,
         }
@@ -366,6 +377,7 @@ impl Coordinator {
                 self.health.clear_evidence();
             }
             self.is_evidence_kept &= led_epoch.is_none();
+            self.reconciler = Reconciler::default();
             self.requests.end_epoch();
             self.pipeline.start_epoch(self.election.epoch());
             self.pipeline
@@ -440,13 +452,11 @@ impl Machine for Coordinator {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(peer, is_reachable)
             }
-            Input::Membership(kiroa_types::ClusterMembers {
-                shards,
-                coordinators,
-                ..
-            }) => {
-                (self.election).set_members(shards.iter().copied(), coordinators.into_iter());
-                (self.health).set_members(&shards, self.election.is_leading())
+            Input::Membership(members) => {
+                self.election.set_members(&members);
+                self.health
+                    .set_members(&members.shards, self.election.is_leading());
+                self.replicas.set_members(members);
             }
             Input::Timeout => {}
         }

@@ -9,7 +9,6 @@ use kiroa_protocol::{
 use kiroa_types::{Header, SubtreeRoot};
 
 /// Consecutive committed results that end at the watermark; never empty.
-#[derive(Clone)]
 pub(crate) struct History {
     results: VecDeque<BlockResult>,
     /// The roots of all partitions by height, where they are known to fold to the header's root.

@@ -4,9 +4,10 @@
 //!
 //! | component | job |
 //! |---|---|
-//! | `election` | epochs, adoption, the lease |
+//! | `election` | epochs, adoption, admission, the lease |
 //! | `health` | evidence in; usable shards and read advice out |
 //! | `load` | how late this node and the replicas run |
+//! | `membership` | each partition's next record |
 //! | `pipeline` | sessions, attempts, chains and backups |
 //! | `requests` | admission, stream order, waiters and queries |
 //! | `replicas`, `commits`, `heartbeats` | statuses and quorums; the commit rule; heartbeat rounds |
@@ -18,6 +19,7 @@ mod health;
 mod heartbeats;
 mod history;
 mod load;
+mod membership;
 mod options;
 mod pipeline;
 mod receipt_requests;

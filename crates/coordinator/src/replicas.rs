@@ -1,14 +1,17 @@
-//! The latest status of every replica, and the quorum rules.
+//! The latest status of every replica, and the record of every partition.
 
-mod generations;
+mod partition;
 mod quorums;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kiroa_protocol::{ReplicaStatus, Timestamp, VersionReport, VotingStatus};
-use kiroa_types::{NodeId, SessionId, StateVersion, Topology};
+use kiroa_protocol::{PartitionReplicas, ReplicaStatus, Timestamp, VersionReport, VotingStatus};
+use kiroa_types::{ClusterMembers, NodeId, Partitioning, SessionId, StateVersion, Topology};
 
-pub(crate) use self::quorums::{QuorumKind, classify_quorums, find_weakest_quorum};
+pub(crate) use self::{
+    partition::{Partition, Quorum},
+    quorums::QuorumBasis,
+};
 use crate::{
     heartbeats::to_sequence,
     timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
@@ -16,29 +19,52 @@ use crate::{
 
 /// What the coordinator knows of one replica.
 pub(crate) struct Replica {
-    node: NodeId,
+    partition: u16,
+    index: u16,
     status: Option<ReplicaStatus>,
     is_reachable: bool,
     first_sequence: u64,
     promise_sequence: u64,
-    /// The highest lower bound on the generation of its credentials that a status has reported.
-    min_generation: u32,
+    responsive_at: Timestamp,
     /// The time that its latest answer to a heartbeat took.
     answer_latency: Option<Duration>,
-    /// The age of a heartbeat up to which its answer counts as recent.
-    response_window: Duration,
+    overload_margin: Duration,
 }
 
 impl Replica {
-    pub(crate) fn node(&self) -> NodeId {
-        self.node
+    fn new(partition: u16, index: u16) -> Self {
+        Self {
+            partition,
+            index,
+            status: None,
+            is_reachable: true,
+            first_sequence: 0,
+            promise_sequence: 0,
+            responsive_at: Timestamp::ZERO,
+            answer_latency: None,
+            overload_margin: Duration::ZERO,
+        }
     }
 
-    pub(crate) fn get_partition(&self) -> u16 {
-        match self.node {
-            NodeId::State { partition, .. } => partition,
-            node => unreachable!("{node} is no replica"),
+    pub(crate) fn node(&self) -> NodeId {
+        NodeId::State {
+            partition: self.partition,
+            replica: self.index,
         }
+    }
+
+    pub(crate) fn index(&self) -> u16 {
+        self.index
+    }
+
+    /// Returns the send time of the last heartbeat that it answered with a working disk.
+    pub(crate) fn responsive_at(&self) -> Timestamp {
+        self.responsive_at
+    }
+
+    /// Returns by how much a sustained lag of the cluster extends the timeouts for its answers.
+    pub(crate) fn overload_margin(&self) -> Duration {
+        self.overload_margin
     }
 
     pub(crate) fn status(&self) -> Option<&ReplicaStatus> {
@@ -72,20 +98,19 @@ impl Replica {
 
     /// Returns the status if the replica is responsive.
     pub(crate) fn get_recent_status(&self, now: Timestamp) -> Option<&ReplicaStatus> {
-        self.get_status_since(to_sequence(now.saturating_sub(self.response_window)))
+        let max_age = RESPONSE_WINDOW + self.overload_margin;
+        self.get_status_since(to_sequence(now.saturating_sub(max_age)))
             .filter(|_| self.is_reachable)
     }
 
-    /// Returns the status if its reports count towards a commit in `epoch`.
+    /// Returns the status if the replica is verified and follows `epoch`. A commit counts only
+    /// the voters among such replicas.
     pub(crate) fn get_voting_status(&self, epoch: u64) -> Option<&ReplicaStatus> {
-        self.status().filter(|status| {
-            status.voting_status == VotingStatus::Voting
-                && status.log_epoch == epoch
-                && !status.is_vote_assumed
-        })
+        self.status()
+            .filter(|status| is_verified(status) && status.get_log_epoch() == epoch)
     }
 
-    /// Returns the report on `session`, if it counts towards a commit in `epoch`.
+    /// Returns the report on `session` from [`Self::get_voting_status`].
     pub(crate) fn find_report(&self, epoch: u64, session: &SessionId) -> Option<&VersionReport> {
         let reports = &self.get_voting_status(epoch)?.versions;
         reports.iter().find(|report| report.session == *session)
@@ -103,13 +128,14 @@ pub(crate) fn has_state(status: &ReplicaStatus) -> bool {
     ) && !status.headers.is_empty()
 }
 
-pub(crate) fn is_voter(status: &ReplicaStatus) -> bool {
-    status.voting_status == VotingStatus::Voting && has_state(status)
+/// Returns false for an empty replica, and for a peer's copy that has not caught up.
+pub(crate) fn has_log(status: &ReplicaStatus) -> bool {
+    has_state(status) && status.record.is_some()
 }
 
-/// Returns whether the replica votes, and is known to hold all that it has acknowledged.
-pub(crate) fn is_verified_voter(status: &ReplicaStatus) -> bool {
-    is_voter(status) && !status.is_vote_assumed
+/// Returns whether the replica is known to hold all that it has acknowledged.
+pub(crate) fn is_verified(status: &ReplicaStatus) -> bool {
+    status.voting_status == VotingStatus::Voting && has_log(status)
 }
 
 pub(crate) fn get_watermark(status: &ReplicaStatus) -> u64 {
@@ -142,49 +168,101 @@ pub(crate) fn holds_version(status: &ReplicaStatus, version: StateVersion) -> bo
 }
 
 pub(crate) struct Replicas {
-    topology: Topology,
-    /// Partition by partition.
-    all: Vec<Replica>,
+    partitioning: Partitioning,
+    partitions: Vec<Partition>,
+    config_revision: u64,
 }
 
 impl Replicas {
+    /// Creates the replicas of a new cluster. [`Self::set_members`] replaces them.
     pub(crate) fn new(topology: Topology) -> Self {
-        let create_replica = |node| Replica {
-            node,
-            status: None,
-            is_reachable: true,
-            first_sequence: 0,
-            promise_sequence: 0,
-            min_generation: 0,
-            answer_latency: None,
-            response_window: RESPONSE_WINDOW,
-        };
+        let targets = (0..).zip(ClusterMembers::new(topology).targets);
         Self {
-            topology,
-            all: topology.list_state_nodes().map(create_replica).collect(),
+            partitioning: topology.partitioning,
+            partitions: Vec::from_iter(
+                targets.map(|(index, target)| Partition::new(index, target)),
+            ),
+            config_revision: 0,
         }
     }
 
-    pub(crate) fn topology(&self) -> &Topology {
-        &self.topology
+    pub(crate) fn set_members(&mut self, members: ClusterMembers) {
+        assert_eq!(
+            members.targets.len(),
+            self.partitions.len(),
+            "the partition count has changed"
+        );
+        self.config_revision = members.revision;
+        for (partition, target) in self.partitions.iter_mut().zip(members.targets) {
+            partition.set_target(target);
+        }
     }
 
-    pub(crate) fn iter(&self) -> std::slice::Iter<'_, Replica> {
-        self.all.iter()
+    pub(crate) fn partitioning(&self) -> Partitioning {
+        self.partitioning
     }
 
-    pub(crate) fn iter_partitions(&self) -> std::slice::Chunks<'_, Replica> {
-        self.all.chunks(self.topology.replica_count.into())
+    /// Returns the revision of the `cluster.toml` that has the partitions' targets.
+    pub(crate) fn config_revision(&self) -> u64 {
+        self.config_revision
     }
 
+    /// Iterates over every configured replica.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.partitions.iter().flat_map(Partition::replicas)
+    }
+
+    /// Iterates over the voters and learners.
+    pub(crate) fn iter_members(&self) -> impl Iterator<Item = &Replica> {
+        self.partitions.iter().flat_map(Partition::members)
+    }
+
+    pub(crate) fn iter_partitions(&self) -> std::slice::Iter<'_, Partition> {
+        self.partitions.iter()
+    }
+
+    pub(crate) fn partitions_mut(&mut self) -> &mut [Partition] {
+        &mut self.partitions
+    }
+
+    /// Returns the voters and learners of `partition`.
     pub(crate) fn get_partition(&self, partition: u16) -> &[Replica] {
-        let mut partitions = self.iter_partitions();
-        partitions.nth(partition.into()).unwrap_or_default()
+        let partition = self.partitions.get(usize::from(partition));
+        partition.map_or(&[], Partition::members)
+    }
+
+    pub(crate) fn contains(&self, node: NodeId) -> bool {
+        let NodeId::State { partition, replica } = node else {
+            return false;
+        };
+        let partition = self.partitions.get(usize::from(partition));
+        partition.is_some_and(|it| it.target().contains(replica))
     }
 
     fn find_replica(&mut self, node: NodeId) -> Option<&mut Replica> {
-        let index = self.all.binary_search_by_key(&node, Replica::node).ok()?;
-        self.all.get_mut(index)
+        let NodeId::State { partition, replica } = node else {
+            return None;
+        };
+        let replicas = self
+            .partitions
+            .get_mut(usize::from(partition))?
+            .replicas_mut();
+        replicas.iter_mut().find(|it| it.index == replica)
+    }
+
+    /// Takes each partition's latest reported record. A leader has its own instead.
+    pub(crate) fn follow_reported_records(&mut self, now: Timestamp) {
+        for partition in &mut self.partitions {
+            partition.follow_reported_record(now);
+        }
+    }
+
+    /// Returns the replicas of each partition with which shards exchange data.
+    pub(crate) fn list_output_recipients(&self, now: Timestamp) -> Vec<PartitionReplicas> {
+        Vec::from_iter(
+            self.iter_partitions()
+                .map(|it| it.list_output_recipients(now)),
+        )
     }
 
     pub(crate) fn record_reachability(&mut self, node: NodeId, is_reachable: bool) {
@@ -210,27 +288,15 @@ impl Replicas {
         replica.answer_latency =
             Some(is_first.then(|| now.saturating_sub(Duration::from_nanos(sequence)))?);
         let get_latency = |replica: &Replica| replica.answer_latency.unwrap_or(Duration::MAX);
-        let latency = self.find_majority_latency(self.get_partition(partition), get_latency);
+        let latency = self.partitions[usize::from(partition)].find_majority_latency(get_latency);
         (latency < Duration::MAX).then_some(latency)
     }
 
     /// Lets a status stay recent for `margin` longer than usual.
     pub(crate) fn extend_response_window(&mut self, margin: Duration) {
-        for replica in &mut self.all {
-            replica.response_window = RESPONSE_WINDOW + margin;
+        for replica in self.partitions.iter_mut().flat_map(Partition::replicas_mut) {
+            replica.overload_margin = margin;
         }
-    }
-
-    /// Returns the lowest latency that a majority of `partition` does not exceed.
-    pub(crate) fn find_majority_latency(
-        &self,
-        partition: &[Replica],
-        get_latency: impl Fn(&Replica) -> Duration,
-    ) -> Duration {
-        let mut latencies = Vec::from_iter(partition.iter().map(get_latency));
-        *latencies
-            .select_nth_unstable(self.topology.majority() - 1)
-            .1
     }
 
     /// Returns the time in which a majority of every partition answers a round. A replica that is
@@ -246,8 +312,9 @@ impl Replicas {
                 .unwrap_or_default()
                 .max(age.saturating_sub(HEARTBEAT_INTERVAL))
         };
-        let latencies =
-            (self.iter_partitions()).map(|it| self.find_majority_latency(it, get_latency));
+        let latencies = self
+            .iter_partitions()
+            .map(|it| it.find_majority_latency(get_latency));
         latencies.max().unwrap_or_default()
     }
 
@@ -275,40 +342,41 @@ impl Replicas {
         if replica.status.as_ref().map(get_promise) != Some(get_promise(&status)) {
             replica.promise_sequence = next_sequence;
         }
+        if !status.is_log_stalled {
+            replica.responsive_at = Duration::from_nanos(status.heartbeat.sequence);
+        }
         replica.status = Some(status);
-    }
-
-    /// Returns whether `is_counted` accepts a majority of `partition`.
-    pub(crate) fn has_majority(
-        &self,
-        partition: &[Replica],
-        is_counted: impl Fn(&Replica) -> bool,
-    ) -> bool {
-        let counted = partition.iter().filter(|replica| is_counted(replica));
-        counted.count() >= self.topology.majority()
     }
 
     /// Returns whether `is_counted` accepts a majority of every partition.
     pub(crate) fn has_all_majorities(&self, is_counted: impl Fn(&Replica) -> bool) -> bool {
-        (self.iter_partitions()).all(|partition| self.has_majority(partition, &is_counted))
+        self.iter_partitions()
+            .all(|it| it.has_majority(&is_counted))
     }
 
-    /// Returns whether the statuses that `select` yields must include one from every majority that
-    /// ever acknowledged something: a voting majority, or else all replicas, most of them with state.
-    pub(crate) fn has_quorum<'a>(
+    /// Returns the best basis of a quorum that shows that no epoch above `epoch` had been granted
+    /// when heartbeat `sequence` was issued, and its partition. One partition suffices, because an
+    /// election needs them all.
+    pub(crate) fn find_confirming_quorum(
         &self,
-        partition: &'a [Replica],
-        select: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
-    ) -> bool {
-        let count_statuses = |accept: fn(&ReplicaStatus) -> bool| {
-            let statuses = partition.iter().filter_map(&select);
-            statuses.filter(|status| accept(status)).count()
-        };
-        let majority = self.topology.majority();
-        count_statuses(is_voter) >= majority
-            || (count_statuses(|status| status.voting_status != VotingStatus::Loading)
-                == partition.len()
-                && count_statuses(has_state) >= majority)
+        epoch: u64,
+        sequence: u64,
+    ) -> Option<(QuorumBasis, u16)> {
+        let mut quorums = self.iter_partitions().filter_map(|partition| {
+            let basis = partition.find_confirming_quorum(epoch, sequence)?;
+            Some((basis, partition.index()))
+        });
+        match quorums.next()? {
+            first @ (QuorumBasis::Verified, _) => Some(first),
+            first => Some(quorums.fold(first, Ord::min)),
+        }
+    }
+
+    /// Returns whether the leader of `epoch` may answer a read that arrived before heartbeat
+    /// `sequence`. After a lost disk, the admission first collects the other nodes' evidence.
+    pub(crate) fn confirms_epoch(&self, epoch: u64, sequence: u64) -> bool {
+        self.find_confirming_quorum(epoch, sequence)
+            .is_some_and(|(basis, _)| basis != QuorumBasis::Empty)
     }
 
     /// Lists the slices of attempt `sequence` whose output the most complete majority of some
@@ -326,10 +394,12 @@ impl Replicas {
         }
         let mut undelivered = BTreeSet::new();
         for partition in self.iter_partitions() {
-            let usable = partition.iter().filter(|it| it.is_usable(now, epoch));
-            let mut reports = Vec::from_iter(usable.map(|it| get_missing(it, sequence)));
-            reports.sort_by_key(|slices| slices.len());
-            undelivered.extend(reports.into_iter().take(self.topology.majority()).flatten());
+            let count_missing = |replica: &Replica| {
+                let is_usable = replica.is_usable(now, epoch);
+                is_usable.then(|| get_missing(replica, sequence).len())
+            };
+            let voters = partition.select_majorities(count_missing);
+            undelivered.extend(voters.flat_map(|(_, voter)| get_missing(voter, sequence)));
         }
         undelivered
     }

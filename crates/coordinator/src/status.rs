@@ -1,11 +1,15 @@
-//! Why a partition cannot take blocks.
+//! What a coordinator reports about the partitions, and why one cannot take blocks.
 
 use kiroa_protocol::{
     Timestamp, VotingStatus,
-    api::{ApiError, ReplicaSummary, Standing},
+    api::{ApiError, PartitionSummary, ReplicaSummary, Standing},
 };
+use kiroa_types::{MembershipRecord, NodeId};
 
-use crate::replicas::{Replica, Replicas, get_durable_height, has_state};
+use crate::{
+    membership::is_record_durable,
+    replicas::{Partition, Replica, Replicas, get_durable_height, has_state},
+};
 
 /// Returns why some partition lacks the majority of `active_epoch`, or without one, a quorum.
 pub(crate) fn find_partition_problem(
@@ -14,39 +18,33 @@ pub(crate) fn find_partition_problem(
     active_epoch: Option<u64>,
     committed_height: u64,
 ) -> Option<ApiError> {
-    // A leader commits by the statuses of a majority, so one of every majority has its watermark,
-    // unless the operator has trusted old disks.
-    let has_watermark = |replica: &Replica| {
-        (replica.get_recent_status(now))
-            .is_some_and(|it| get_durable_height(it) >= committed_height)
-    };
-    let is_available = |partition: &[Replica]| match active_epoch {
-        Some(epoch) => {
-            replicas.has_majority(partition, |replica| replica.is_usable(now, epoch))
-                && partition.iter().any(has_watermark)
-        }
-        None => replicas.has_quorum(partition, |replica| {
-            replica
-                .get_recent_status(now)
-                .filter(|status| !status.is_log_stalled)
-        }),
+    let is_available = |partition: &Partition| match active_epoch {
+        Some(epoch) => partition.has_majority(|replica| replica.is_usable(now, epoch)),
+        None => partition
+            .find_quorum(|replica| {
+                replica
+                    .get_recent_status(now)
+                    .filter(|it| !it.is_log_stalled)
+            })
+            .is_some(),
     };
     // A status from before the last commit may be behind only because it is old.
     let get_stale_height = |replica: &Replica| {
         let status = replica.get_recent_status(now).filter(|status| {
-            (status.is_vote_assumed && has_state(status))
-                || matches!(
-                    status.voting_status,
-                    VotingStatus::Empty | VotingStatus::Unverified
-                )
+            matches!(
+                status.voting_status,
+                VotingStatus::Empty | VotingStatus::Unverified
+            )
         })?;
         let height = get_durable_height(status);
         (!has_state(status) || (active_epoch.is_some() && height < committed_height))
             .then_some((height, replica.node()))
     };
-    let leader_height = active_epoch.map_or(0, |_| committed_height);
-    let explain_partition = |(index, partition): (u16, &[Replica])| {
-        let stale_heights: Option<Vec<_>> = partition.iter().map(get_stale_height).collect();
+    let explain_partition = |partition: &Partition| {
+        // Without a reported record, a silent leaving replica may be the only voter.
+        let replicas = partition.replicas().iter();
+        let holders = replicas.filter(|it| !partition.target().spares.contains(&it.index()));
+        let stale_heights: Option<Vec<_>> = holders.map(get_stale_height).collect();
         match stale_heights.and_then(|heights| heights.into_iter().max()) {
             Some((height, node)) => ApiError::StalePartition {
                 node,
@@ -54,56 +52,101 @@ pub(crate) fn find_partition_problem(
                 committed_height,
             },
             None => ApiError::PartitionUnavailable {
-                partition: index,
-                detail: Vec::from_iter(
-                    partition
-                        .iter()
-                        .map(|it| describe_replica(now, it, leader_height)),
-                )
-                .join(", "),
+                partition: partition.index(),
+                detail: describe_members(now, partition),
             },
         }
     };
-    ((0..).zip(replicas.iter_partitions()))
-        .filter(|(_, partition)| !is_available(partition))
+    replicas
+        .iter_partitions()
+        .filter(|partition| !is_available(partition))
         .map(explain_partition)
         .min_by_key(ApiError::is_retryable)
 }
 
-fn describe_replica(now: Timestamp, replica: &Replica, committed_height: u64) -> String {
-    let ReplicaSummary {
-        node,
-        standing,
-        durable_height,
-        ..
-    } = summarize_replica(now, replica);
-    let is_assumed = replica.status().is_some_and(|it| it.is_vote_assumed);
-    let state = match standing {
-        None => "does not answer",
-        _ if replica.status().is_some_and(|it| it.is_log_stalled) => {
-            "has a log write that does not finish"
+fn describe_members(now: Timestamp, partition: &Partition) -> String {
+    let describe_member = |index| {
+        let replica = partition.find_replica(index);
+        let status = replica.and_then(|replica| replica.get_recent_status(now));
+        let state = match status.map(|status| status.voting_status) {
+            None if replica.is_none() => "is not in this coordinator's cluster.toml",
+            None => "does not answer",
+            _ if status.is_some_and(|it| it.is_log_stalled) => {
+                "has a log write that does not finish"
+            }
+            Some(VotingStatus::Loading) => "is loading",
+            Some(VotingStatus::Empty) => "has no state",
+            Some(VotingStatus::Unverified) => "has restarted and is not verified",
+            Some(VotingStatus::Voting) => "is up",
+        };
+        let node = NodeId::State {
+            partition: partition.index(),
+            replica: index,
+        };
+        match partition.record().is_voter(index) {
+            true => format!("{node} {state}"),
+            false => format!("{node} {state} (not a voter)"),
         }
-        Some(Standing::Loading) => "is loading",
-        Some(Standing::Empty) => "has no state",
-        Some(Standing::Unverified) => "has restarted and is not verified",
-        Some(Standing::Voting) if is_assumed && durable_height < committed_height => &format!(
-            "was trusted at height {durable_height} although height {committed_height} is committed"
-        ),
-        Some(_) => "is up",
     };
-    format!("{node} {state}")
+    let indexes = &partition.record().list_members() | &partition.target().leaving;
+    Vec::from_iter(indexes.into_iter().map(describe_member)).join(", ")
 }
 
-pub(crate) fn summarize_replica(now: Timestamp, replica: &Replica) -> ReplicaSummary {
-    ReplicaSummary {
+fn get_standing(now: Timestamp, partition: &Partition, replica: &Replica) -> Option<Standing> {
+    let (index, record, target) = (replica.index(), partition.record(), partition.target());
+    if !record.is_member(index) && target.leaving.contains(&index) {
+        return Some(Standing::Removed);
+    }
+    let status = replica.get_recent_status(now)?;
+    // Operators stop the next replica once this one is `voting`, so an election without that one
+    // must already find it in the only set.
+    let is_voter = |record: &MembershipRecord| record.set.voters.contains(&index);
+    Some(match status.voting_status {
+        _ if !record.is_member(index) && target.spares.contains(&index) => Standing::Spare,
+        VotingStatus::Loading => Standing::Loading,
+        VotingStatus::Empty => Standing::Empty,
+        VotingStatus::Unverified => Standing::Unverified,
+        VotingStatus::Voting
+            if is_voter(record) && status.record.as_ref().is_some_and(is_voter) =>
+        {
+            Standing::Voting
+        }
+        VotingStatus::Voting => Standing::Learner,
+    })
+}
+
+/// Lists the configured replicas of `partition` by index.
+pub(crate) fn summarize_replicas(now: Timestamp, partition: &Partition) -> Vec<ReplicaSummary> {
+    let summarize_replica = |replica: &Replica| ReplicaSummary {
         node: replica.node(),
-        standing: (replica.get_recent_status(now)).map(|status| match status.voting_status {
-            VotingStatus::Loading => Standing::Loading,
-            VotingStatus::Empty => Standing::Empty,
-            VotingStatus::Unverified => Standing::Unverified,
-            VotingStatus::Voting => Standing::Voting,
-        }),
+        standing: get_standing(now, partition, replica),
         durable_height: replica.status().map_or(0, get_durable_height),
-        damage: (replica.get_recent_status(now)).and_then(|status| status.damage.clone()),
+        damage: replica
+            .get_recent_status(now)
+            .and_then(|status| status.damage.clone()),
+    };
+    let mut summaries = Vec::from_iter(partition.replicas().iter().map(summarize_replica));
+    summaries.sort_by_key(|summary| summary.node);
+    summaries
+}
+
+/// `config_revision` is that of an active coordinator, and `None` on any other.
+pub(crate) fn summarize_partition(
+    now: Timestamp,
+    partition: &Partition,
+    config_revision: Option<u64>,
+) -> PartitionSummary {
+    let record = partition.record();
+    let is_durable = config_revision.is_some() && is_record_durable(partition);
+    let is_voting = |replica| get_standing(now, partition, replica) == Some(Standing::Voting);
+    PartitionSummary {
+        record: record.clone(),
+        is_durable,
+        is_target_reached: is_durable
+            && config_revision <= Some(record.config_revision)
+            && record.set == partition.target().set
+            && record.next_set.is_none()
+            && record.learners.is_empty()
+            && partition.members().iter().all(is_voting),
     }
 }

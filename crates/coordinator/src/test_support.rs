@@ -1,7 +1,10 @@
 //! Fixtures for the components' tests.
 
 use kiroa_protocol::{HeartbeatId, Outcome, ReplicaStatus, VersionReport, VotingStatus};
-use kiroa_types::{BuildId, Hash, Header, Partitioning, SessionId, SubtreeRoot, Topology};
+use kiroa_types::{
+    BuildId, Hash, Header, MembershipRecord, Partitioning, SessionId, SubtreeRoot, Topology,
+    VoterSet,
+};
 
 use crate::replicas::Replicas;
 
@@ -43,6 +46,27 @@ pub(crate) fn create_report(builds: &[u64]) -> VersionReport {
     }
 }
 
+pub(crate) fn create_record(epoch: u64) -> MembershipRecord {
+    MembershipRecord::new(epoch, 0, VoterSet::new(0..3))
+}
+
+/// Returns the status of a replica that is `v`erified, `u`nverified, `e`mpty or `l`oading. Any
+/// other `initial` is a silent one.
+pub(crate) fn parse_status(initial: char) -> Option<ReplicaStatus> {
+    let mut status = create_status(None);
+    status.voting_status = match initial {
+        'v' => VotingStatus::Voting,
+        'u' => VotingStatus::Unverified,
+        'e' => VotingStatus::Empty,
+        'l' => VotingStatus::Loading,
+        _ => return None,
+    };
+    if matches!(initial, 'e' | 'l') {
+        (status.record, status.headers, status.promised_epoch) = (None, Vec::new(), 0);
+    }
+    Some(status)
+}
+
 /// Returns the status of a voter at the genesis.
 pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
     ReplicaStatus {
@@ -57,7 +81,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         promise_incarnation: Some(0),
         generations: Default::default(),
         log_epoch: EPOCH,
-        record: None,
+        record: Some(create_record(EPOCH)),
         min_tolerance: 0,
         announced_version: None,
         is_leader_silent: false,

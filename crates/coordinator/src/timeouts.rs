@@ -13,8 +13,13 @@ pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_millis(20);
 /// A node that has answered nothing for this long is unresponsive, and an adoption or a planning
 /// job that has not advanced for this long is stuck.
 pub(crate) const RESPONSE_WINDOW: Duration = Duration::from_secs(1);
-/// A quorum of restarted replicas waits this long for the versions that other coordinators know.
+/// A quorum of restarted replicas waits this long for the versions that other nodes know.
 pub(crate) const HEIGHT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A voter that is silent for this long becomes a learner.
+pub(crate) const DEMOTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The majority of a new set must have the blocks that were committed this long ago, which bounds
+/// the delay that a membership change adds to a block.
+pub(crate) const MAX_VOTER_LAG: Duration = Duration::from_millis(100);
 /// Pending blocks without progress for this long make the status fail.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Upper bound of every backoff, and the time after which a suspicion is forgotten.

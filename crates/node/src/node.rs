@@ -7,7 +7,7 @@ use std::{
     path::Path,
     sync::{Arc, mpsc},
     thread,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use kiroa_config::{Cluster, Identity, RevocationsIntegrity, format_release_name};
@@ -317,8 +317,7 @@ impl Node {
                         kiroa_protocol::Build::new(build, &*runtime),
                         settings.coordinator,
                     )
-                    .with_stored_commit(started.resources.first_commit.stored_version)
-                    .with_wall_clock(|_| UNIX_EPOCH.elapsed().unwrap_or_default()),
+                    .with_stored_commit(started.resources.first_commit.stored_version),
                 )
                 .map(|driver| {
                     drop(

@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use kiroa_planner::TaskId;
 use kiroa_protocol::{
-    Body, Envelope, JobClass, LiveAttempt, Outbox, PackedContribution, ReadId, ReadRefusal,
-    SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag, Timestamp, get_epoch_owner,
+    Body, Envelope, JobClass, LiveAttempt, Outbox, PackedContribution, PartitionReplicas, ReadId,
+    ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag, Timestamp, get_epoch_owner,
 };
 use kiroa_types::{Hash, NodeId, Topology, ValueList};
 
@@ -27,9 +27,23 @@ use crate::{
 /// The state that all attempts of a shard share.
 pub(crate) struct Environment {
     pub(crate) topology: Topology,
+    /// From the heartbeat with the current live attempts; empty before the first.
+    pub(crate) partitions: Arc<[PartitionReplicas]>,
     pub(crate) unreachable: BTreeSet<NodeId>,
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) counters: Counters,
+}
+
+impl Environment {
+    /// Returns whether `predicate` holds for a majority of the voters of `partition`, or those are
+    /// unknown.
+    pub(crate) fn has_majority(&self, partition: u16, predicate: impl Fn(NodeId) -> bool) -> bool {
+        self.partitions
+            .get(usize::from(partition))
+            .is_none_or(|replicas| {
+                replicas.has_majority(|replica| predicate(NodeId::State { partition, replica }))
+            })
+    }
 }
 
 /// What a handler needs in order to act for one attempt.
@@ -122,18 +136,15 @@ impl SliceState {
         }
         if let Some(mut executor) = self.executor.take_if(|executor| executor.is_runnable()) {
             let tag = scope.live.get_tag();
-            let (reads, replica_count) = (
-                self.answered_reads.clone(),
-                scope.environment.topology.replica_count,
-            );
+            let reads = self.answered_reads.clone();
+            let partitions = scope.environment.partitions.clone();
             let height = tag.session.height;
             scope.outbox.run_job(JobClass::Slice { height }, move || {
                 let mut result = executor.run_steps();
                 let contributions = result
                     .as_mut()
                     .map(|progress| std::mem::take(&mut progress.contributions));
-                let outputs =
-                    pack_outputs(&contributions.unwrap_or_default(), &reads, replica_count);
+                let outputs = pack_outputs(&contributions.unwrap_or_default(), &reads, &partitions);
                 ShardCompletion(Completion::Steps(Box::new(StepsCompletion {
                     tag,
                     slice,
@@ -420,13 +431,12 @@ impl Attempt {
             scope.send_body(scope.get_coordinator(), body);
             scope.record_stage(Stage::Summarized);
         }
-        let replica_count = scope.environment.topology.replica_count;
         for (partition, keys) in (0..).zip(std::mem::take(&mut progress.reads)) {
             let advised = (self.exchange.assignment())
                 .and_then(|assignment| assignment.read_replicas.get(usize::from(partition)));
             let advised = advised.map_or(&[][..], Vec::as_slice);
-            let mut read =
-                PartitionRead::new(partition, keys, replica_count, advised, slice.into());
+            let replicas = &scope.environment.partitions[usize::from(partition)];
+            let mut read = PartitionRead::new(partition, keys, replicas, advised, slice.into());
             if self.is_read_version_staged {
                 read.start_timer(scope.now);
             }

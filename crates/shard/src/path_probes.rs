@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::{Message, Outbox, PathProbe};
-use kiroa_types::{NodeId, Topology};
+use kiroa_types::NodeId;
 
-use crate::Shard;
+use crate::{Shard, attempt::Environment};
 
 /// The latest probe of each coordinator, with the nodes that have replied.
 #[derive(Default)]
@@ -14,23 +14,24 @@ pub(crate) struct PathProbes(BTreeMap<NodeId, (PathProbe, BTreeSet<NodeId>)>);
 impl PathProbes {
     pub(crate) fn handle_probe(
         &mut self,
-        (from, mut probe): (NodeId, PathProbe),
-        topology: Topology,
+        from: NodeId,
+        mut probe: PathProbe,
+        environment: &Environment,
         outbox: &mut Outbox<Shard>,
     ) {
         match from {
             NodeId::Coordinator(_) => {
                 probe
                     .peers
-                    .retain(|&peer| topology.contains(NodeId::Shard(peer)));
-                forward_probe(&probe, topology, outbox);
+                    .retain(|&peer| peer < environment.topology.shard_count);
+                forward_probe(&probe, environment, outbox);
                 self.0.insert(from, (probe, BTreeSet::new()));
             }
             _ if probe.is_reply => {
                 let record_reply = |_: &_, (pending, repliers): &mut (PathProbe, BTreeSet<_>)| {
                     pending.sent_at == probe.sent_at
                         && repliers.insert(from)
-                        && is_complete(pending, repliers, topology)
+                        && is_complete(pending, repliers, environment)
                 };
                 for (coordinator, (probe, _)) in self.0.extract_if(.., record_reply) {
                     outbox.send_message(coordinator, probe.into_reply());
@@ -42,11 +43,14 @@ impl PathProbes {
 }
 
 /// The partitions share half of the padding, as they share a slice's output, and so do the peers.
-fn forward_probe(probe: &PathProbe, topology: Topology, outbox: &mut Outbox<Shard>) {
-    let partition_count = topology.partitioning.partition_count().into();
-    let replicas = topology
-        .list_state_nodes()
-        .map(|node| (node, partition_count));
+fn forward_probe(probe: &PathProbe, environment: &Environment, outbox: &mut Outbox<Shard>) {
+    let partitions = &environment.partitions;
+    let replicas = (0..)
+        .zip(partitions.iter())
+        .flat_map(|(partition, replicas)| {
+            let voters = replicas.voters.iter();
+            voters.map(move |&replica| (NodeId::State { partition, replica }, partitions.len()))
+        });
     let peers = (probe.peers.iter()).map(|&peer| (NodeId::Shard(peer), probe.peers.len()));
     for (node, share_count) in replicas.chain(peers) {
         let share = PathProbe {
@@ -59,11 +63,8 @@ fn forward_probe(probe: &PathProbe, topology: Topology, outbox: &mut Outbox<Shar
     }
 }
 
-fn is_complete(probe: &PathProbe, repliers: &BTreeSet<NodeId>, topology: Topology) -> bool {
-    let has_majority = |partition| {
-        let [first, last] = [0, u16::MAX].map(|replica| NodeId::State { partition, replica });
-        repliers.range(first..=last).count() >= topology.majority()
-    };
-    (0..topology.partitioning.partition_count()).all(has_majority)
+fn is_complete(probe: &PathProbe, repliers: &BTreeSet<NodeId>, environment: &Environment) -> bool {
+    let has_majority = |partition| environment.has_majority(partition, |it| repliers.contains(&it));
+    (0..environment.topology.partitioning.partition_count()).all(has_majority)
         && (probe.peers.iter()).all(|&peer| repliers.contains(&NodeId::Shard(peer)))
 }

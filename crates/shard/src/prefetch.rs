@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kiroa_protocol::{Backlogs, Timestamp};
+use kiroa_protocol::{Backlogs, PartitionReplicas, Timestamp};
 use kiroa_types::{KeyList, NodeId, ValueList};
 
 use crate::ShardOptions;
@@ -69,12 +69,13 @@ impl PartitionRead {
     pub(crate) fn new(
         partition: u16,
         keys: KeyList,
-        replica_count: u16,
+        members: &PartitionReplicas,
         advised: &[u16],
         rotation: usize,
     ) -> Self {
-        let (mut replicas, others): (Vec<_>, Vec<_>) =
-            (0..replica_count).partition(|replica| advised.contains(replica));
+        let (mut replicas, others): (Vec<_>, Vec<_>) = members
+            .iter_replicas()
+            .partition(|replica| advised.contains(replica));
         let shift = rotation.checked_rem(replicas.len()).unwrap_or(0);
         replicas.rotate_left(shift);
         replicas.extend(others);

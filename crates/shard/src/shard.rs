@@ -4,10 +4,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
     Admitted, Backlogs, Body, Build, Envelope, Fence, Input, JobClass, LiveAttempts, Machine,
-    Message, Metrics, Outbox, Probe, SERIAL_SLICE, ShardStatus, SliceFailure, SliceReport,
-    Timestamp, get_epoch_owner,
+    Message, Metrics, Outbox, PartitionReplicas, Probe, SERIAL_SLICE, ShardStatus, SliceFailure,
+    SliceReport, Timestamp, get_epoch_owner,
 };
-use kiroa_types::{BuildId, Hash, NodeId, ParsedRun, Runtime, Topology};
+use kiroa_types::{
+    BuildId, ClusterMembers, Hash, NodeId, ParsedRun, Runtime, StateVersion, Topology,
+};
 
 use crate::{
     ExecutorInput, ShardOptions, ShardRequest, ShardResponse,
@@ -29,10 +31,12 @@ pub struct Shard {
     build: Build,
     /// Owns everything that depends on state, so nothing read in one attempt reaches another (P2).
     fence: Fence<Attempt>,
+    /// The highest announced watermark. That of a new leader can be lower until it has adopted.
+    committed: StateVersion,
     environment: Environment,
     intake: Intake,
     serial_host: SerialHost,
-    removed_nodes: BTreeSet<NodeId>,
+    members: ClusterMembers,
     is_probe_running: bool,
     path_probes: PathProbes,
 }
@@ -60,7 +64,9 @@ impl Shard {
             id: index,
             build: Build::new(build, &*runtime),
             fence: Fence::default(),
+            committed: StateVersion::default(),
             environment: Environment {
+                partitions: Arc::default(),
                 topology,
                 unreachable: BTreeSet::new(),
                 hedge_policy: HedgePolicy::new(&options),
@@ -68,7 +74,7 @@ impl Shard {
             },
             intake: Intake::new(index, runtime, options),
             serial_host: SerialHost::default(),
-            removed_nodes: BTreeSet::new(),
+            members: ClusterMembers::new(topology),
             is_probe_running: false,
             path_probes: PathProbes::default(),
         }
@@ -81,15 +87,18 @@ impl Shard {
         message: Message,
         outbox: &mut Outbox<Self>,
     ) {
+        let partition_count = usize::from(self.environment.topology.partitioning.partition_count());
         match message {
             Message::Session(envelope) => self.handle_envelope(now, from, envelope, outbox),
             Message::ShardHeartbeat {
                 live_attempts,
+                partitions,
                 is_status_requested,
-                ..
-            } if from == get_epoch_owner(live_attempts.epoch) => {
+            } if from == get_epoch_owner(live_attempts.epoch)
+                && partitions.len() == partition_count =>
+            {
                 let is_new_epoch = live_attempts.epoch > self.fence.live_attempts().epoch;
-                self.install_live_attempts(now, live_attempts, outbox);
+                self.install_live_attempts(now, live_attempts, partitions, outbox);
                 if is_status_requested || is_new_epoch {
                     self.send_status(now, from, outbox);
                 }
@@ -105,7 +114,8 @@ impl Shard {
                 }
             }
             Message::PathProbe(probe) => {
-                (self.path_probes).handle_probe((from, probe), self.environment.topology, outbox)
+                self.path_probes
+                    .handle_probe(from, probe, &self.environment, outbox)
             }
             Message::HeightRequest(id) if matches!(from, NodeId::Coordinator(_)) => {
                 let live_attempts = self.fence.live_attempts();
@@ -113,7 +123,7 @@ impl Shard {
                     id,
                     epoch: live_attempts.epoch,
                     revision: live_attempts.revision,
-                    committed: live_attempts.get_committed_version(),
+                    committed: self.committed,
                     stored_commit: None,
                 };
                 outbox.send_message(from, report);
@@ -156,11 +166,16 @@ impl Shard {
         &mut self,
         now: Timestamp,
         live_attempts: LiveAttempts,
+        partitions: Vec<PartitionReplicas>,
         outbox: &mut Outbox<Self>,
     ) {
         let Some(released) = self.fence.install_live_attempts(live_attempts) else {
             return;
         };
+        self.environment.partitions = partitions.into();
+        self.committed = self
+            .committed
+            .max(self.fence.live_attempts().get_committed_version());
         self.intake.handle_live_attempts(self.fence.live_attempts());
         self.serial_host.remove_retired_chains(&self.fence);
         let committed_height = self.fence.live_attempts().committed_height;
@@ -305,26 +320,31 @@ impl Shard {
     /// Returns the age of the oldest transfer that can delay a block. A transfer to a replica
     /// cannot while a majority of its partition is reachable and has none.
     fn measure_transfers(&self, now: Timestamp, backlogs: &Backlogs) -> Option<Duration> {
-        let Environment {
-            topology,
-            unreachable,
-            ..
-        } = &self.environment;
-        let has_idle_majority = |partition| {
-            let replicas =
-                (0..topology.replica_count).map(|replica| NodeId::State { partition, replica });
-            let is_idle = |node: &NodeId| {
-                !unreachable.contains(node) && backlogs.measure_transfer(now, *node).is_none()
-            };
-            replicas.filter(is_idle).count() >= topology.majority()
+        let is_idle = |node| {
+            !self.environment.unreachable.contains(&node)
+                && backlogs.measure_transfer(now, node).is_none()
         };
         let is_delaying = |&(peer, _): &(NodeId, Duration)| match peer {
-            NodeId::State { partition, .. } => !has_idle_majority(partition),
+            NodeId::State { partition, .. } => !self.environment.has_majority(partition, is_idle),
             NodeId::Shard(_) | NodeId::Coordinator(_) => true,
         };
         (backlogs.iter_transfers(now).filter(is_delaying))
             .map(|(_, age)| age)
             .max()
+    }
+
+    /// Lists the members without a path, and the voters that this shard's `cluster.toml` lacks.
+    fn list_unreachable_nodes(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.environment.unreachable.iter().copied());
+        nodes.retain(|&node| self.members.contains(node));
+        for (partition, replicas) in (0..).zip(self.environment.partitions.iter()) {
+            let voters = replicas
+                .voters
+                .iter()
+                .map(|&replica| NodeId::State { partition, replica });
+            nodes.extend(voters.filter(|&node| !self.members.contains(node)));
+        }
+        nodes
     }
 
     fn send_status(&self, now: Timestamp, coordinator: NodeId, outbox: &mut Outbox<Self>) {
@@ -346,7 +366,7 @@ impl Shard {
         let status = ShardStatus {
             epoch: self.fence.live_attempts().epoch,
             revision: self.fence.live_attempts().revision,
-            unreachable: Vec::from_iter(&self.environment.unreachable - &self.removed_nodes),
+            unreachable: self.list_unreachable_nodes(),
             shard_id_count: Some(self.environment.topology.shard_count),
             build: self.build.clone(),
             transfer_age: self.measure_transfers(now, outbox.backlogs()),
@@ -421,19 +441,10 @@ impl Machine for Shard {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(now, peer, is_reachable, outbox)
             }
-            Input::Membership(kiroa_types::ClusterMembers {
-                shards,
-                coordinators,
-                ..
-            }) => {
+            Input::Membership(members) => {
                 let topology = &mut self.environment.topology;
-                topology.include_members(&shards, &coordinators);
-                let is_removed = |node: &NodeId| match node {
-                    NodeId::Coordinator(id) => !coordinators.contains(id),
-                    NodeId::Shard(id) => !shards.contains(id),
-                    NodeId::State { .. } => false,
-                };
-                self.removed_nodes = topology.list_nodes().filter(is_removed).collect();
+                topology.include_members(&members.shards, &members.coordinators);
+                self.members = members;
             }
             Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
         }
@@ -451,12 +462,12 @@ impl Machine for Shard {
         metrics.add_gauge(
             "announced_lineage",
             "The first 48 bits of the lineage at the announced height.",
-            (self.fence.live_attempts().get_committed_version()).get_lineage_prefix(),
+            self.committed.get_lineage_prefix(),
         );
         metrics.add_gauge(
             "announced_height",
-            "The committed height in the last heartbeat that the shard accepted.",
-            self.fence.live_attempts().committed_height,
+            "The highest committed height in a heartbeat that the shard accepted.",
+            self.committed.height,
         );
         metrics.add_gauge(
             "announced_epoch",

@@ -124,6 +124,11 @@ impl MembershipRecord {
         self.list_sets().any(|set| set.voters.contains(&replica))
     }
 
+    /// Returns whether `replica` is a voter or a learner.
+    pub fn is_member(&self, replica: u16) -> bool {
+        self.is_voter(replica) || self.learners.contains(&replica)
+    }
+
     /// Returns the indexes of the voters and learners.
     pub fn list_members(&self) -> BTreeSet<u16> {
         let voters = self.list_sets().flat_map(|set| &set.voters);

@@ -6,7 +6,7 @@ use kiroa_protocol::{
 };
 
 use super::Coordinator;
-use crate::status::{find_partition_problem, summarize_replica};
+use crate::status::{find_partition_problem, summarize_partition, summarize_replicas};
 
 impl Coordinator {
     /// Returns the reason that this coordinator cannot take a block now.
@@ -38,7 +38,11 @@ impl Coordinator {
 
     pub(super) fn describe_cluster(&self) -> ClusterStatus {
         let selection = self.election.is_active().then(|| self.select_shards());
-        let summaries = self.replicas.iter();
+        let partitions = self.replicas.iter_partitions();
+        let config_revision = self
+            .election
+            .is_active()
+            .then(|| self.replicas.config_revision());
         ClusterStatus {
             is_active: self.election.is_active(),
             epoch: self.election.epoch(),
@@ -47,11 +51,14 @@ impl Coordinator {
                 .find_problem()
                 .or_else(|| self.find_stall())
                 .or_else(|| self.find_halt()),
-            partitions: Vec::new(),
+            partitions: partitions
+                .clone()
+                .map(|it| summarize_partition(self.now, it, config_revision))
+                .collect(),
             awaited_nodes: self.election.list_awaited_nodes(),
             usable_shards: selection.unwrap_or_default().shards,
-            replicas: summaries
-                .map(|it| summarize_replica(self.now, it))
+            replicas: partitions
+                .flat_map(|it| summarize_replicas(self.now, it))
                 .collect(),
         }
     }

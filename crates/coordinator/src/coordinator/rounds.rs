@@ -3,17 +3,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{
-    Leadership, Message, Outbox, PathProbe, Phase, Probe, Query, ReplicaHeartbeat,
+    Leadership, LiveAttempts, Message, Outbox, PathProbe, Phase, Probe, ReplicaHeartbeat,
     SLOW_LEADER_LATENCY,
 };
 use kiroa_types::NodeId;
 
 use super::Coordinator;
 use crate::{
-    election::Demand,
     health::{PROBE_INTERVAL, Selection, compute_limit},
     load::is_overloaded,
-    replicas::get_watermark,
+    membership::is_removal_durable,
+    replicas::{Partition, Replica, get_watermark},
     timeouts::{HEARTBEAT_INTERVAL, MIN_LAG, RESPONSE_WINDOW},
 };
 
@@ -34,8 +34,6 @@ impl Coordinator {
             election.update_lease(context, is_impaired);
         }
         let id = self.heartbeats.issue_id(self.now);
-        self.election
-            .prepare_demands(self.now, &self.replicas, id.sequence);
         let requested_receipts = is_round
             .then(|| self.commits.take_receipt_request(self.now))
             .flatten();
@@ -43,59 +41,31 @@ impl Coordinator {
         let latency = self.report_latency(is_round);
         let live_attempts =
             (self.led_epoch).map(|_| self.pipeline.publish_live_attempts(committed).clone());
-        for replica in self.replicas.iter() {
-            let watermark = replica.status().map_or(0, get_watermark);
-            let (history, partition) = (self.commits.history(), replica.get_partition());
-            let headers = history.list_headers_after(watermark);
-            let phase = match self.election.get_demand(&self.replicas, replica) {
-                Demand::Probe => Phase::Probe {
-                    committed_height: committed.height,
-                },
-                Demand::Elect => Phase::Elect {
-                    epoch: self.election.epoch(),
-                },
-                Demand::Lead {
-                    start,
-                    admitted_incarnation,
-                    token_holders,
-                    are_holders_pending,
-                } => Phase::Lead(Leadership {
-                    start,
-                    best_log_epoch: self.election.get_best_log_epoch(partition),
-                    rules: self.rules_fence.rules().clone(),
-                    committed_roots: history.list_roots(partition, &headers),
-                    headers,
-                    admitted_incarnation,
-                    token_holders,
-                    are_holders_pending,
-                    adopted_builds: self
-                        .election
-                        .list_adopted_builds(&self.replicas, replica.node()),
-                    is_status_requested: is_round,
-                    requested_receipts,
-                    record: kiroa_types::MembershipRecord::new(
-                        self.election.epoch(),
-                        0,
-                        kiroa_types::VoterSet::new(0..3),
-                    ),
-                    is_removed: false,
-                    is_lease_withheld: self.election.is_lease_withheld(),
-                    known_version: (self.election.get_known_version())
-                        .filter(|it| it.height > committed.height),
-                    live_attempts: live_attempts
-                        .clone()
-                        .expect("only a leader demands to be followed"),
-                }),
-            };
-            let heartbeat = Message::ReplicaHeartbeat(ReplicaHeartbeat { id, phase, latency });
-            outbox.send_message(replica.node(), heartbeat);
+        for partition in self.replicas.iter_partitions() {
+            for replica in partition.replicas() {
+                let leadership = live_attempts
+                    .as_ref()
+                    .and_then(|it| self.create_leadership(partition, replica, it));
+                let phase = match leadership {
+                    Some(leadership) => Phase::Lead(Leadership {
+                        is_status_requested: is_round,
+                        requested_receipts,
+                        ..leadership
+                    }),
+                    None if self.election.is_candidate() => Phase::Elect {
+                        epoch: self.election.epoch(),
+                    },
+                    None if is_round => Phase::Probe {
+                        committed_height: committed.height,
+                    },
+                    None => continue,
+                };
+                let heartbeat = Message::ReplicaHeartbeat(ReplicaHeartbeat { id, phase, latency });
+                outbox.send_message(replica.node(), heartbeat);
+            }
         }
         for node in self.election.poll_height_recipients(self.now) {
             outbox.send_message(node, Message::HeightRequest(id));
-        }
-        for (node, version) in self.election.iter_ancestor_queries() {
-            let query = Query::Ancestor(version);
-            outbox.send_message(node, Message::Query { id, query });
         }
         let polled_shards = is_round.then(|| self.pipeline.take_polled_shards());
         let polled_shards = polled_shards.unwrap_or_default();
@@ -105,6 +75,40 @@ impl Coordinator {
         if is_round {
             self.send_path_probes(!polled_shards.is_empty(), outbox);
         }
+    }
+
+    /// Returns what this leader announces to `replica`, unless that has no part in `partition`.
+    fn create_leadership(
+        &self,
+        partition: &Partition,
+        replica: &Replica,
+        live_attempts: &LiveAttempts,
+    ) -> Option<Leadership> {
+        let is_removed =
+            is_removal_durable(partition, replica.index(), self.replicas.config_revision());
+        if !is_removed && !partition.record().is_member(replica.index()) {
+            return None;
+        }
+        let history = self.commits.history();
+        let headers = history.list_headers_after(replica.status().map_or(0, get_watermark));
+        Some(Leadership {
+            start: self.election.get_start()?,
+            best_log_epoch: self.election.get_best_log_epoch(partition.index()),
+            adopted_builds: self.election.list_adopted_builds(partition),
+            committed_roots: history.list_roots(partition.index(), &headers),
+            headers,
+            record: partition.record().clone(),
+            is_removed,
+            rules: self.rules_fence.rules().clone(),
+            admitted_incarnation: self.election.admissions().get_incarnation(replica),
+            token_holders: Vec::new(),
+            are_holders_pending: false,
+            is_status_requested: false,
+            requested_receipts: None,
+            is_lease_withheld: self.election.is_lease_withheld(),
+            known_version: None,
+            live_attempts: live_attempts.clone(),
+        })
     }
 
     /// Sends a heartbeat to the `polled_shards`, and to all others if their interval has passed.
@@ -142,7 +146,7 @@ impl Coordinator {
         outbox: &mut Outbox<Self>,
     ) {
         let heartbeat = Message::ShardHeartbeat {
-            partitions: Vec::new(),
+            partitions: self.replicas.list_output_recipients(self.now),
             live_attempts: self.pipeline.create_shard_live_attempts(shard),
             is_status_requested,
         };

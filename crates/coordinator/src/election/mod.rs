@@ -1,47 +1,40 @@
 //! Winning, holding and losing an epoch.
 
-mod known_heights;
+mod admissions;
+mod ballot;
 mod lease;
 mod prefix;
-mod recoveries;
-#[cfg(test)]
-mod tests;
-mod token_holders;
+mod witnesses;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
 use kiroa_protocol::{
-    AdoptedBuild, AncestorReport, Backoff, LEADER_LEASE, RECOVERY_EPOCH_STEP, ReplicaStatus,
-    Timestamp, VotingStatus, api::ApiError, compute_clock_epoch, compute_next_epoch,
-    get_epoch_owner, may_precede_recovery, precedes_recovery,
+    AdoptedBuild, Backoff, LEADER_LEASE, ReplicaStatus, Timestamp, VotingStatus, api::ApiError,
+    compute_next_epoch, get_epoch_owner,
 };
-use kiroa_types::{BuildId, Hash, NodeId, SessionId, StateVersion};
+use kiroa_types::{BuildId, ClusterMembers, MembershipRecord, NodeId, SessionId, StateVersion};
 
+pub(crate) use self::admissions::Admissions;
 use self::{
-    known_heights::{KnownHeights, KnownVersion},
+    ballot::Ballot,
     lease::Lease,
     prefix::{
-        contains_version, describe_missing_version, find_committed_roots, list_adopted_builds,
-        list_best_log_epochs, list_best_logs, select_prefix,
+        Logs, contains_version, describe_missing_version, find_committed_roots,
+        list_adopted_builds, list_best_log_epochs, select_prefix,
     },
-    recoveries::{AncestorQueries, check_recovery_order},
-    token_holders::TokenHolders,
+    witnesses::{KnownVersion, Witnesses},
 };
 use crate::{
     commits::Commits,
     heartbeats::Heartbeats,
     replicas::{
-        QuorumKind, Replica, Replicas, classify_quorums, find_weakest_quorum, get_watermark,
-        has_state, holds_version, is_verified_voter, is_voter,
+        Partition, QuorumBasis, Replica, Replicas, get_watermark, has_state, holds_version,
     },
     timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
 };
-
-/// A recovery whose clock is behind its epoch skips a random number of steps below this one.
-const MAX_RANDOM_STEP_COUNT: u64 = 4096;
 
 enum Role {
     /// Probing the replicas.
@@ -61,30 +54,29 @@ enum Role {
     Active { start: StateVersion },
 }
 
-/// What the next heartbeat asks of one replica.
-pub(crate) enum Demand {
-    Probe,
-    Elect,
-    Lead {
-        start: StateVersion,
-        admitted_incarnation: Option<u64>,
-        token_holders: Vec<u16>,
-        are_holders_pending: bool,
-    },
+/// What a shard or another coordinator knows of the chain.
+pub(crate) struct WitnessReport {
+    pub(crate) node: NodeId,
+    /// The sequence of the request.
+    pub(crate) sequence: u64,
+    /// The highest epoch that the node has seen.
+    pub(crate) epoch: u64,
+    /// Whether a shard has a revision of that epoch which this process did not publish.
+    pub(crate) is_revision_unknown: bool,
+    /// Versions that the node knows to be committed.
+    pub(crate) versions: Vec<StateVersion>,
 }
 
 /// The other components, as an election step needs them.
 pub(crate) struct ElectionContext<'a> {
     pub(crate) now: Timestamp,
-    /// The wall-clock time at `now`.
-    pub(crate) unix_time: Duration,
     /// The recent lateness of this node's timers or of the replicas' answers.
     pub(crate) lag: Duration,
     /// The time that this node's exchanges with the shards and replicas take.
     pub(crate) latency: Duration,
     /// Whether `lag` has been small for a long time.
     pub(crate) is_quiet: bool,
-    pub(crate) replicas: &'a Replicas,
+    pub(crate) replicas: &'a mut Replicas,
     pub(crate) heartbeats: &'a mut Heartbeats,
     pub(crate) commits: &'a mut Commits,
 }
@@ -98,35 +90,21 @@ pub(crate) struct Election {
     /// The first heartbeat sequence issued after a status showed `epoch`. Answers to earlier ones
     /// may describe the previous leader.
     epoch_sequence: u64,
-    /// The wall-clock time at which this coordinator started its last election.
-    start_unix_time: Duration,
-    /// The last result of [`Self::select_recovery_epoch`].
-    recovery_epoch: Option<u64>,
-    /// The epoch that this process won on a partition of which no log had followed a leader.
-    initial_epoch: Option<u64>,
     /// Whether another process of this coordinator may be leading `epoch`, as after a move.
     has_rival_process: bool,
     lease: Lease,
-    /// The replicas that may vote in `epoch`, each with the identity of its admitted run.
-    admitted: BTreeMap<NodeId, (u64, u64)>,
+    admissions: Admissions,
     /// The replicas whose logs elections leave out, because peers could not fetch their end.
     excluded: BTreeSet<NodeId>,
     /// The `log_epoch` of each partition's best log in the election of `epoch`.
     best_log_epochs: Vec<u64>,
-    token_holders: TokenHolders,
-    known_heights: KnownHeights,
-    ancestor_queries: AncestorQueries,
+    witnesses: Witnesses,
     /// The partition whose quorum the last step could not use, and the nodes that must answer first.
     awaited: Option<(u16, Vec<NodeId>)>,
     adoption_backoff: Backoff,
     /// The committed height at the last adoption.
     adoption_height: u64,
     election_count: u64,
-}
-
-/// Returns what changes whenever another incarnation of `replica` reports.
-fn identify_run(replica: &Replica) -> Option<(u64, u64)> {
-    Some((replica.status()?.incarnation, replica.first_sequence()))
 }
 
 impl Election {
@@ -137,17 +115,12 @@ impl Election {
             role: Role::Standby,
             epoch: 0,
             epoch_sequence: 0,
-            start_unix_time: Duration::ZERO,
-            recovery_epoch: None,
-            initial_epoch: None,
             has_rival_process: false,
             lease: Lease::new(incarnation),
-            admitted: BTreeMap::new(),
+            admissions: Admissions::default(),
             excluded: BTreeSet::new(),
             best_log_epochs: Vec::new(),
-            token_holders: TokenHolders::default(),
-            known_heights: KnownHeights::default(),
-            ancestor_queries: AncestorQueries::default(),
+            witnesses: Witnesses::default(),
             awaited: None,
             adoption_backoff: Backoff::new(incarnation),
             adoption_height: 0,
@@ -171,6 +144,10 @@ impl Election {
         matches!(self.role, Role::Standby)
     }
 
+    pub(crate) fn is_candidate(&self) -> bool {
+        matches!(self.role, Role::Electing { .. })
+    }
+
     /// Returns whether the highest epoch seen is this coordinator's.
     pub(crate) fn is_epoch_owner(&self) -> bool {
         get_epoch_owner(self.epoch) == NodeId::Coordinator(self.id)
@@ -181,9 +158,16 @@ impl Election {
         self.best_log_epochs[usize::from(partition)]
     }
 
-    /// Returns the committed version that this leader's election had to hold above its watermark.
-    pub(crate) fn get_known_version(&self) -> Option<StateVersion> {
-        self.known_heights.get_version(NodeId::Coordinator(self.id))
+    /// Returns the last version that this coordinator adopted, if it leads.
+    pub(crate) fn get_start(&self) -> Option<StateVersion> {
+        match self.role {
+            Role::Adopting { start, .. } | Role::Active { start } => Some(start),
+            Role::Standby | Role::Electing { .. } => None,
+        }
+    }
+
+    pub(crate) fn admissions(&self) -> &Admissions {
+        &self.admissions
     }
 
     /// Returns whether this coordinator won `epoch`.
@@ -203,51 +187,13 @@ impl Election {
         }
     }
 
-    /// Prepares the demands of the heartbeat `sequence`.
-    pub(crate) fn prepare_demands(&mut self, now: Timestamp, replicas: &Replicas, sequence: u64) {
-        if self.is_leading() {
-            self.token_holders
-                .update_holders(now, replicas, self.epoch, sequence);
-        }
-    }
-
-    pub(crate) fn get_demand(&self, replicas: &Replicas, replica: &Replica) -> Demand {
-        let is_admitted = self.is_admitted(replica);
-        match self.role {
-            Role::Standby => Demand::Probe,
-            Role::Electing { .. } => Demand::Elect,
-            Role::Adopting { .. } if !is_admitted => Demand::Elect,
-            Role::Adopting { start, .. } | Role::Active { start } => Demand::Lead {
-                start,
-                admitted_incarnation: (replica.status().filter(|_| is_admitted))
-                    .filter(|it| is_voter(it) || replicas.are_revocations_stored(replica))
-                    .map(|status| status.incarnation),
-                token_holders: self.token_holders.list_holders(replica.node()),
-                are_holders_pending: self.token_holders.are_pending(replica.node()),
-            },
-        }
-    }
-
-    /// Returns the builds that `replica` must log before it follows this epoch.
-    pub(crate) fn list_adopted_builds(
-        &self,
-        replicas: &Replicas,
-        replica: NodeId,
-    ) -> Vec<AdoptedBuild> {
-        match (&self.role, replica) {
-            (Role::Adopting { prefix, .. }, NodeId::State { partition, .. }) => {
-                list_adopted_builds(
-                    prefix.iter(),
-                    replicas.get_partition(partition),
-                    self.get_best_log_epoch(partition),
-                )
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    fn is_admitted(&self, replica: &Replica) -> bool {
-        (self.admitted.get(&replica.node())).is_some_and(|&run| Some(run) == identify_run(replica))
+    /// Returns the builds that a replica of `partition` must log before it follows this epoch.
+    pub(crate) fn list_adopted_builds(&self, partition: &Partition) -> Vec<AdoptedBuild> {
+        let Role::Adopting { prefix, .. } = &self.role else {
+            return Vec::new();
+        };
+        let best_log_epoch = self.get_best_log_epoch(partition.index());
+        list_adopted_builds(prefix.iter(), partition.members(), best_log_epoch)
     }
 
     /// Steps down if `status` shows a later epoch, or a commit that this leader does not know.
@@ -261,11 +207,8 @@ impl Election {
         committed_height: u64,
         next_sequence: u64,
     ) {
-        self.known_heights.remove_versions_through(status.log_epoch);
-        let is_ahead = has_state(status)
-            && get_watermark(status) > committed_height
-            && !may_precede_recovery(status.log_epoch, self.epoch);
-        let is_epoch_shared = matches!(self.role, Role::Electing { .. })
+        let is_ahead = has_state(status) && get_watermark(status) > committed_height;
+        let is_epoch_shared = self.is_candidate()
             && status.promised_epoch == self.epoch
             && status.promise_incarnation != Some(self.incarnation);
         let is_superseded = status.promised_epoch > self.epoch || is_epoch_shared;
@@ -281,99 +224,63 @@ impl Election {
         }
     }
 
-    pub(crate) fn set_stored_commit(&mut self, version: Option<StateVersion>) {
-        (self.known_heights).record_stored_commit(NodeId::Coordinator(self.id), version);
+    /// Records a `version` that an earlier process of this coordinator saw committed.
+    pub(crate) fn record_stored_commit(&mut self, version: StateVersion) {
+        self.witnesses.record_version(KnownVersion {
+            version,
+            node: NodeId::Coordinator(self.id),
+            sequence: 0,
+        });
     }
 
-    /// Returns whether this process began the chain on unused disks, and no recovery has followed.
-    fn has_begun_chain(&self, commits: &Commits) -> bool {
-        (self.initial_epoch).is_some_and(|it| !precedes_recovery(it, commits.latest_log_epoch()))
-    }
-
-    pub(crate) fn set_members(
-        &mut self,
-        shards: impl Iterator<Item = u16>,
-        coordinators: impl Iterator<Item = u16>,
-    ) {
-        let others = coordinators
-            .filter(|&id| id != self.id)
-            .map(NodeId::Coordinator);
-        (self.known_heights).set_members(others.chain(shards.map(NodeId::Shard)).collect());
+    pub(crate) fn set_members(&mut self, members: &ClusterMembers) {
+        let is_witness = |node: &NodeId| {
+            !matches!(node, NodeId::State { .. }) && *node != NodeId::Coordinator(self.id)
+        };
+        self.witnesses
+            .set_members(members.list_nodes().filter(is_witness).collect());
     }
 
     /// Returns the nodes to which a [`kiroa_protocol::Message::HeightRequest`] is due.
     pub(crate) fn poll_height_recipients(&mut self, now: Timestamp) -> Vec<NodeId> {
         match self.role {
             Role::Standby => Vec::new(),
-            _ => self.known_heights.poll_recipients(now, !self.is_leading()),
+            _ => self.witnesses.poll_recipients(now),
         }
     }
 
-    /// Takes the answer of `node` to request `sequence`. Steps down if a shard follows an `epoch`
-    /// that makes it ignore this one, as after a restore of every replica from old copies, or if
-    /// another coordinator knows a `committed` version or has a `stored_commit` that this leader lacks.
-    pub(crate) fn observe_height(
-        &mut self,
-        context: &mut ElectionContext<'_>,
-        (node, sequence): (NodeId, u64),
-        (epoch, is_revision_unknown): (u64, bool),
-        (committed, stored_commit): (StateVersion, Option<StateVersion>),
-    ) {
-        if self.is_standby() || !self.known_heights.record_answer(node, sequence) {
+    /// Steps down if `report` has a committed version that this leader lacks, or if a shard follows
+    /// an epoch that makes it ignore this one, as after a restore of every replica from old copies.
+    pub(crate) fn observe_report(&mut self, report: WitnessReport, context: &ElectionContext<'_>) {
+        let node = report.node;
+        if self.is_standby() || !self.witnesses.record_answer(node, report.sequence) {
             return;
         }
-        // A recovery has given up what only such a node knows.
-        let committed = match precedes_recovery(epoch, context.commits.latest_log_epoch()) {
-            true => StateVersion::default(),
-            false => committed,
-        };
-        let (history, next_sequence) = (
-            context.commits.history(),
-            context.heartbeats.get_next_sequence(),
-        );
-        let is_contained = |version| match &self.role {
-            Role::Adopting { prefix, .. } => contains_version(history, prefix, version),
-            Role::Active { .. } => contains_version(history, [], version),
-            _ => false,
-        };
-        let is_in_chain = is_contained(committed);
-        let lacks_stored_commit =
-            self.has_begun_chain(context.commits) && !stored_commit.is_none_or(is_contained);
-        self.known_heights.record_stored_commit(node, stored_commit);
-        // A shard replaces its version with that of the next leader that it follows.
-        if !is_in_chain && (!self.is_leading() || matches!(node, NodeId::Coordinator(_))) {
-            let known = KnownVersion {
-                version: committed,
-                sequence: next_sequence,
-                // What a leader learns concerns the next election.
-                epoch: self.epoch.saturating_add(self.is_leading().into()),
-            };
-            self.known_heights.record_version(node, known);
-        }
-        let is_deposed = match node {
-            NodeId::Shard(_) => {
-                epoch > self.epoch || (epoch == self.epoch && (!is_in_chain || is_revision_unknown))
-            }
-            _ => self.is_leading() && (!is_in_chain || lacks_stored_commit),
-        };
-        if is_deposed {
-            (self.epoch, self.epoch_sequence) = (epoch.max(self.epoch), next_sequence);
+        let history = context.commits.history();
+        let sequence = context.heartbeats.get_next_sequence();
+        let mut missing_versions = report.versions;
+        missing_versions.retain(|&version| match &self.role {
+            Role::Adopting { prefix, .. } => !contains_version(history, prefix, version),
+            _ => !contains_version(history, [], version),
+        });
+        let is_ignored = matches!(node, NodeId::Shard(_))
+            && (report.epoch, report.is_revision_unknown) > (self.epoch, false);
+        if is_ignored || (self.is_leading() && !missing_versions.is_empty()) {
+            (self.epoch, self.epoch_sequence) = (report.epoch.max(self.epoch), sequence);
             self.step_down(history.committed_height());
         }
-    }
-
-    /// Yields the recipient and the version of each due [`kiroa_protocol::Query::Ancestor`].
-    pub(crate) fn iter_ancestor_queries(&self) -> impl Iterator<Item = (NodeId, StateVersion)> {
-        self.ancestor_queries.iter_queries()
-    }
-
-    pub(crate) fn record_ancestor_report(&mut self, node: NodeId, report: AncestorReport) {
-        self.ancestor_queries.record_report(node, report);
+        for version in missing_versions {
+            self.witnesses.record_version(KnownVersion {
+                version,
+                node,
+                sequence,
+            });
+        }
     }
 
     /// Ends the current wait for the answers of `nodes`.
     pub(crate) fn record_stopped_nodes(&mut self, nodes: Vec<NodeId>) {
-        self.known_heights.record_stopped_nodes(nodes);
+        self.witnesses.record_stopped_nodes(nodes);
     }
 
     /// Returns [`kiroa_protocol::api::ClusterStatus::awaited_nodes`].
@@ -393,18 +300,19 @@ impl Election {
         })
     }
 
-    /// Returns whether every node that could contradict the quorum of `kind` in `partition` has
+    /// Returns whether every node that could contradict a quorum of `partition` with `basis` has
     /// answered a request from `sequence` on. Asks them if necessary.
-    fn poll_answers(
+    fn poll_witnesses(
         &mut self,
         now: Timestamp,
-        (kind, partition): (QuorumKind, u16),
+        partition: u16,
+        basis: QuorumBasis,
         sequence: u64,
     ) -> bool {
-        if kind != QuorumKind::Verified {
-            self.known_heights.start_requests(now, sequence);
+        if basis != QuorumBasis::Verified {
+            self.witnesses.start_requests(now, sequence);
         }
-        let nodes = self.known_heights.list_awaited_nodes(now, kind);
+        let nodes = self.witnesses.list_awaited_nodes(now, basis);
         if nodes.is_empty() {
             return true;
         }
@@ -420,7 +328,10 @@ impl Election {
     /// Withholds the lease while this leader `is_impaired`.
     pub(crate) fn update_lease(&mut self, context: &mut ElectionContext<'_>, is_impaired: bool) {
         let height = context.commits.history().committed_height();
-        if (self.lease).update_renewal(context.now, context.lag, height, is_impaired) {
+        if self
+            .lease
+            .update_renewal(context.now, context.lag, height, is_impaired)
+        {
             let is_withheld = self.lease.is_withheld();
             tracing::warn!(is_withheld, "changing the renewal of the lease");
             context.heartbeats.request_round(context.now);
@@ -439,8 +350,9 @@ impl Election {
         let get_latency = |replica: &Replica| {
             (self.get_current_status(now, replica)).map_or(Duration::ZERO, |it| it.leader_latency)
         };
-        let latencies =
-            (replicas.iter_partitions()).map(|it| replicas.find_majority_latency(it, get_latency));
+        let latencies = replicas
+            .iter_partitions()
+            .map(|it| it.find_majority_latency(get_latency));
         latencies.max().unwrap_or_default()
     }
 
@@ -478,12 +390,17 @@ impl Election {
     /// Takes the next step of the current role, and returns the sessions that it committed.
     pub(crate) fn advance(&mut self, context: &mut ElectionContext<'_>) -> Vec<SessionId> {
         self.awaited = None;
-        self.ancestor_queries.cancel_queries();
+        if !self.is_leading() {
+            context.replicas.follow_reported_records(context.now);
+        }
         match self.role {
             _ if context.commits.divergence().is_some() => {}
             Role::Standby => self.start_due_election(context),
             Role::Electing { quorum_since, .. } => self.count_promises(context, quorum_since),
-            Role::Adopting { .. } => return self.count_adoptions(context),
+            Role::Adopting { .. } => {
+                self.admit_replicas(context);
+                return self.count_adoptions(context);
+            }
             Role::Active { .. } => self.admit_replicas(context),
         }
         Vec::new()
@@ -491,28 +408,31 @@ impl Election {
 
     /// A coordinator that cannot win, or whose rival is healthy, must not raise the epoch.
     fn start_due_election(&mut self, context: &mut ElectionContext<'_>) {
-        let (now, replicas) = (context.now, context.replicas);
+        let (now, replicas) = (context.now, &*context.replicas);
         let reports_silence = |replica: &Replica| {
             self.get_current_status(now, replica).is_some_and(|status| {
                 status.voting_status != VotingStatus::Loading && status.is_leader_silent
             })
         };
         let silences = Vec::from_iter(
-            (replicas.iter_partitions())
-                .map(|partition| replicas.has_majority(partition, reports_silence)),
+            replicas
+                .iter_partitions()
+                .map(|it| it.has_majority(reports_silence)),
         );
         let is_silent = silences.contains(&true);
         let latencies = (self.find_leader_latency(now, replicas), context.latency);
         let is_replacement_due =
-            (self.lease).is_replacement_due(now, (context.lag, context.is_quiet), latencies);
+            self.lease
+                .is_replacement_due(now, (context.lag, context.is_quiet), latencies);
         let position = (self.epoch, context.commits.history().committed_height());
-        let is_due = (self.lease).is_takeover_due(now, context.lag, position, &silences)
+        let is_due = self
+            .lease
+            .is_takeover_due(now, context.lag, position, &silences)
             || is_replacement_due
             || (self.is_epoch_owner() && !self.has_rival_process);
-        let has_quorum = |partition| {
-            replicas.has_quorum(partition, |replica: &Replica| {
-                replica.get_recent_status(now)
-            })
+        let has_quorum = |partition: &Partition| {
+            let quorum = partition.find_quorum(|replica| replica.get_recent_status(now));
+            quorum.is_some()
         };
         if is_due
             && replicas.iter_partitions().all(has_quorum)
@@ -520,11 +440,14 @@ impl Election {
         {
             tracing::info!(epoch, is_silent, is_replacement_due, ?latencies, lag = ?context.lag, "starting an election");
             (self.epoch, self.has_rival_process) = (epoch, false);
-            self.start_unix_time = context.unix_time;
             self.lease.acquire(position.1);
             self.wait_for_promises(None, None);
             self.election_count += 1;
-            (self.known_heights).start_requests(now, context.heartbeats.get_next_sequence());
+            let history = context.commits.history();
+            self.witnesses
+                .remove_versions(|version| contains_version(history, [], version));
+            self.witnesses
+                .start_requests(now, context.heartbeats.get_next_sequence());
             context.heartbeats.schedule_round(now);
         }
     }
@@ -538,11 +461,6 @@ impl Election {
 
     fn get_promise<'a>(&self, now: Timestamp, replica: &'a Replica) -> Option<&'a ReplicaStatus> {
         (replica.get_recent_status(now)).filter(|status| status.promised_epoch == self.epoch)
-    }
-
-    fn is_candidate_voter(&self, now: Timestamp, replica: &Replica) -> bool {
-        !self.excluded.contains(&replica.node())
-            && self.get_promise(now, replica).is_some_and(has_state)
     }
 
     /// Returns the first sequence of the round that follows every promise, and starts that round.
@@ -565,157 +483,122 @@ impl Election {
         context: &mut ElectionContext<'_>,
         quorum_since: Option<Timestamp>,
     ) {
+        let was_refused = self.get_refusal().is_some();
+        let Some(records) = self.decide_election(context, quorum_since) else {
+            if let Some(refusal) = self.get_refusal().filter(|_| !was_refused) {
+                tracing::error!(%refusal, "refusing the logs of the quorum");
+            }
+            return;
+        };
+        for (partition, record) in context.replicas.partitions_mut().iter_mut().zip(records) {
+            partition.set_record(record);
+        }
+        context.heartbeats.schedule_round(context.now);
+    }
+
+    /// Starts the adoption and returns each partition's first record, if the election is won.
+    fn decide_election(
+        &mut self,
+        context: &mut ElectionContext<'_>,
+        quorum_since: Option<Timestamp>,
+    ) -> Option<Vec<MembershipRecord>> {
         let sequence = self.request_confirmation(context);
-        let (now, epoch, replicas) = (context.now, self.epoch, context.replicas);
+        let (now, epoch, replicas) = (context.now, self.epoch, &*context.replicas);
         let is_confirmed = |replica: &Replica| {
             replica.get_recent_status(now).is_some_and(|status| {
                 status.promised_epoch == epoch && status.heartbeat.sequence >= sequence
             })
         };
-        let weakest = find_weakest_quorum(replicas, |it| it.status().filter(|_| is_confirmed(it)));
-        let Some((kind, partition)) = weakest else {
-            return self.wait_for_promises(None, None);
+        self.wait_for_promises(None, None);
+        let count_answers = |partition| {
+            Ballot::count_answers(partition, &self.excluded, |it| {
+                it.status().filter(|_| is_confirmed(it))
+            })
         };
-        let is_recovery = kind == QuorumKind::Assumed;
-        // One of the remaining replicas may need less catch-up.
+        let ballots: Vec<_> = replicas
+            .iter_partitions()
+            .map(count_answers)
+            .collect::<Option<_>>()?;
         let quorum_since = quorum_since.unwrap_or(now);
+        self.wait_for_promises(Some(quorum_since), None);
+        // One of the remaining replicas may need less catch-up.
         let is_awaited =
             |replica: &Replica| replica.get_recent_status(now).is_some() && !is_confirmed(replica);
-        if now < quorum_since + ANSWER_TIMEOUT && replicas.iter().any(is_awaited) {
-            (context.heartbeats).schedule_round(quorum_since + ANSWER_TIMEOUT);
-            return self.wait_for_promises(Some(quorum_since), None);
+        if now < quorum_since + ANSWER_TIMEOUT && replicas.iter_members().any(is_awaited) {
+            context
+                .heartbeats
+                .schedule_round(quorum_since + ANSWER_TIMEOUT);
+            return None;
         }
-        let log_epochs = (replicas.iter().filter(|it| is_confirmed(it)))
-            .filter_map(|replica| Some(replica.status()?.log_epoch));
-        if is_recovery
-            && let Some(raised) =
-                self.select_recovery_epoch(log_epochs.max().unwrap_or(0), context.unix_time)
-        {
-            // A missing disk may return with blocks that this quorum lacks. It must not outrank it.
-            (self.epoch, self.role) = (raised, Role::Standby);
-            self.recovery_epoch = Some(raised);
-            return self.start_due_election(context);
-        }
-        let is_excluded = |replica: &Replica| self.excluded.contains(&replica.node());
-        self.excluded = select_exclusions(replicas, is_excluded, is_confirmed);
-        let quorums: Vec<Vec<_>> = (replicas.iter_partitions())
-            .map(|partition| {
-                (partition.iter())
-                    .filter(|replica| self.is_candidate_voter(now, replica))
-                    .filter_map(|replica| Some((replica.node(), replica.status()?)))
-                    .collect()
-            })
-            .collect();
-        let best_logs = list_best_logs(&quorums);
-        let is_held = |version| best_logs.iter().all(|(_, it)| holds_version(it, version));
-        let copies = quorums.iter().flatten().filter(|(_, status)| {
-            status.log_epoch == 0 && status.headers.last().is_some_and(|it| is_held(it.version))
-        });
-        let logs = best_logs.iter().chain(copies).map(|&(_, status)| status);
-        let merged_history = context.commits.merge_best_logs(logs);
-        let history = &merged_history;
-        let (committed, majority) = (history.committed(), replicas.topology().majority());
-        let has_unused_partition = list_best_log_epochs(&quorums).contains(&0);
-        let prefix = select_prefix(committed, &quorums);
-        let queries = &mut self.ancestor_queries;
-        let order =
-            check_recovery_order(history, prefix.as_deref().ok(), &quorums, majority, queries);
-        if queries.is_answer_awaited() {
-            return self.wait_for_promises(Some(quorum_since), None);
-        }
-        let selection = order
-            .and(prefix)
-            .and_then(|prefix| Ok((prefix, find_committed_roots(committed, &quorums)?)));
-        match selection {
-            Ok((prefix, roots)) => {
-                let is_unused = has_unused_partition || self.has_begun_chain(context.commits);
-                let latest_log_epoch = context.commits.latest_log_epoch();
-                let bounds: Vec<_> = (self.known_heights)
-                    .iter_bounds((kind, is_unused), (replicas, epoch), latest_log_epoch)
-                    .collect();
-                let missing = (bounds.iter().copied())
-                    .filter(|(_, known)| !contains_version(history, &prefix, known.version))
-                    .max_by_key(|(_, known)| known.version);
-                if let Some((
-                    node,
-                    KnownVersion {
-                        version, sequence, ..
-                    },
-                )) = missing
-                {
-                    // Until a later round excludes it, a newer epoch may have committed `version`.
-                    let refusal =
-                        classify_quorums(replicas, |it| it.get_confirmation(epoch, sequence))
-                            .next()
-                            .map(|_| describe_missing_version(&quorums, node, version));
-                    if refusal.is_some() && self.get_refusal().is_none() {
-                        tracing::error!(%node, %version, "the quorum lacks a committed version");
-                    }
-                    return self.wait_for_promises(Some(quorum_since), refusal);
-                }
-                if !self.poll_answers(now, (kind, partition), sequence)
-                    || (is_recovery && is_clock_awaited(epoch, context.unix_time))
-                {
-                    return self.wait_for_promises(Some(quorum_since), None);
-                }
-                // Each node replaces its version with this leader's watermark, which may be lower.
-                // If the adoption fails, that version must still bind the next election (P3).
-                let versions = bounds.into_iter().map(|(_, known)| known);
-                if let Some(mut known) = versions.max_by_key(|it| it.version)
-                    && known.version.height > history.committed_height()
-                {
-                    known.epoch = epoch.saturating_add(1);
-                    (self.known_heights).record_version(NodeId::Coordinator(self.id), known);
-                }
-                context.commits.set_history(merged_history);
-                if let Some(roots) = roots {
-                    context.commits.set_partition_roots(roots);
-                }
-                self.best_log_epochs = list_best_log_epochs(&quorums);
-                self.initial_epoch = has_unused_partition.then_some(epoch).or(self.initial_epoch);
-                self.start_adoption(context, prefix)
+        let logs = Vec::from_iter(ballots.iter().map(Ballot::list_logs));
+        let prefix = match self.select_checked_prefix(&logs, replicas, context.commits) {
+            Ok(prefix) => prefix?,
+            Err(refusal) => {
+                self.wait_for_promises(Some(quorum_since), Some(refusal));
+                return None;
             }
-            Err(refusal) => self.wait_for_promises(Some(quorum_since), Some(refusal)),
+        };
+        let (basis, partition) = ballots.iter().map(Ballot::basis).zip(0..).max()?;
+        if !self.poll_witnesses(now, partition, basis, sequence) {
+            return None;
         }
+        // These incarnations held the promise at one time, so no later epoch had been granted.
+        self.admissions = Admissions::default();
+        for replica in ballots.iter().flat_map(Ballot::iter_replicas) {
+            self.admissions.admit_replica(replica);
+        }
+        self.best_log_epochs = list_best_log_epochs(&logs);
+        let committed = context.commits.history().committed().version;
+        let start = self.start_adoption(now, committed, prefix);
+        Some(Vec::from_iter(
+            ballots
+                .iter()
+                .map(|it| it.reissue_record(epoch, start.height)),
+        ))
     }
 
-    /// Returns the epoch above which a recovery must elect again at `unix_time`. Returns `None` if
-    /// `self.epoch` is a step above `log_epoch` and has reached the clock epoch of its start.
-    ///
-    /// The step outranks the history that the quorum's logs continue. The clock outranks earlier
-    /// recoveries, of which no node of the quorum may know. A clock that is behind `self.epoch`
-    /// orders nothing, so a random number of steps then keeps the epochs of two recoveries apart.
-    fn select_recovery_epoch(&self, log_epoch: u64, unix_time: Duration) -> Option<u64> {
-        let above_logs = (self.epoch.checked_add(RECOVERY_EPOCH_STEP))
-            .filter(|_| self.epoch.saturating_sub(log_epoch) < RECOVERY_EPOCH_STEP);
-        let above_clock = compute_clock_epoch(unix_time)
-            .filter(|_| Some(self.epoch) < compute_clock_epoch(self.start_unix_time))
-            .and_then(|epoch| compute_next_epoch(epoch, self.id));
-        let is_raised = (self.recovery_epoch).is_some_and(|it| !precedes_recovery(it, self.epoch));
-        let seed = [self.incarnation, self.election_count].map(u64::to_le_bytes);
-        let step_count = 1 + Hash::digest(seed.as_flattened()).get_prefix() % MAX_RANDOM_STEP_COUNT;
-        let above_promises = (self.epoch.checked_add(step_count * RECOVERY_EPOCH_STEP))
-            .filter(|_| above_logs.is_some() || !is_raised)
-            .filter(|_| is_clock_behind(self.epoch, unix_time));
-        (above_logs.max(above_clock).max(above_promises)).filter(|&epoch| epoch > self.epoch)
+    /// Returns the prefix of `logs` if it has every version that some node knows to be committed.
+    /// Returns `None` while a later epoch may have committed the missing one.
+    fn select_checked_prefix(
+        &mut self,
+        logs: &[Logs<'_>],
+        replicas: &Replicas,
+        commits: &mut Commits,
+    ) -> Result<Option<Vec<(SessionId, BuildId)>>, ApiError> {
+        for replica in replicas.iter() {
+            if let Some((_, version)) = replica.status().and_then(|it| it.announced_version) {
+                self.witnesses.record_version(KnownVersion {
+                    version,
+                    node: replica.node(),
+                    sequence: replica.promise_sequence(),
+                });
+            }
+        }
+        let history = commits.history();
+        let prefix = select_prefix(history.committed(), logs)?;
+        let is_contained = |version| contains_version(history, &prefix, version);
+        if let Some(known) = self.witnesses.find_missing_version(is_contained) {
+            return match replicas.find_confirming_quorum(self.epoch, known.sequence) {
+                Some(_) => Err(describe_missing_version(logs, known.node, known.version)),
+                None => Ok(None),
+            };
+        }
+        if let Some(roots) = find_committed_roots(history.committed(), logs)? {
+            commits.set_partition_roots(roots);
+        }
+        Ok(Some(prefix))
     }
 
-    /// Only the incarnations whose logs were considered may adopt `start`. Any other could hold a
-    /// commit that a replica with a lost promise allowed the previous epoch to make.
+    /// Returns the last version of `prefix`, which follows `committed`.
     fn start_adoption(
         &mut self,
-        context: &mut ElectionContext<'_>,
+        now: Timestamp,
+        committed: StateVersion,
         prefix: Vec<(SessionId, BuildId)>,
-    ) {
-        self.admitted = (context.replicas.iter())
-            .filter(|replica| self.is_candidate_voter(context.now, replica))
-            .filter_map(|replica| Some((replica.node(), identify_run(replica)?)))
-            .collect();
-        let committed = context.commits.history().committed().version;
+    ) -> StateVersion {
         if std::mem::replace(&mut self.adoption_height, committed.height) != committed.height {
             self.adoption_backoff.reset();
         }
-        self.token_holders = TokenHolders::from_promises(context.replicas, self.epoch);
         let start = prefix
             .last()
             .map_or(committed, |(session, _)| session.derive_version());
@@ -723,16 +606,14 @@ impl Election {
         self.role = Role::Adopting {
             start,
             prefix: prefix.into(),
-            since: context.now,
+            since: now,
         };
-        context.heartbeats.schedule_round(context.now);
+        start
     }
 
     fn count_adoptions(&mut self, context: &mut ElectionContext<'_>) -> Vec<SessionId> {
-        let (now, epoch, replicas) = (context.now, self.epoch, context.replicas);
-        let is_adopted = replicas.has_all_majorities(|replica| {
-            self.is_admitted(replica) && replica.get_voting_status(epoch).is_some()
-        });
+        let (now, epoch, replicas) = (context.now, self.epoch, &*context.replicas);
+        let is_adopted = replicas.has_all_majorities(|it| it.get_voting_status(epoch).is_some());
         let Role::Adopting {
             start,
             ref mut prefix,
@@ -742,7 +623,7 @@ impl Election {
             return Vec::new();
         };
         let mut commit_session = |(session, _): &mut (SessionId, BuildId)| {
-            is_adopted && (context.commits).commit_session(replicas, epoch, *session)
+            is_adopted && context.commits.commit_session(replicas, epoch, *session)
         };
         let committed =
             std::iter::from_fn(|| Some(prefix.pop_front_if(&mut commit_session)?.0)).collect();
@@ -758,13 +639,13 @@ impl Election {
         committed
     }
 
-    /// An adoption starts again soon if it has lost a replica that it needs. A slow one also does
-    /// if the set of available replicas has changed, or without the logs that its replicas cannot
-    /// fetch. Each new epoch cancels their fetches, so both delays double until a block commits.
+    /// An adoption starts again soon if it has lost a replica that it needs. A slow one does so
+    /// without the logs that its replicas cannot fetch. Each new epoch cancels their fetches, so
+    /// both delays double until a block commits.
     ///
     /// A minority that alone holds the end of `start` may answer heartbeats and still not serve its
     /// peers. Those blocks cannot be committed, so the other replicas may elect without it: any
-    /// verified majority has every commit.
+    /// quorum has every commit.
     fn is_adoption_stuck(
         &mut self,
         now: Timestamp,
@@ -772,21 +653,22 @@ impl Election {
         start: StateVersion,
         age: Duration,
     ) -> bool {
-        let has_changed = |replica: &Replica| {
-            let run = identify_run(replica).filter(|_| self.is_candidate_voter(now, replica));
-            self.admitted.get(&replica.node()) != run.as_ref()
+        let is_present = |replica: &Replica| {
+            replica.get_recent_status(now).is_some()
+                && self.admissions.get_incarnation(replica).is_some()
         };
-        let is_remaining = |replica: &Replica| self.is_admitted(replica) && !has_changed(replica);
-        let holds_start = |replica: &Replica| {
-            let partition = replica.get_partition();
-            replica.status().is_some_and(|status| {
-                holds_version(status, start)
-                    && status.log_epoch >= self.get_best_log_epoch(partition)
-            })
+        let is_source = |partition: &Partition, replica: &Replica| {
+            let best_log_epoch = self.get_best_log_epoch(partition.index());
+            let status = replica.status().filter(|_| is_present(replica));
+            status
+                .is_some_and(|it| holds_version(it, start) && it.get_log_epoch() >= best_log_epoch)
         };
-        let can_adopt = |partition: &[Replica]| {
-            replicas.has_majority(partition, is_remaining)
-                && (partition.iter()).any(|it| is_remaining(it) && holds_start(it))
+        let can_adopt = |partition: &Partition| {
+            partition.has_majority(is_present)
+                && partition
+                    .members()
+                    .iter()
+                    .any(|it| is_source(partition, it))
         };
         let is_lost = !replicas.iter_partitions().all(can_adopt);
         let min_age = if is_lost {
@@ -794,19 +676,21 @@ impl Election {
         } else {
             RESPONSE_WINDOW
         };
-        if age < (self.adoption_backoff).compute_delay(min_age, Duration::MAX) {
+        if age < self.adoption_backoff.compute_delay(min_age, Duration::MAX) {
             return false;
         }
-        if is_lost || replicas.iter().any(has_changed) {
-            self.adoption_backoff.advance();
-            return true;
+        let mut excluded = BTreeSet::new();
+        for partition in replicas.iter_partitions().filter(|_| !is_lost) {
+            let is_excluded =
+                |it: &Replica| self.excluded.contains(&it.node()) || is_source(partition, it);
+            let quorum =
+                partition.find_quorum(|it| it.get_recent_status(now).filter(|_| !is_excluded(it)));
+            if quorum.is_some_and(|it| it.basis == QuorumBasis::Verified) {
+                let sources = partition.members().iter().filter(|it| is_excluded(it));
+                excluded.extend(sources.map(Replica::node));
+            }
         }
-        let is_source = |replica: &Replica| {
-            self.excluded.contains(&replica.node())
-                || (self.is_admitted(replica) && holds_start(replica))
-        };
-        let excluded = select_exclusions(replicas, is_source, |replica| self.is_admitted(replica));
-        let is_stuck = excluded != self.excluded;
+        let is_stuck = is_lost || excluded != self.excluded;
         if is_stuck {
             self.excluded = excluded;
             self.adoption_backoff.advance();
@@ -815,58 +699,27 @@ impl Election {
     }
 
     /// A restarted replica may have forgotten a promise to a newer epoch, so it is admitted only
-    /// after a round that began later shows that no such epoch was granted. If its quorum is assumed,
-    /// a missing disk may have the blocks of a newer epoch, so a recovery replaces the admission (P3).
+    /// after a round that began later shows that no such epoch was granted (P3).
     fn admit_replicas(&mut self, context: &mut ElectionContext<'_>) {
-        let (epoch, replicas) = (self.epoch, context.replicas);
-        for replica in replicas.iter() {
+        let (now, replicas) = (context.now, &*context.replicas);
+        for replica in replicas.iter_members() {
             let sequence = replica.first_sequence();
-            if self.is_admitted(replica) || replica.get_status_since(sequence).is_none() {
+            if self.admissions.get_incarnation(replica).is_some() {
                 continue;
             }
-            match replicas.find_confirming_quorum(epoch, sequence) {
-                Some((QuorumKind::Assumed, _)) => {
-                    return self.repeat_election(context.commits.history().committed_height());
-                }
-                Some(quorum) if self.poll_answers(context.now, quorum, sequence) => {
-                    (self.admitted).extend(identify_run(replica).map(|run| (replica.node(), run)));
-                    context.heartbeats.request_round(context.now);
-                }
-                _ => {}
+            if sequence == context.heartbeats.get_next_sequence() {
+                context.heartbeats.request_round(now);
+            }
+            // Its own answer shows that the status is not a late one of an earlier incarnation.
+            if replica.get_status_since(sequence).is_some()
+                && let Some((basis, partition)) =
+                    replicas.find_confirming_quorum(self.epoch, sequence)
+                && self.poll_witnesses(now, partition, basis, sequence)
+            {
+                tracing::info!(node = %replica.node(), ?basis, "admitting a replica");
+                self.admissions.admit_replica(replica);
+                context.heartbeats.request_round(now);
             }
         }
     }
-}
-
-/// Returns whether `unix_time` is implausible, or over a second behind `epoch`.
-fn is_clock_behind(epoch: u64, unix_time: Duration) -> bool {
-    compute_clock_epoch(unix_time)
-        .is_none_or(|it| epoch.saturating_sub(it) > 2 * RECOVERY_EPOCH_STEP)
-}
-
-/// Returns whether a recovery in `epoch` must wait, so that every recovery after `unix_time`
-/// supersedes it.
-fn is_clock_awaited(epoch: u64, unix_time: Duration) -> bool {
-    !is_clock_behind(epoch, unix_time)
-        && compute_clock_epoch(unix_time).is_some_and(|it| !precedes_recovery(epoch, it))
-}
-
-/// Returns the replicas that `is_selected` accepts, in each partition whose other `is_present`
-/// replicas are a verified majority. Trusted voters may lack committed blocks.
-fn select_exclusions(
-    replicas: &Replicas,
-    is_selected: impl Fn(&Replica) -> bool,
-    is_present: impl Fn(&Replica) -> bool,
-) -> BTreeSet<NodeId> {
-    let is_remaining_voter = |replica: &Replica| {
-        !is_selected(replica)
-            && is_present(replica)
-            && replica.status().is_some_and(is_verified_voter)
-    };
-    (replicas.iter_partitions())
-        .filter(|partition| replicas.has_majority(partition, is_remaining_voter))
-        .flatten()
-        .filter(|replica| is_selected(replica))
-        .map(Replica::node)
-        .collect()
 }

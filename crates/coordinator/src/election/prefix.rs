@@ -9,12 +9,13 @@ use crate::{
 };
 
 /// The replicas of one partition whose logs an election considers.
-pub(super) type Quorum<'a> = Vec<(NodeId, &'a ReplicaStatus)>;
+pub(super) type Logs<'a> = Vec<(NodeId, &'a ReplicaStatus)>;
 
 /// Returns the log with the highest `(log_epoch, height)` in each quorum.
-pub(super) fn list_best_logs<'a>(quorums: &[Quorum<'a>]) -> Vec<(NodeId, &'a ReplicaStatus)> {
-    let get_rank =
-        |(_, status): &(NodeId, &ReplicaStatus)| (status.log_epoch, get_durable_height(status));
+fn list_best_logs<'a>(quorums: &[Logs<'a>]) -> Vec<(NodeId, &'a ReplicaStatus)> {
+    let get_rank = |(_, status): &(NodeId, &ReplicaStatus)| {
+        (status.get_log_epoch(), get_durable_height(status))
+    };
     Vec::from_iter(
         (quorums.iter()).filter_map(|quorum| quorum.iter().copied().max_by_key(get_rank)),
     )
@@ -27,7 +28,7 @@ pub(super) fn list_best_logs<'a>(quorums: &[Quorum<'a>]) -> Vec<(NodeId, &'a Rep
 /// therefore contains every committed block, and so does the common prefix of those logs (P3).
 pub(super) fn select_prefix(
     committed: &Header,
-    quorums: &[Quorum<'_>],
+    quorums: &[Logs<'_>],
 ) -> Result<Vec<(SessionId, BuildId)>, ApiError> {
     let best_logs = list_best_logs(quorums);
     if let Some((node, status)) =
@@ -70,12 +71,13 @@ pub(super) fn contains_version<'a>(
 
 /// Returns the error for `quorums` that lack the `committed` version which `witness` knows.
 pub(super) fn describe_missing_version(
-    quorums: &[Quorum<'_>],
+    quorums: &[Logs<'_>],
     witness: NodeId,
     committed: StateVersion,
 ) -> ApiError {
     let best_logs = quorums.iter().filter_map(|quorum| {
-        let logs = (quorum.iter()).map(|(node, it)| (it.log_epoch, get_durable_height(it), *node));
+        let logs =
+            (quorum.iter()).map(|(node, it)| (it.get_log_epoch(), get_durable_height(it), *node));
         logs.max().map(|(_, height, node)| (height, node))
     });
     match best_logs.min() {
@@ -93,12 +95,12 @@ pub(super) fn describe_missing_version(
     }
 }
 
-fn get_best_log_epoch(quorum: &Quorum<'_>) -> u64 {
-    let log_epochs = quorum.iter().map(|(_, status)| status.log_epoch);
+fn get_best_log_epoch(quorum: &Logs<'_>) -> u64 {
+    let log_epochs = quorum.iter().map(|(_, status)| status.get_log_epoch());
     log_epochs.max().unwrap_or(0)
 }
 
-pub(super) fn list_best_log_epochs(quorums: &[Quorum<'_>]) -> Vec<u64> {
+pub(super) fn list_best_log_epochs(quorums: &[Logs<'_>]) -> Vec<u64> {
     quorums.iter().map(get_best_log_epoch).collect()
 }
 
@@ -112,12 +114,12 @@ fn find_outcome(
     let report = find_durable_report(status, version)?;
     report
         .outcome
-        .filter(|_| status.log_epoch >= best_log_epoch)
+        .filter(|_| status.get_log_epoch() >= best_log_epoch)
 }
 
 /// Returns the only outcome that `version` may have committed with. Fails if the logs of the best
 /// epoch disagree, because nothing shows which of them counted in a commit.
-fn select_outcome(version: StateVersion, quorum: &Quorum<'_>) -> Result<Option<Outcome>, ApiError> {
+fn select_outcome(version: StateVersion, quorum: &Logs<'_>) -> Result<Option<Outcome>, ApiError> {
     let best_log_epoch = get_best_log_epoch(quorum);
     let mut outcomes = (quorum.iter())
         .filter_map(|(node, status)| Some((node, find_outcome(status, version, best_log_epoch)?)));
@@ -137,9 +139,9 @@ fn select_outcome(version: StateVersion, quorum: &Quorum<'_>) -> Result<Option<O
 /// committed and must be executed again (P1).
 fn find_common_build(
     version: StateVersion,
-    quorums: &[Quorum<'_>],
+    quorums: &[Logs<'_>],
 ) -> Result<Option<BuildId>, ApiError> {
-    let list_builds = |quorum: &Quorum<'_>| -> Result<Vec<BuildId>, ApiError> {
+    let list_builds = |quorum: &Logs<'_>| -> Result<Vec<BuildId>, ApiError> {
         let expected = select_outcome(version, quorum)?;
         let reports = (quorum.iter())
             .filter_map(|(_, status)| find_durable_report(status, version))
@@ -175,9 +177,9 @@ pub(super) fn list_adopted_builds<'a>(
 /// common one in its quorum. The heartbeats then stop a replica that has another.
 pub(super) fn find_committed_roots(
     committed: &Header,
-    quorums: &[Quorum<'_>],
+    quorums: &[Logs<'_>],
 ) -> Result<Option<Vec<SubtreeRoot>>, ApiError> {
-    let find_root = |quorum: &Quorum<'_>| {
+    let find_root = |quorum: &Logs<'_>| {
         let best_log_epoch = get_best_log_epoch(quorum);
         let roots = Vec::from_iter(quorum.iter().filter_map(|(_, status)| {
             match status.headers.last() == Some(committed) {
@@ -206,7 +208,9 @@ mod tests {
     use super::*;
     use crate::{
         replicas::Replicas,
-        test_support::{EPOCH, create_genesis, create_report, create_status, create_topology},
+        test_support::{
+            EPOCH, create_genesis, create_record, create_report, create_status, create_topology,
+        },
     };
 
     /// Returns the prefix length for two quorums of two replicas with the given builds.
@@ -231,7 +235,7 @@ mod tests {
             create_status(Some(create_report(&[1]))),
             create_status(None),
         );
-        later.log_epoch *= 2;
+        later.record = Some(create_record(2 * EPOCH));
         let quorum = vec![(NodeId::Shard(0), &longer), (NodeId::Shard(1), &later)];
         assert_eq!(select_prefix(&create_genesis(), &[quorum]), Ok(Vec::new()));
     }
@@ -247,7 +251,7 @@ mod tests {
         let mut report = create_report(&[build.into()]);
         report.outcome.as_mut().unwrap().write_set_digest.0[0] = build;
         ReplicaStatus {
-            log_epoch,
+            record: Some(create_record(log_epoch)),
             ..create_status(Some(report))
         }
     }
@@ -276,9 +280,11 @@ mod tests {
             replicas.record_status(node, status.clone(), 1);
         }
         let prefix = [(create_report(&[]).session, BuildId(2))];
-        let find_adopted_outcome =
-            |partition| list_adopted_builds(prefix.iter(), partition, 2 * EPOCH)[0].outcome;
-        let outcomes = Vec::from_iter(replicas.iter_partitions().map(find_adopted_outcome));
+        let find_adopted_outcome = |partition| {
+            list_adopted_builds(prefix.iter(), replicas.get_partition(partition), 2 * EPOCH)[0]
+                .outcome
+        };
+        let outcomes = [0, 1].map(find_adopted_outcome);
         assert_eq!(outcomes, [statuses[1].versions[0].outcome, None]);
     }
 

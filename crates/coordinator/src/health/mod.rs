@@ -20,7 +20,7 @@ use self::{
     survey::Survey,
 };
 use crate::{
-    replicas::{Replica, Replicas, get_durable_height},
+    replicas::{Partition, Replica, Replicas, get_durable_height},
     timeouts::{HEARTBEAT_INTERVAL, MAX_BACKOFF, MIN_LAG, RESPONSE_WINDOW},
 };
 
@@ -321,7 +321,7 @@ impl Health {
 
     /// Records which replicas were outside the majority that committed `height`.
     pub(crate) fn compare_replicas(&mut self, replicas: &Replicas, height: u64) {
-        for replica in replicas.iter() {
+        for replica in replicas.iter_members() {
             let is_lagging = replica.status().map_or(0, get_durable_height) < height;
             let lags = self.replica_lags.entry(replica.node()).or_default();
             lags.record_sample(is_lagging);
@@ -339,10 +339,9 @@ impl Health {
             let lags = self.replica_lags.get(&replica.node());
             replica.is_usable(now, epoch) && !lags.is_some_and(|lags| lags.is_slow())
         };
-        let list_indexes = |partition: &[Replica]| {
-            let indexed = (0..).zip(partition);
-            let prompt = indexed.filter(|(_, replica)| is_prompt(replica));
-            prompt.map(|(index, _)| index).collect()
+        let list_indexes = |partition: &Partition| {
+            let prompt = partition.iter_voters().filter(|it| is_prompt(it));
+            prompt.map(Replica::index).collect()
         };
         replicas.iter_partitions().map(list_indexes).collect()
     }

@@ -18,7 +18,7 @@ use super::{
     chain::{Chain, Plans},
     sessions::{Session, Sessions},
 };
-use crate::{Completion, Coordinator, CoordinatorOptions, health::Selection};
+use crate::{Completion, Coordinator, CoordinatorOptions, health::Selection, replicas::Replicas};
 
 /// The result of a planning job.
 pub(crate) struct Planned {
@@ -308,12 +308,17 @@ impl Attempts {
     }
 
     /// Sends the assignments that are new or changed, after the live attempts that admit them.
-    pub(super) fn send_assignments(&mut self, outbox: &mut Outbox<Coordinator>) {
+    pub(super) fn send_assignments(
+        &mut self,
+        now: Timestamp,
+        replicas: &Replicas,
+        outbox: &mut Outbox<Coordinator>,
+    ) {
         let unsent = std::mem::take(&mut self.unsent);
         let attempts = || unsent.iter().filter_map(|session| self.live.get(session));
         for shard in BTreeSet::from_iter(attempts().flat_map(Attempt::list_shards)) {
             let heartbeat = Message::ShardHeartbeat {
-                partitions: Vec::new(),
+                partitions: replicas.list_output_recipients(now),
                 live_attempts: self.create_shard_live_attempts(shard),
                 is_status_requested: false,
             };

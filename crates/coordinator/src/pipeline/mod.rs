@@ -431,7 +431,8 @@ impl Pipeline {
             let delay = MIN_LAG * (unexecuted.len() > 2).into() + BATCH_DELAY * idle_count as u32;
             context.heartbeats.schedule_update(context.now + delay);
         }
-        self.attempts.send_assignments(context.outbox);
+        self.attempts
+            .send_assignments(context.now, context.replicas, context.outbox);
         let requests = self.attempts.iter().flat_map(Attempt::iter_run_requests);
         let mut selection = context.health.select_shards(next_height);
         if !is_available {

@@ -104,7 +104,11 @@ fn finalizing_a_preloaded_proposal_notifies_its_shards_at_once() {
     let version = fixture.insert_proposal(create_genesis().version, 0, 1, RunSource::Preloaded);
     fixture.advance_pipeline(Timestamp::ZERO);
     let pipeline = &mut fixture.pipeline;
-    pipeline.attempts.send_assignments(&mut Outbox::default());
+    pipeline.attempts.send_assignments(
+        Timestamp::ZERO,
+        &crate::test_support::create_replicas(Default::default()),
+        &mut Outbox::default(),
+    );
     assert!(!pipeline.attempts.has_unsent_assignments());
     pipeline.finalize_version(Timestamp::ZERO, version).unwrap();
     assert!(pipeline.attempts.has_unsent_assignments());

@@ -276,7 +276,7 @@ impl Queries {
         is_latest: bool,
         context: &mut RequestContext<'_>,
     ) -> u64 {
-        let partitioning = context.replicas.topology().partitioning;
+        let partitioning = context.replicas.partitioning();
         let create_question = |partition| {
             let is_owned = |key: &Key| partitioning.find_partition(key) == partition;
             let keys = KeyList::from_keys(&Vec::from_iter(keys.iter().copied().filter(is_owned)));
@@ -395,7 +395,7 @@ fn finish_query(query: PendingQuery, context: &mut RequestContext<'_>) -> (Optio
             keys,
             is_latest,
         } => {
-            let partitioning = context.replicas.topology().partitioning;
+            let partitioning = context.replicas.partitioning();
             context.outbox.run_job(JobClass::Query, move || {
                 let records = assemble_records(&header, &keys, &query.answers, partitioning);
                 let answer = records.map(|records| Response::Records { header, records });

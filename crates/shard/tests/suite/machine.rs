@@ -218,7 +218,13 @@ fn heartbeat_from_a_node_that_does_not_own_its_epoch_is_ignored() {
             ..LiveAttempts::default()
         };
         let message = Message::ShardHeartbeat {
-            partitions: Vec::new(),
+            partitions: vec![
+                kiroa_protocol::PartitionReplicas {
+                    voters: vec![0, 1, 2],
+                    learners: Vec::new()
+                };
+                2
+            ],
             live_attempts,
             is_status_requested: true,
         };

@@ -3,9 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kiroa_coordinator::Coordinator;
-use kiroa_protocol::{
-    Build, CLOCK_EPOCH_ORIGIN, Endpoint, MetricKind, Timestamp, api::Request, are_peers,
-};
+use kiroa_protocol::{Build, Endpoint, MetricKind, Timestamp, api::Request, are_peers};
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
 use kiroa_storage::{
@@ -114,8 +112,7 @@ impl World<'_> {
                     incarnation,
                     Build::new(Default::default(), &*self.shard_runtimes[0]),
                     options.coordinator,
-                )
-                .with_wall_clock(|now| CLOCK_EPOCH_ORIGIN + now);
+                );
                 Box::new(Endpoint::new(id, machine, options.link, incarnation))
             }
             NodeId::Shard(index) => {

@@ -151,7 +151,13 @@ impl Cluster {
         for shard in 0..self.topology.shard_count {
             let live_attempts = self.live_attempts.clone();
             let message = Message::ShardHeartbeat {
-                partitions: Vec::new(),
+                partitions: vec![
+                    kiroa_protocol::PartitionReplicas {
+                        voters: vec![0, 1, 2],
+                        learners: Vec::new()
+                    };
+                    2
+                ],
                 live_attempts,
                 is_status_requested,
             };
