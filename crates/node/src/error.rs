@@ -131,6 +131,7 @@ impl NodeError {
                     StorageError::Foreign { .. }
                     | StorageError::UnsupportedVersion { .. }
                     | StorageError::Rules { .. }
+                    | StorageError::OtherHistory { .. }
                     | StorageError::Bootstrap { .. },
                 )
                 | ReplicaError::ForeignRules(_)

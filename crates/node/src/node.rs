@@ -346,6 +346,8 @@ impl Node {
                 let disk = ReplicaDisk {
                     disk,
                     identity: get_storage_identity(config, partition, replica),
+                    history_id: config.history_id,
+                    initial_replica_count: config.initial_replica_count,
                     rules: runtime.get_rules(),
                     genesis,
                 };

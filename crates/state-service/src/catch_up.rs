@@ -471,12 +471,6 @@ impl CatchUp {
         let job = self.transfer.poll_write(0);
         self.run_transfer_job(job);
         let leader = epochs.leader()?;
-        if self.transfer.is_superseded(epochs.promise())
-            && !(self.transfer).renew_replacement(state.chain().headers(), epochs.promise())
-        {
-            let job = self.transfer.poll_discard(state.storage());
-            self.run_transfer_job(job);
-        }
         let header_height = state.chain().get_header_height();
         let target =
             missing.or((header_height < leader.committed.height).then_some(leader.committed));
@@ -514,7 +508,7 @@ impl CatchUp {
             return None;
         }
         if self.peers.is_snapshot_needed() {
-            let job = self.transfer.poll_open(state.storage(), epochs.promise());
+            let job = self.transfer.poll_open(state.storage());
             self.run_transfer_job(job);
             self.send_request(
                 deadlines,

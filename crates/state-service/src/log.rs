@@ -240,7 +240,13 @@ impl Log {
             batch.trailing_entries.push(LogEntry::TruncateAbove(height));
         }
         tracing::info!(epoch = batch.epoch, %start, "aligning the log");
-        batch.trailing_entries.push(LogEntry::LogEpoch(batch.epoch));
+        batch
+            .trailing_entries
+            .push(LogEntry::Record(kiroa_types::MembershipRecord::new(
+                batch.epoch,
+                0,
+                kiroa_types::VoterSet::new([]),
+            )));
         self.aligned_epoch = batch.epoch;
     }
 

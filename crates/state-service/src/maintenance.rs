@@ -221,8 +221,7 @@ mod tests {
         kiroa_storage::write_bootstrap_marker(disk.clone(), &identity).unwrap();
         match kiroa_storage::open(
             disk,
-            &identity,
-            &Default::default(),
+            &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
             &Default::default(),
             None,
         )

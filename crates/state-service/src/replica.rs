@@ -422,7 +422,11 @@ impl Replica {
                 self.epochs.forget_admission();
                 let is_first_load = self.slot.load_count() == 0 && self.restart.has_initial_disk();
                 self.inherited_height = recovered.committed.get_height() * u64::from(is_first_load);
-                if is_first_load && may_precede_recovery(recovered.log_epoch, self.epochs.promise())
+                if is_first_load
+                    && may_precede_recovery(
+                        recovered.record.as_ref().map_or(0, |it| it.epoch),
+                        self.epochs.promise(),
+                    )
                 {
                     // No heartbeat so far was compared with this height.
                     self.epochs.forget_leader();

@@ -7,9 +7,10 @@ use std::sync::{
 
 use kiroa_protocol::RECENT_HEADER_COUNT;
 use kiroa_storage::{
-    CommittedHeader, Disk, Identity, Opened, Recovered, Storage, StorageError, TransferReceiver,
+    CommittedHeader, Disk, Identity, Opened, Recovered, ReplicaConfig, Storage, StorageError,
+    TransferReceiver,
 };
-use kiroa_types::{GenesisSource, Rules};
+use kiroa_types::{GenesisSource, HistoryId, Rules};
 
 use crate::{
     error::{ReplicaError, Result},
@@ -25,6 +26,10 @@ pub struct ReplicaDisk {
     pub disk: Arc<dyn Disk>,
     /// The cluster, partition and replica that own the directory.
     pub identity: Identity,
+    /// The history that the cluster follows.
+    pub history_id: HistoryId,
+    /// Number of replicas with which each partition was created.
+    pub initial_replica_count: u16,
     /// The rules of this program. The replica holds no block of other rules.
     pub rules: Rules,
     /// The records of `identity.base`; needed only if the directory has a bootstrap marker.
@@ -62,8 +67,7 @@ impl Loaded {
 #[derive(Clone)]
 pub(crate) struct Loader {
     disk: Arc<dyn Disk>,
-    identity: Identity,
-    rules: Rules,
+    config: ReplicaConfig,
     options: kiroa_storage::Options,
     has_peers: bool,
     quarantine_count: Arc<AtomicU64>,
@@ -77,8 +81,12 @@ impl Loader {
     ) -> Self {
         Self {
             disk: disk.disk.clone(),
-            identity: disk.identity,
-            rules: disk.rules.clone(),
+            config: ReplicaConfig {
+                identity: disk.identity,
+                history_id: disk.history_id,
+                initial_replica_count: disk.initial_replica_count,
+                rules: disk.rules.clone(),
+            },
             options: kiroa_storage::Options {
                 is_sole_replica: !has_peers,
                 ..options
@@ -94,15 +102,9 @@ impl Loader {
     }
 
     fn open_directory(&self, genesis: Option<&dyn GenesisSource>) -> Result<Loaded, StorageError> {
-        match kiroa_storage::open(
-            self.disk.clone(),
-            &self.identity,
-            &self.rules,
-            &self.options,
-            genesis,
-        )? {
+        match kiroa_storage::open(self.disk.clone(), &self.config, &self.options, genesis)? {
             Opened::Recovered(recovered) => {
-                Loaded::from_recovered(*recovered, self.identity.base.version.height)
+                Loaded::from_recovered(*recovered, self.config.identity.base.version.height)
             }
             Opened::Empty(receiver) => Ok(Loaded::Empty(receiver)),
         }
@@ -133,10 +135,9 @@ impl Loader {
                 },
             ) if self.has_peers => {
                 tracing::error!(%error, "refusing the base snapshot; copying a peer's state if one has any");
-                let (disk, identity) = (self.disk.clone(), &self.identity);
+                let disk = self.disk.clone();
                 Loaded::Empty(
-                    kiroa_storage::open_without_base(disk, identity, &self.rules, &self.options)?
-                        .into(),
+                    kiroa_storage::open_without_base(disk, &self.config, &self.options)?.into(),
                 )
             }
             Err(error) if error.is_damage() => return Err(ReplicaError::DamagedWithoutPeer(error)),
@@ -175,7 +176,7 @@ impl Loader {
             }
             result => Ok(Loaded::from_recovered(
                 result?,
-                self.identity.base.version.height,
+                self.config.identity.base.version.height,
             )?),
         }
     }

@@ -106,7 +106,10 @@ impl LoadedState {
             fetched: FetchedRecords::default(),
             staging: Staging::default(),
             hashing: Hashing::default(),
-            log: Log::new(recovered.log_epoch, options.watermark_flush_delay),
+            log: Log::new(
+                recovered.record.as_ref().map_or(0, |it| it.epoch),
+                options.watermark_flush_delay,
+            ),
             maintenance: Maintenance::new(&chain, options),
             chain,
             actions: Vec::new(),

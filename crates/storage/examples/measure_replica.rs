@@ -64,8 +64,7 @@ fn open_directory(path: &Path, genesis: Option<&dyn GenesisSource>) -> Result<Op
     }
     Ok(open(
         disk,
-        &identity,
-        &Default::default(),
+        &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
         &Options::default(),
         genesis,
     )?)

@@ -3,7 +3,7 @@
 use std::io;
 
 use kiroa_trie::StoreError;
-use kiroa_types::RulesMismatch;
+use kiroa_types::{HistoryId, RulesMismatch};
 use rustix::io::Errno;
 
 /// The reason that a storage call failed.
@@ -46,6 +46,21 @@ pub enum StorageError {
         path: String,
         /// The heights and versions.
         mismatch: Box<RulesMismatch>,
+    },
+    /// The directory's state belongs to another history. It is unchanged.
+    #[error(
+        "data directory {path} belongs to history {found}, but cluster.toml has history {expected}. \
+         Install the cluster.toml of the latest recovery on this host. If this is that file, the \
+         replica did not take part in the recovery: move its data directory away, and it will copy \
+         a peer's state"
+    )]
+    OtherHistory {
+        /// The directory.
+        path: String,
+        /// The configured id.
+        expected: HistoryId,
+        /// The stored id.
+        found: HistoryId,
     },
     /// A file is intact, but has a format version that this build cannot read.
     #[error("{path} has format version {found}, but this build reads version {expected}")]

@@ -1,7 +1,7 @@
 //! The file that ties a directory to one node of one cluster.
 
 use kiroa_trie::{Layout, StoreError};
-use kiroa_types::{Hash, Header, NodeId, Partitioning};
+use kiroa_types::{Hash, Header, HistoryId, NodeId, Partitioning};
 use serde::{Deserialize, Serialize};
 
 use crate::{StorageError, directory::Directory, error::Result, sealed::SealedFile};
@@ -22,7 +22,7 @@ pub struct Identity {
 }
 
 /// The version of the data directories that this build writes.
-pub const DIRECTORY_VERSION: u32 = 3;
+pub const DIRECTORY_VERSION: u32 = 4;
 
 impl SealedFile for Identity {
     const NAME: &'static str = "identity";
@@ -37,6 +37,11 @@ impl Identity {
             partition: self.partition,
             replica: self.replica,
         }
+    }
+
+    /// Returns the id of the history that begins with the base state.
+    pub(crate) fn get_first_history_id(&self) -> HistoryId {
+        HistoryId(self.cluster_id)
     }
 
     pub(crate) fn create_layout(&self, segment_count: usize) -> Result<Layout, StoreError> {

@@ -6,6 +6,7 @@
 //! pool. `docs/storage.md` describes the formats.
 
 mod checkpoint;
+mod config;
 mod directory;
 mod disk;
 mod error;
@@ -14,6 +15,7 @@ mod identity;
 mod inventory;
 mod log;
 mod manifest;
+mod migration;
 mod options;
 mod ownership;
 mod recovery;
@@ -26,6 +28,7 @@ mod storage;
 mod transfer;
 
 pub use checkpoint::{CheckpointProgress, SegmentData};
+pub use config::ReplicaConfig;
 pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
 pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};

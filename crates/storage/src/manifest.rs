@@ -1,9 +1,9 @@
 //! The file whose replacement completes a checkpoint or records the progress of a transfer.
 
-use kiroa_types::Rules;
+use kiroa_types::{HistoryId, MembershipRecord, Rules};
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, checkpoint::Checkpoint, sealed::SealedFile};
+use crate::{Identity, checkpoint::Checkpoint, migration, sealed::SealedFile};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -19,7 +19,10 @@ pub(crate) struct Manifest {
     /// The log was synced up to this position.
     pub(crate) log_synced_end: u64,
     pub(crate) promised_epoch: u64,
-    pub(crate) log_epoch: u64,
+    /// As of `log_synced_end` or later. A later entry of the log overrides it.
+    pub(crate) record: Option<MembershipRecord>,
+    /// As `record`. Versions 1 and 2 have none, and belong to the cluster's first history.
+    pub(crate) history_id: Option<HistoryId>,
     /// The identity under which the state was written. Version 1 has none.
     pub(crate) owner: Option<Identity>,
     /// The rules of every block in the directory. Versions 1 and 2 have none.
@@ -32,10 +35,8 @@ impl SealedFile for Manifest {
     const VERSION: u32 = 3;
 
     fn decode_body(version: u32, body: &[u8]) -> postcard::Result<Self> {
-        const NONE: &[u8] = &[0];
         match version {
-            1 => postcard::from_bytes(&[body, NONE, NONE].concat()),
-            2 => postcard::from_bytes(&[body, NONE].concat()),
+            1 | 2 => migration::decode_manifest(version, body),
             _ => postcard::from_bytes(body),
         }
     }

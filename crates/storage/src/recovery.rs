@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiroa_trie::{Store, StoreError};
-use kiroa_types::{Header, SubtreeRoot};
+use kiroa_types::{Header, HistoryId, MembershipRecord, SubtreeRoot};
 use rayon::prelude::*;
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     inventory::Inventory,
     log::{self, LogExtent, LogIndex, Salvage, scan_log},
     manifest::Manifest,
+    migration,
     replacement::has_replacement,
     sealed::SealedFile,
     shutdown::{ShutdownToken, read_shutdown_tokens},
@@ -39,8 +40,10 @@ pub struct Recovered {
     pub store: Arc<Store>,
     /// The highest promised epoch.
     pub promised_epoch: u64,
-    /// The epoch with which the log was last aligned; 0 after a transfer.
-    pub log_epoch: u64,
+    /// The configured history, or a child of it that a recovery has not published yet.
+    pub history_id: HistoryId,
+    /// The latest membership record; `None` for a peer's copy to which none was appended.
+    pub record: Option<MembershipRecord>,
     /// The commit watermark, whose `subtree_root` the store reproduces.
     pub committed: CommittedHeader,
     /// Consecutive headers that end with the committed one.
@@ -64,10 +67,10 @@ pub struct UncommittedBlock {
 
 /// Recovers the state that the complete `manifest` describes. `loaded_store` saves loading a
 /// checkpoint that was just written. A log below `min_extent` is damage. Nothing is changed until
-/// everything is verified.
+/// everything is verified. The manifest is then stored in the current format.
 pub(crate) fn recover(
     context: &Context,
-    mut manifest: Manifest,
+    manifest: Manifest,
     loaded_store: Option<Store>,
     min_extent: Option<LogExtent>,
 ) -> Result<Recovered> {
@@ -81,7 +84,11 @@ pub(crate) fn recover(
         .ok_or_else(|| directory.report_damage("the manifest lacks headers or segments"))?;
     let header_file = HeaderFile::new(directory, base_height);
     let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
-    let (index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+    let (mut index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+    migration::complete_record(&mut index, context);
+    let first_history_id = context.identity.get_first_history_id();
+    let history_id = *index.history_id.get_or_insert(first_history_id);
+    context.check_history(history_id)?;
     if let Some(min_extent) = min_extent {
         tail.check_extent(directory, min_extent)?;
     }
@@ -93,7 +100,6 @@ pub(crate) fn recover(
         manifest.rules.as_ref(),
         logged_height.max(committed.get_height()),
     )?;
-    manifest.rules = Some(context.rules.clone());
     let first_height = (committed.get_height())
         .saturating_sub(REQUIRED_HEADER_COUNT - 1)
         .clamp(base_height, header_end - 1);
@@ -132,7 +138,15 @@ pub(crate) fn recover(
     }
     log::remove_ignored_links(directory, index.end)?;
     let writer = tail.repair(directory, options, &salvage)?;
-    let (promised_epoch, log_epoch) = (index.promised_epoch, index.log_epoch);
+    let (promised_epoch, record) = (index.promised_epoch, index.record.clone());
+    let manifest = Manifest {
+        record: record.clone(),
+        history_id: Some(history_id),
+        owner: Some(context.identity),
+        rules: Some(context.rules.clone()),
+        ..manifest
+    };
+    manifest.update_in(directory)?;
     let storage = Storage::new(
         context.clone(),
         manifest,
@@ -146,7 +160,8 @@ pub(crate) fn recover(
         storage: storage.into(),
         store: store.into(),
         promised_epoch,
-        log_epoch,
+        history_id,
+        record,
         committed,
         recent_headers: recent_headers.iter().map(|entry| entry.header).collect(),
         uncommitted,

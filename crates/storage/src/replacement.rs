@@ -4,8 +4,9 @@
 //! is the commit point: a crash before it keeps the old state, and one after it the new state.
 
 use crate::{
-    Recovered, Storage, TransferReceiver, directory::Directory, error::Result, manifest::Manifest,
-    recovery::recover, sealed::SealedFile, startup::is_data_file, storage::Context,
+    Recovered, Storage, StorageError, TransferReceiver, directory::Directory, error::Result,
+    manifest::Manifest, recovery::recover, sealed::SealedFile, startup::is_data_file,
+    storage::Context,
 };
 
 pub(crate) const REPLACEMENT_PREFIX: &str = "replacement.";
@@ -74,13 +75,14 @@ impl Storage {
             directory: self.context.directory.with_prefix(REPLACEMENT_PREFIX),
             ..self.context.clone()
         };
+        let history_id = self.get_history_id();
         let result = read_manifest(&context.directory).and_then(|manifest| {
-            TransferReceiver::resume(context.clone(), manifest.unwrap_or_default())
+            TransferReceiver::resume(context.clone(), manifest.unwrap_or_default(), history_id)
         });
         match result {
             Err(error) if error.is_unreadable() => {
                 self.discard_replacement()?;
-                TransferReceiver::resume(context, Manifest::default())
+                TransferReceiver::resume(context, Manifest::default(), history_id)
             }
             result => result,
         }
@@ -93,14 +95,18 @@ impl Storage {
 
     /// Closes this handle, verifies the finished transfer of `receiver`, which came from
     /// [`Self::open_replacement`], and only then replaces the state with it. On
-    /// [`StorageError::InvalidTransfer`](crate::StorageError::InvalidTransfer) the directory still
+    /// [`StorageError::InvalidTransfer`] the directory still
     /// opens with the old state.
     ///
-    /// The new state keeps the promised epoch and the log epoch, as it would if it had fetched the
-    /// same blocks. Without a log epoch, it would count as the copy of a replica that lost its disk.
+    /// The new state keeps the promised epoch and the membership record, as it would if it had fetched
+    /// the same blocks. Without a record, it would count as the copy of a replica that lost its disk.
     pub fn install_replacement(&self, mut receiver: TransferReceiver) -> Result<Recovered> {
         receiver.promise_epoch(self.close_handle("the state is being replaced")?)?;
-        receiver.set_log_epoch(self.get_log_epoch());
+        if receiver.get_history_id() != self.get_history_id() {
+            let reason = format!("it belongs to history {}", receiver.get_history_id());
+            return Err(StorageError::InvalidTransfer(reason));
+        }
+        receiver.set_record(self.get_record());
         let Recovered { store, .. } = receiver.finish()?;
         let directory = &self.context.directory;
         let manifest = install_complete_replacement(directory)?;

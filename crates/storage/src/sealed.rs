@@ -86,8 +86,8 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
         directory.sync_entries()
     }
 
-    /// Replaces the file, which holds this value, if it has an earlier version.
-    fn upgrade_in(&self, directory: &Directory) -> Result<()> {
+    /// Replaces the existing file, unless it holds this value in the current version.
+    fn update_in(&self, directory: &Directory) -> Result<()> {
         let stored_bytes = directory.open_file(Self::NAME)?.read_all()?;
         if stored_bytes == seal_value(Self::MAGIC, Self::VERSION, self) {
             return Ok(());

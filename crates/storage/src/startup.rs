@@ -3,11 +3,11 @@
 use std::{path::Path, sync::Arc};
 
 use kiroa_trie::{Layout, Store, StoreBuilder};
-use kiroa_types::{GenesisSource, Rules};
+use kiroa_types::GenesisSource;
 
 use crate::{
-    BASE_SNAPSHOT_NAME, CommittedHeader, Disk, Identity, Options, Recovered, Snapshot,
-    SnapshotError, StorageError, TransferReceiver,
+    BASE_SNAPSHOT_NAME, CommittedHeader, Disk, Identity, Options, Recovered, ReplicaConfig,
+    Snapshot, SnapshotError, StorageError, TransferReceiver,
     checkpoint::{CHECKPOINT_FILE_NAMES, Checkpoint, export_segments},
     directory::Directory,
     error::Result,
@@ -166,22 +166,17 @@ pub fn count_quarantined_files(path: &Path) -> u64 {
 }
 
 /// Opens a replica's directory after any crash. `genesis` supplies the records of
-/// `identity.base`, and is used only if the directory has a bootstrap marker and no
-/// [`BASE_SNAPSHOT_NAME`] file. `rules` must equal the stored ones for every block in the directory,
-/// and replace them: the caller may append only blocks that were executed under `rules`.
+/// the base state, and is used only if the directory has a bootstrap marker and no
+/// [`BASE_SNAPSHOT_NAME`] file. `config.rules` must equal the stored ones for every block in the directory,
+/// and replace them: the caller may append only blocks that were executed under them.
 pub fn open(
     disk: Arc<dyn Disk>,
-    identity: &Identity,
-    rules: &Rules,
+    config: &ReplicaConfig,
     options: &Options,
     genesis: Option<&dyn GenesisSource>,
 ) -> Result<Opened> {
-    let context = Context {
-        directory: Directory::new(disk),
-        identity: *identity,
-        options: *options,
-        rules: rules.clone(),
-    };
+    let context = Context::new(disk, config, options);
+    let identity = &config.identity;
     let directory = &context.directory;
     let has_marker = directory.contains_file(MARKER_NAME)?;
     // Beside a marker, only files with this identity may be quarantined or called foreign.
@@ -196,7 +191,7 @@ pub fn open(
     read_error.map_or(Ok(()), Err)?;
     sync_stored_files(directory)?;
     install_complete_replacement(directory)?;
-    let (mut manifest, store) = match Manifest::read_from(directory)? {
+    let (manifest, store) = match Manifest::read_from(directory)? {
         // The replica has only made promises since it refused its base snapshot.
         Some(manifest)
             if has_marker
@@ -220,7 +215,7 @@ pub fn open(
         }
         None => (Manifest::default(), None),
     };
-    let is_owner_missing = manifest.owner.replace(*identity).is_none();
+    let is_owner_missing = manifest.owner.is_none();
     // A manifest without an owner is from an earlier release, which updates neither file.
     let mut min_extent = None;
     if manifest.is_complete && !is_owner_missing {
@@ -247,17 +242,13 @@ pub fn open(
             false => error,
         })?;
     // An earlier release then refuses the directory. It would take new log frames for damage.
-    identity.upgrade_in(directory)?;
-    let are_rules_new = manifest.rules.replace(rules.clone()).as_ref() != Some(rules);
-    if (is_owner_missing || are_rules_new) && directory.contains_file(Manifest::NAME)? {
-        manifest.write_to(directory)?;
-    }
+    identity.update_in(directory)?;
     remove_bootstrap_files(directory)?;
     Ok(match recovered {
         Some(recovered) => Opened::Recovered(recovered.into()),
         None => {
             remove_replacement(directory)?;
-            Opened::Empty(TransferReceiver::resume(context, manifest)?.into())
+            Opened::Empty(TransferReceiver::resume(context, manifest, config.history_id)?.into())
         }
     })
 }
@@ -266,19 +257,14 @@ pub fn open(
 /// a peer's state begins to arrive, so that a later start can load a corrected file.
 pub fn open_without_base(
     disk: Arc<dyn Disk>,
-    identity: &Identity,
-    rules: &Rules,
+    config: &ReplicaConfig,
     options: &Options,
 ) -> Result<TransferReceiver> {
-    let context = Context {
-        directory: Directory::new(disk),
-        identity: *identity,
-        options: *options,
-        rules: rules.clone(),
-    };
-    identity.upgrade_in(&context.directory)?;
+    let context = Context::new(disk, config, options);
+    let identity = &config.identity;
+    identity.update_in(&context.directory)?;
     let manifest = Manifest::read_from(&context.directory)?;
-    TransferReceiver::resume(context, manifest.unwrap_or_default())
+    TransferReceiver::resume(context, manifest.unwrap_or_default(), config.history_id)
 }
 
 /// Loads the directory's base snapshot if it has one, or else `genesis`.
@@ -335,7 +321,11 @@ fn write_base_state(
         identity,
         options,
         rules,
+        ..
     } = context;
+    // After a recovery, an unused directory is a copy from before it.
+    let history_id = identity.get_first_history_id();
+    context.check_history(history_id)?;
     let store = load_base_state(context, genesis)?;
     let base = CommittedHeader {
         header: identity.base,
@@ -366,6 +356,8 @@ fn write_base_state(
         checkpoint,
         header_count: 1,
         promised_epoch,
+        record: Some(context.initial_record.clone()),
+        history_id: Some(history_id),
         owner: Some(*identity),
         rules: Some(rules.clone()),
         ..Manifest::default()

@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use kiroa_trie::Store;
-use kiroa_types::Rules;
+use kiroa_types::{HistoryId, MembershipRecord, Rules};
 use parking_lot::{Mutex, RwLock};
 
 use move_count::MoveCountFile;
@@ -24,8 +24,8 @@ use scrub::KnownDamage;
 pub use scrub::ScrubCursor;
 
 use crate::{
-    BlockRecord, CheckpointProgress, CommittedHeader, Identity, LogEntry, MAX_HEADER_RANGE,
-    Options, REQUIRED_HEADER_COUNT, StorageError, TransferPiece,
+    BlockRecord, CheckpointProgress, CommittedHeader, Disk, Identity, LogEntry, MAX_HEADER_RANGE,
+    Options, REQUIRED_HEADER_COUNT, ReplicaConfig, StorageError, TransferPiece,
     checkpoint::{Checkpoint, export_segments},
     directory::Directory,
     error::Result,
@@ -48,9 +48,38 @@ pub(crate) struct Context {
     pub(crate) options: Options,
     /// The rules of this program.
     pub(crate) rules: Rules,
+    /// The history that the cluster follows.
+    pub(crate) configured_history_id: HistoryId,
+    /// The record of the base state.
+    pub(crate) initial_record: MembershipRecord,
 }
 
 impl Context {
+    pub(crate) fn new(disk: Arc<dyn Disk>, config: &ReplicaConfig, options: &Options) -> Self {
+        Self {
+            directory: Directory::new(disk),
+            identity: config.identity,
+            options: *options,
+            rules: config.rules.clone(),
+            configured_history_id: config.history_id,
+            initial_record: config.create_initial_record(),
+        }
+    }
+
+    /// Fails unless a state of history `found` may be loaded. A recovery installs a child of the
+    /// configured history before it publishes that child.
+    pub(crate) fn check_history(&self, found: HistoryId) -> Result<()> {
+        let expected = self.configured_history_id;
+        if found == expected || found.is_child_of(expected) {
+            return Ok(());
+        }
+        Err(StorageError::OtherHistory {
+            path: self.directory.get_path(),
+            expected,
+            found,
+        })
+    }
+
     pub(crate) fn get_base_height(&self) -> u64 {
         self.identity.base.version.height
     }
@@ -196,6 +225,27 @@ impl Storage {
             let result = index_entries.try_for_each(|entry| index.apply_entry(entry));
             result.map_err(StorageError::InvalidEntry)
         })
+    }
+
+    /// Durably appends `entries`, and moves the directory to the history `history_id` with `record`.
+    /// A crash keeps all of that or none. The promised epoch stays.
+    pub fn install_history(
+        &self,
+        history_id: HistoryId,
+        entries: &[LogEntry],
+        record: Option<MembershipRecord>,
+    ) -> Result<()> {
+        self.context.check_history(history_id)?;
+        let mut entries = entries.to_vec();
+        entries.push(LogEntry::History(history_id));
+        entries.extend(record.map(LogEntry::Record));
+        self.append(&entries, true)
+    }
+
+    /// Returns the history of the last appended entry. Does not block.
+    pub fn get_history_id(&self) -> HistoryId {
+        let history_id = self.index.read().history_id;
+        history_id.expect("recovery sets the history id")
     }
 
     /// Overwrites and syncs one byte outside the log, to show that the disk completes writes.
@@ -398,7 +448,8 @@ impl Storage {
             log_start: log_start.unwrap_or(writer.get_current_segment()),
             log_synced_end: writer.get_end(),
             promised_epoch: index.promised_epoch,
-            log_epoch: index.log_epoch,
+            record: index.record.clone(),
+            history_id: index.history_id,
             owner: Some(self.context.identity),
             rules: Some(self.context.rules.clone()),
         };
@@ -476,8 +527,8 @@ impl Storage {
         Ok(())
     }
 
-    pub(crate) fn get_log_epoch(&self) -> u64 {
-        self.index.read().log_epoch
+    pub(crate) fn get_record(&self) -> Option<MembershipRecord> {
+        self.index.read().record.clone()
     }
 
     /// Waits for the writes in progress, refuses later ones, and returns the promised epoch.

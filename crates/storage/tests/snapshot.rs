@@ -41,7 +41,14 @@ fn open_partition(
         retained_block_count: 8,
         ..Options::for_tests()
     };
-    match open(disk, &identity, &Default::default(), &options, genesis).unwrap() {
+    match open(
+        disk,
+        &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
+        &options,
+        genesis,
+    )
+    .unwrap()
+    {
         Opened::Recovered(recovered) => *recovered,
         Opened::Empty(_) => panic!("expected a bootstrap"),
     }
@@ -242,8 +249,7 @@ fn load_base_file(identity: Identity, bytes: &[u8]) -> Result<SubtreeRoot, Strin
     let files = disk.export_files();
     match open(
         Arc::new(disk.clone()),
-        &identity,
-        &Default::default(),
+        &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
         &Options::for_tests(),
         None,
     ) {
@@ -323,9 +329,19 @@ fn corrected_base_snapshot_is_loaded_with_the_promise_made_meanwhile() {
     let disk: Arc<dyn Disk> = Arc::new(memory_disk.clone());
     write_bootstrap_marker(disk.clone(), &identity).unwrap();
     for epoch in [4, 5] {
-        open(disk.clone(), &identity, &Default::default(), &options, None).unwrap_err();
-        let mut receiver =
-            open_without_base(disk.clone(), &identity, &Default::default(), &options).unwrap();
+        open(
+            disk.clone(),
+            &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
+            &options,
+            None,
+        )
+        .unwrap_err();
+        let mut receiver = open_without_base(
+            disk.clone(),
+            &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
+            &options,
+        )
+        .unwrap();
         receiver.promise_epoch(epoch).unwrap();
     }
     let mut files = memory_disk.export_files();
@@ -334,9 +350,12 @@ fn corrected_base_snapshot_is_loaded_with_the_promise_made_meanwhile() {
         fs::read(get_fixture_path()).unwrap(),
     );
     memory_disk.replace_files(files);
-    let Ok(Opened::Recovered(recovered)) =
-        open(disk, &identity, &Default::default(), &options, None)
-    else {
+    let Ok(Opened::Recovered(recovered)) = open(
+        disk,
+        &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
+        &options,
+        None,
+    ) else {
         panic!("expected the base state");
     };
     assert_eq!(
@@ -581,8 +600,7 @@ fn node_loads_only_its_own_partition_file_with_the_right_records() {
         write_bootstrap_marker(Arc::new(disk.clone()), &identity).unwrap();
         open(
             Arc::new(disk),
-            &identity,
-            &Default::default(),
+            &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
             &Options::for_tests(),
             None,
         )

@@ -64,6 +64,8 @@ fn start_cluster(cluster: &Cluster) -> anyhow::Result<CallSender<Coordinator>> {
             }
             NodeId::State { partition, replica } => {
                 let disk = ReplicaDisk {
+                    history_id: config.history_id,
+                    initial_replica_count: config.initial_replica_count,
                     rules: Default::default(),
                     disk: Arc::new(FileDisk::open(cluster.get_data_directory(node))?),
                     identity: get_storage_identity(config, partition, replica),

@@ -98,14 +98,17 @@ impl Checker {
         let identity = self.build_identity(node);
         match kiroa_storage::open(
             disk,
-            &identity,
-            &Default::default(),
+            &kiroa_storage::ReplicaConfig::new(
+                identity,
+                self.topology.replica_count,
+                Default::default(),
+            ),
             &Options::default(),
             None,
         ) {
             Ok(Opened::Recovered(recovered)) => Ok(SyncedLog {
                 node,
-                log_epoch: recovered.log_epoch,
+                log_epoch: recovered.record.map_or(0, |record| record.epoch),
                 committed_height: recovered.committed.get_height(),
                 blocks: (recovered.uncommitted.into_iter())
                     .map(|block| (block.record.version, block.record.builds))

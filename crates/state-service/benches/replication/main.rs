@@ -135,6 +135,8 @@ impl Coordinator {
             replica_count: self.arguments.replicas,
         };
         let disk = ReplicaDisk {
+            history_id: kiroa_types::HistoryId(Hash::ZERO),
+            initial_replica_count: self.arguments.replicas,
             rules: Default::default(),
             disk: Arc::new(FileDisk::open(self.directories[index].path()).unwrap()),
             identity: Identity {

@@ -259,27 +259,8 @@ impl Transfer {
         }))
     }
 
-    /// Returns whether a recovery before `epoch` may have given up blocks of the idle replacement.
-    pub(super) fn is_superseded(&self, epoch: u64) -> bool {
-        // An earlier release stored no epoch.
-        matches!(&self.receiver, Receiver::Idle(receiver)
-            if precedes_recovery(receiver.get_log_epoch().max(1), epoch))
-    }
-
-    /// Dates the idle replacement to `epoch` if its highest version is committed in that epoch, as
-    /// `headers` show. Returns whether it is.
-    pub(super) fn renew_replacement(&mut self, headers: &Headers, epoch: u64) -> bool {
-        let is_committed = (self.stored_version)
-            .is_some_and(|it| it.height == self.get_required_height() && headers.is_committed(it));
-        if is_committed && let Receiver::Idle(receiver) = &mut self.receiver {
-            receiver.set_log_epoch(epoch);
-        }
-        is_committed
-    }
-
     /// Returns the job that opens a replacement beside the state in `storage`, unless one is open.
-    /// A new one records `epoch`.
-    pub(super) fn poll_open(&mut self, storage: &Arc<Storage>, epoch: u64) -> Option<TransferJob> {
+    pub(super) fn poll_open(&mut self, storage: &Arc<Storage>) -> Option<TransferJob> {
         if !matches!(self.receiver, Receiver::Absent | Receiver::Stored) {
             return None;
         }
@@ -287,10 +268,7 @@ impl Transfer {
         self.receiver = Receiver::Busy;
         let storage = storage.clone();
         Some(Box::new(move || {
-            let mut receiver = storage.open_replacement()?;
-            if receiver.get_last_header().is_none() {
-                receiver.set_log_epoch(epoch);
-            }
+            let receiver = storage.open_replacement()?;
             Ok(TransferStep::Continued(
                 receiver.into(),
                 AcceptOutcome::Accepted,

@@ -116,6 +116,8 @@ impl Cluster {
         node.deferred_jobs.clear();
         node.error = None;
         let disk = ReplicaDisk {
+            history_id: kiroa_types::HistoryId(create_identity(index).cluster_id),
+            initial_replica_count: self.topology.replica_count,
             rules: Default::default(),
             disk: Arc::new(node.disk.clone()),
             identity: create_identity(index),

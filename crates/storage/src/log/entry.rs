@@ -1,10 +1,10 @@
 //! What the log stores.
 
 use bytes::Bytes;
-use kiroa_types::{BuildId, Hash, StateVersion};
+use kiroa_types::{BuildId, Hash, HistoryId, MembershipRecord, StateVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::CommittedHeader;
+use crate::{CommittedHeader, migration};
 
 /// One final block's output in one partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,33 +28,6 @@ pub struct BlockRecord {
     pub builds: Vec<BuildId>,
 }
 
-/// A [`BlockRecord`] in a frame of format 1.
-#[derive(Deserialize)]
-struct BlockRecordV1 {
-    version: StateVersion,
-    base_version: StateVersion,
-    block_hash: Hash,
-    epoch: u64,
-    write_set: Bytes,
-    write_set_digest: Hash,
-    receipts: Bytes,
-}
-
-impl From<BlockRecordV1> for BlockRecord {
-    fn from(record: BlockRecordV1) -> Self {
-        Self {
-            version: record.version,
-            base_version: record.base_version,
-            block_hash: record.block_hash,
-            epoch: record.epoch,
-            write_set: record.write_set,
-            write_set_digest: record.write_set_digest,
-            receipts: record.receipts,
-            builds: vec![BuildId::UNKNOWN],
-        }
-    }
-}
-
 /// One change to a replica's durable state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogEntry {
@@ -64,25 +37,23 @@ pub enum LogEntry {
     Commit(CommittedHeader),
     /// Raises the promised epoch; a lower value has no effect.
     PromisedEpoch(u64),
-    /// Sets the epoch with which the log is aligned.
-    LogEpoch(u64),
+    /// Replaces the membership record. Neither a truncation nor a checkpoint removes it.
+    Record(MembershipRecord),
     /// Removes the blocks above this height, which must not be below the committed height.
     TruncateAbove(u64),
     /// Records that another build produced the output of a logged version. It has no effect if the
     /// log does not retain that version.
     Build(StateVersion, BuildId),
+    /// Moves the directory to another history, in which it has no membership record yet.
+    History(HistoryId),
 }
 
 impl LogEntry {
     /// Decodes the entry at the start of `bytes`, which are in a frame of `format_version`, and
     /// returns it with the remaining bytes.
     pub(super) fn decode(bytes: &[u8], format_version: u32) -> postcard::Result<(Self, &[u8])> {
-        const BLOCK_VARIANT: u8 = 0;
-        match (format_version, bytes) {
-            (1, [BLOCK_VARIANT, record @ ..]) => {
-                let (record, rest) = postcard::take_from_bytes::<BlockRecordV1>(record)?;
-                Ok((Self::Block(record.into()), rest))
-            }
+        match format_version {
+            1 | 2 => migration::decode_entry(format_version, bytes),
             _ => postcard::take_from_bytes(bytes),
         }
     }

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use crate::{disk::SECTOR_BYTES, sealed::strip_checksum};
 
-/// The format of new frames. Blocks in frames of format 1 name no build.
-pub(super) const FORMAT_VERSION: u32 = 2;
+/// The format of new frames.
+pub(super) const FORMAT_VERSION: u32 = 3;
 
 /// Frames are padded to whole pages, so that a write never touches a page with synced data.
 pub(super) const FRAME_ALIGNMENT: usize = 4096;

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use kiroa_types::{BuildId, StateVersion};
+use kiroa_types::{BuildId, HistoryId, MembershipRecord, StateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{CommittedHeader, LogEntry, Options};
@@ -56,7 +56,9 @@ pub(crate) struct LogIndex {
     /// The last header in the header file, then those that are only in the log.
     headers: VecDeque<CommittedHeader>,
     pub(crate) promised_epoch: u64,
-    pub(crate) log_epoch: u64,
+    pub(crate) record: Option<MembershipRecord>,
+    /// As in the manifest.
+    pub(crate) history_id: Option<HistoryId>,
     /// The position after the last indexed frame.
     pub(crate) end: u64,
 }
@@ -67,7 +69,8 @@ impl LogIndex {
             blocks: VecDeque::new(),
             headers: [last_filed_header].into(),
             promised_epoch: 0,
-            log_epoch: 0,
+            record: None,
+            history_id: None,
             end: 0,
         }
     }
@@ -154,7 +157,10 @@ impl LogIndex {
                 LogEntry::TruncateAbove(height) => {
                     uncommitted.retain(|version| version.height <= *height);
                 }
-                LogEntry::PromisedEpoch(_) | LogEntry::LogEpoch(_) | LogEntry::Build(..) => {}
+                LogEntry::PromisedEpoch(_)
+                | LogEntry::Record(_)
+                | LogEntry::History(_)
+                | LogEntry::Build(..) => {}
             }
         }
         Ok(())
@@ -184,7 +190,10 @@ impl LogIndex {
             IndexEntry::Other(LogEntry::PromisedEpoch(epoch)) => {
                 self.promised_epoch = self.promised_epoch.max(epoch);
             }
-            IndexEntry::Other(LogEntry::LogEpoch(epoch)) => self.log_epoch = epoch,
+            IndexEntry::Other(LogEntry::Record(record)) => self.record = Some(record),
+            IndexEntry::Other(LogEntry::History(history_id)) => {
+                (self.history_id, self.record) = (Some(history_id), None);
+            }
             IndexEntry::Other(LogEntry::TruncateAbove(height)) => {
                 let blocks = &mut self.blocks;
                 blocks.truncate(blocks.partition_point(|block| block.version.height <= height));

@@ -47,7 +47,10 @@ pub(crate) fn scan_log(
     };
 
     let mut index = LogIndex::new(last_filed_header);
-    (index.promised_epoch, index.log_epoch) = (manifest.promised_epoch, manifest.log_epoch);
+    // The log may repeat entries that the manifest includes. The last one of each kind still wins.
+    index.promised_epoch = manifest.promised_epoch;
+    index.record = manifest.record.clone();
+    index.history_id = manifest.history_id;
     index.end = manifest.log_start;
     let mut synced_end = 0;
     for chunk in segments.chunks(PARALLEL_SEGMENT_COUNT) {

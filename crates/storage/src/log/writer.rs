@@ -333,7 +333,7 @@ mod tests {
             None,
         )
         .unwrap();
-        writer.write_frame(&[LogEntry::LogEpoch(1)]).unwrap();
+        writer.write_frame(&[LogEntry::PromisedEpoch(1)]).unwrap();
         let spare = Spare::prepare_file(directory, &options, positions).unwrap();
         writer.add_spares(Vec::from_iter(spare));
         writer.rotate_segment().unwrap();
@@ -346,17 +346,17 @@ mod tests {
             let directory = Directory::new(Arc::new(MemoryDisk::new()));
             let mut writer = LogWriter::create(&directory, &Options::for_tests()).unwrap();
             for _ in 0..4 {
-                writer.write_frame(&[LogEntry::LogEpoch(9)]).unwrap();
+                writer.write_frame(&[LogEntry::PromisedEpoch(9)]).unwrap();
             }
             let mut positions = 0..writer.get_end();
             if is_reused_between {
                 // This use overwrites only the first frame.
                 let mut writer = reuse_segment(&directory, positions, 1 << 30);
-                writer.write_frame(&[LogEntry::LogEpoch(2)]).unwrap();
+                writer.write_frame(&[LogEntry::PromisedEpoch(2)]).unwrap();
                 positions = 1 << 30..writer.get_end();
             }
             let mut writer = reuse_segment(&directory, positions, TAG_PERIOD_BYTES);
-            writer.write_frame(&[LogEntry::LogEpoch(3)]).unwrap();
+            writer.write_frame(&[LogEntry::PromisedEpoch(3)]).unwrap();
 
             let manifest = Manifest {
                 log_start: TAG_PERIOD_BYTES,
@@ -367,7 +367,7 @@ mod tests {
                 subtree_root: kiroa_types::SubtreeRoot::Empty,
             };
             let (index, _) = scan_log(&directory, &manifest, header).unwrap();
-            assert_eq!((index.log_epoch, index.end), (3, writer.get_end()));
+            assert_eq!((index.promised_epoch, index.end), (3, writer.get_end()));
         }
     }
 }

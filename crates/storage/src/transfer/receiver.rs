@@ -1,6 +1,6 @@
 //! The receiving side of a transfer.
 
-use kiroa_types::StateVersion;
+use kiroa_types::{HistoryId, MembershipRecord, StateVersion};
 
 use super::{TransferCursor, TransferPiece, TransferRequest};
 use crate::{
@@ -67,16 +67,28 @@ impl std::fmt::Debug for TransferReceiver {
 }
 
 impl TransferReceiver {
-    /// Continues the transfer that the incomplete `manifest` describes.
-    pub(crate) fn resume(context: Context, manifest: Manifest) -> Result<Self> {
-        let (owner, rules) = (Some(context.identity), Some(context.rules.clone()));
+    /// Continues the transfer that the incomplete `manifest` describes, in the history `history_id`.
+    /// Of a transfer in another history, only the promised epoch stays.
+    pub(crate) fn resume(
+        context: Context,
+        mut manifest: Manifest,
+        history_id: HistoryId,
+    ) -> Result<Self> {
+        if manifest.history_id != Some(history_id) {
+            manifest = Manifest {
+                promised_epoch: manifest.promised_epoch,
+                history_id: Some(history_id),
+                ..Manifest::default()
+            };
+        }
+        manifest.owner = Some(context.identity);
+        manifest.rules = Some(context.rules.clone());
+        if context.directory.contains_file(Manifest::NAME)? {
+            manifest.update_in(&context.directory)?;
+        }
         let mut receiver = Self {
             context,
-            manifest: Manifest {
-                owner,
-                rules,
-                ..manifest
-            },
+            manifest,
             last_header: None,
             phase: Phase::Headers,
         };
@@ -142,15 +154,24 @@ impl TransferReceiver {
         result.inspect_err(|_| self.phase = Phase::Closed)
     }
 
-    /// Returns the value of [`Self::set_log_epoch`]; 0 if none was stored.
-    pub fn get_log_epoch(&self) -> u64 {
-        self.manifest.log_epoch
+    /// Returns the history of the state that is being received.
+    pub fn get_history_id(&self) -> HistoryId {
+        self.manifest
+            .history_id
+            .expect("`resume` sets the history id")
     }
 
-    /// Sets the epoch of the copied history. It is stored atomically with the next headers, or with
-    /// the completion.
-    pub fn set_log_epoch(&mut self, log_epoch: u64) {
-        self.manifest.log_epoch = log_epoch;
+    /// Discards everything that was received, so as to receive a state of the history `history_id`.
+    /// After an error the receiver is closed.
+    pub fn install_history(&mut self, history_id: HistoryId) -> Result<()> {
+        self.context.check_history(history_id)?;
+        self.manifest.history_id = Some(history_id);
+        self.restart_transfer().map(drop)
+    }
+
+    /// Sets the membership record that [`Self::finish`] stores.
+    pub(crate) fn set_record(&mut self, record: Option<MembershipRecord>) {
+        self.manifest.record = record;
     }
 
     /// Returns the number of segment bytes received so far.
@@ -228,15 +249,12 @@ impl TransferReceiver {
             log_synced_end: phase.writer.get_end(),
             ..self.manifest.clone()
         };
-        match recover(&self.context, manifest.clone(), None, None) {
-            Ok(recovered) => manifest
-                .write_to(&self.context.directory)
-                .map(|()| recovered),
+        match recover(&self.context, manifest, None, None) {
             Err(error) if error.is_unreadable() => {
                 self.restart_headers()?;
                 Err(StorageError::InvalidTransfer(error.to_string()))
             }
-            Err(error) => Err(error),
+            result => result,
         }
     }
 

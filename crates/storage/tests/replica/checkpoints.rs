@@ -46,13 +46,16 @@ fn epochs_outlive_the_segments_that_recorded_them() {
     let entries = [
         LogEntry::PromisedEpoch(9),
         LogEntry::PromisedEpoch(3),
-        LogEntry::LogEpoch(7),
+        create_record_entry(7),
     ];
     replica.0.storage.append(&entries, true).unwrap();
     replica.commit_through(40).unwrap();
     let recovered = Replica::open(&disk).unwrap().0;
     assert!(recovered.storage.get_block_heights().start > 10);
-    assert_eq!((recovered.promised_epoch, recovered.log_epoch), (9, 7));
+    assert_eq!(
+        (recovered.promised_epoch, get_log_epoch(&recovered)),
+        (9, 7)
+    );
 }
 
 #[test]

@@ -113,7 +113,7 @@ fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_cl
             replica.commit_through(height).unwrap();
             let initial_name = find_last_segment(&disk.export_files());
             while find_last_segment(&disk.export_files()) == initial_name {
-                storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+                storage.append(&[create_record_entry(1)], true).unwrap();
             }
             let name = find_last_segment(&disk.export_files());
             let segment = disk.open_file(&name, false).unwrap();
@@ -162,8 +162,7 @@ fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_out
             let open_copy = || {
                 open(
                     share_disk(&disk),
-                    &CHAIN.identity,
-                    &Default::default(),
+                    &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
                     &options,
                     None,
                 )

@@ -22,7 +22,8 @@ fn check_recovery(replica: &Replica, confirmed: Confirmed) {
     );
     assert!(recovered.promised_epoch >= confirmed.epoch, "{confirmed:?}");
     assert_eq!(
-        recovered.promised_epoch, recovered.log_epoch,
+        recovered.promised_epoch,
+        get_log_epoch(recovered),
         "a batch is atomic"
     );
     let uncommitted = recovered.uncommitted.iter().map(|block| &block.record);
@@ -55,7 +56,7 @@ fn run_workload(
             LogEntry::PromisedEpoch(epoch),
             LogEntry::TruncateAbove(height - 1),
             create_block_entry(height),
-            LogEntry::LogEpoch(epoch),
+            create_record_entry(epoch),
         ];
         storage.append(&entries, true)?;
         *confirmed = Confirmed {

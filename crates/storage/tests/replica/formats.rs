@@ -46,7 +46,7 @@ fn written_files_equal_the_fixture() {
         create_block_entry(2),
         create_commit_entry(2),
         create_block_entry(3),
-        LogEntry::LogEpoch(3),
+        create_record_entry(3),
         create_build_entry(),
     ];
     replica.0.storage.append(&entries, true).unwrap();
@@ -70,7 +70,10 @@ fn fixture_of_each_version_is_recovered_with_its_builds() {
             ),
             (2, 1)
         );
-        assert_eq!((recovered.promised_epoch, recovered.log_epoch), (4, 3));
+        assert_eq!(
+            (recovered.promised_epoch, get_log_epoch(&recovered)),
+            (4, 3)
+        );
         assert!(recovered.committed == CHAIN.headers[2]);
         assert_eq!(recovered.uncommitted[0].record.builds, builds);
         // The two versions encode the write set differently; recovery has checked its digest.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use kiroa_storage::*;
 use kiroa_trie::{Layout, Store, StoreBuilder, decode_records};
 use kiroa_types::{
-    GenesisSource, Hash, Header, Key, Partitioning, RecordSink, StateVersion, UpdateListBuilder,
-    Value,
+    GenesisSource, Hash, Header, Key, MembershipRecord, Partitioning, RecordSink, StateVersion,
+    UpdateListBuilder, Value, VoterSet,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -148,6 +148,18 @@ pub(crate) fn create_commit_entry(height: u64) -> LogEntry {
     LogEntry::Commit(CHAIN.headers[height as usize])
 }
 
+pub(crate) fn create_record(epoch: u64) -> MembershipRecord {
+    MembershipRecord::new(epoch, 0, VoterSet::new(0..3))
+}
+
+pub(crate) fn create_record_entry(epoch: u64) -> LogEntry {
+    LogEntry::Record(create_record(epoch))
+}
+
+pub(crate) fn get_log_epoch(recovered: &Recovered) -> u64 {
+    recovered.record.as_ref().unwrap().epoch
+}
+
 pub(crate) fn share_disk(disk: &MemoryDisk) -> Arc<dyn Disk> {
     Arc::new(disk.clone())
 }
@@ -168,8 +180,7 @@ pub(crate) fn create_options(is_sole_replica: bool) -> Options {
 pub(crate) fn open_disk(disk: &MemoryDisk) -> Result<Opened> {
     open(
         share_disk(disk),
-        &CHAIN.identity,
-        &Default::default(),
+        &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
         &Options::for_tests(),
         Some(&CHAIN.genesis),
     )
@@ -205,8 +216,7 @@ impl Replica {
     pub(crate) fn open_with(disk: Arc<dyn Disk>, options: &Options) -> Result<Self> {
         match open(
             disk,
-            &CHAIN.identity,
-            &Default::default(),
+            &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
             options,
             Some(&CHAIN.genesis),
         )? {

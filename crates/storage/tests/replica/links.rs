@@ -200,7 +200,7 @@ fn block_that_was_synced_without_its_link_is_linked_by_the_next_sync() {
     directory.start_replica(3);
     directory.remove_links();
     let storage = directory.start_replica(3).0.storage;
-    storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+    storage.append(&[create_record_entry(1)], true).unwrap();
     drop(storage);
     directory.replace_files(&old_files);
     assert_eq!(directory.restore_blocks(), 3);
@@ -253,7 +253,7 @@ fn link_that_is_copied_after_the_start_overwrites_no_segment() {
     let (directory, files) = DataDirectory::create_with_one_segment(1);
     directory.remove_links();
     let replica = directory.start_replica(1);
-    (replica.0.storage.append(&[LogEntry::LogEpoch(1)], true)).unwrap();
+    (replica.0.storage.append(&[create_record_entry(1)], true)).unwrap();
     let name = list_link_names(&files).pop().unwrap();
     fs::write(directory.get_path(&name), &files[&name]).unwrap();
     replica.commit_through(3).unwrap();
@@ -266,7 +266,7 @@ fn link_of_another_history_is_not_advised_and_prevents_no_start_without_a_bound(
     let (directory, _) = DataDirectory::create_with_one_segment(1);
     let (_, other_files) = DataDirectory::create_with_one_segment(2);
     let storage = directory.start_replica(1).0.storage;
-    storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+    storage.append(&[create_record_entry(1)], true).unwrap();
     drop(storage);
     directory.start_replica(3);
     directory.start_replica(4);
@@ -424,10 +424,10 @@ fn copy_that_has_run_without_a_block_can_be_copied_back_in_place_with_its_link_l
     let (copy, _) = DataDirectory::create_with_one_segment(0);
     copy.replace_files(&files);
     let storage = copy.start_replica(1).0.storage;
-    storage.append(&[LogEntry::LogEpoch(1)], true).unwrap();
+    storage.append(&[create_record_entry(1)], true).unwrap();
     storage.write_inventory().unwrap();
     for (name, bytes) in copy.read_files().iter().rev() {
         fs::write(directory.get_path(name), bytes).unwrap();
     }
-    assert_eq!(directory.open_replica().unwrap().0.log_epoch, 1);
+    assert_eq!(directory.open_replica().unwrap().0.record.unwrap().epoch, 1);
 }

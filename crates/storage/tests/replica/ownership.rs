@@ -24,8 +24,7 @@ fn assert_refused(disk: &MemoryDisk, identity: &Identity, expected: &str) {
     let (files, options) = (disk.export_files(), Options::for_tests());
     let Err(error) = open(
         share_disk(disk),
-        identity,
-        &Default::default(),
+        &ReplicaConfig::new(*identity, 3, Default::default()),
         &options,
         Some(&CHAIN.genesis),
     ) else {

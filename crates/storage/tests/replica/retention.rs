@@ -58,8 +58,7 @@ fn retained_blocks_survive_repeated_transfers() {
         for _ in 0..3 {
             let opened = open(
                 Arc::new(MemoryDisk::new()),
-                &CHAIN.identity,
-                &Default::default(),
+                &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
                 &options,
                 None,
             );

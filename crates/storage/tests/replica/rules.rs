@@ -8,8 +8,7 @@ fn open_with_rules(disk: &MemoryDisk, rules: &str) -> Result<Opened> {
     let (rules, options) = (rules.parse().unwrap(), Options::for_tests());
     open(
         share_disk(disk),
-        &CHAIN.identity,
-        &rules,
+        &ReplicaConfig::new(CHAIN.identity, 3, rules),
         &options,
         Some(&CHAIN.genesis),
     )

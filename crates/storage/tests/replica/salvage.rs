@@ -191,8 +191,7 @@ fn damage_in_a_salvaged_segment_is_counted_once_and_named_until_its_repair() {
 fn transfer_keeps_the_blocks_before_a_lost_one_through_a_power_loss_at_every_operation() {
     let open_receiver = |disk: &MemoryDisk| match open(
         share_disk(disk),
-        &CHAIN.identity,
-        &Default::default(),
+        &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
         &create_options(),
         None,
     )? {

@@ -35,8 +35,7 @@ fn foreign_directory_is_refused_with_its_cause_and_left_unchanged() {
     ] {
         let error = open(
             share_disk(&disk),
-            &identity,
-            &Default::default(),
+            &ReplicaConfig::new(identity, 3, Default::default()),
             &Options::for_tests(),
             None,
         )
@@ -74,8 +73,7 @@ fn marked_directory_without_genesis_source_stays_marked() {
     let disk = create_marked_disk();
     let error = open(
         share_disk(&disk),
-        &CHAIN.identity,
-        &Default::default(),
+        &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
         &Options::for_tests(),
         None,
     )
@@ -132,8 +130,7 @@ fn base_snapshot_without_write_access_is_read() {
     write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
     let error = open(
         disk,
-        &CHAIN.identity,
-        &Default::default(),
+        &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
         &Options::for_tests(),
         None,
     )
@@ -173,6 +170,12 @@ fn log_that_is_shorter_than_in_the_inventory_is_damage() {
     replica.0.storage.write_inventory().unwrap();
     let segment = disk.open_file("log-0000000000000000", false).unwrap();
     segment.set_length(4096).unwrap();
-    let error = open(disk, &CHAIN.identity, &Default::default(), &options, None).unwrap_err();
+    let error = open(
+        disk,
+        &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
+        &options,
+        None,
+    )
+    .unwrap_err();
     assert!(error.to_string().contains("that the node left"), "{error}");
 }

@@ -1,0 +1,104 @@
+//! Reading the manifests and log entries of directory formats 1 to 3.
+//!
+//! They have a log epoch in place of a membership record. It is decoded as a record without voters,
+//! which [`complete_record`] replaces. See `journal/history-and-record-on-disk.md`.
+
+use bytes::Bytes;
+use kiroa_types::{BuildId, Hash, MembershipRecord, StateVersion, VoterSet};
+use serde::Deserialize;
+
+use crate::{
+    BlockRecord, LogEntry, checkpoint::Checkpoint, log::LogIndex, manifest::Manifest,
+    storage::Context,
+};
+
+/// A [`Manifest`] of version 1. In version 2 its owner follows.
+#[derive(Deserialize)]
+struct ManifestV1 {
+    is_complete: bool,
+    checkpoint: Checkpoint,
+    completed_count: u64,
+    header_count: u64,
+    log_start: u64,
+    log_synced_end: u64,
+    promised_epoch: u64,
+    log_epoch: u64,
+}
+
+/// A [`BlockRecord`] in a frame of version 1.
+#[derive(Deserialize)]
+struct BlockRecordV1 {
+    version: StateVersion,
+    base_version: StateVersion,
+    block_hash: Hash,
+    epoch: u64,
+    write_set: Bytes,
+    write_set_digest: Hash,
+    receipts: Bytes,
+}
+
+fn convert_log_epoch(log_epoch: u64) -> MembershipRecord {
+    MembershipRecord::new(log_epoch, 0, VoterSet::new([]))
+}
+
+/// Decodes the `body` of a manifest of `version` 1 or 2.
+pub(crate) fn decode_manifest(version: u32, body: &[u8]) -> postcard::Result<Manifest> {
+    let (manifest, rest) = postcard::take_from_bytes::<ManifestV1>(body)?;
+    Ok(Manifest {
+        is_complete: manifest.is_complete,
+        checkpoint: manifest.checkpoint,
+        completed_count: manifest.completed_count,
+        header_count: manifest.header_count,
+        log_start: manifest.log_start,
+        log_synced_end: manifest.log_synced_end,
+        promised_epoch: manifest.promised_epoch,
+        record: manifest
+            .is_complete
+            .then(|| convert_log_epoch(manifest.log_epoch)),
+        owner: match version {
+            1 => None,
+            _ => postcard::from_bytes(rest)?,
+        },
+        ..Manifest::default()
+    })
+}
+
+/// As [`LogEntry::decode`], for a frame of `version` 1 or 2.
+pub(crate) fn decode_entry(version: u32, bytes: &[u8]) -> postcard::Result<(LogEntry, &[u8])> {
+    const BLOCK_VARIANT: u8 = 0;
+    const LOG_EPOCH_VARIANT: u8 = 3;
+    match bytes {
+        [BLOCK_VARIANT, rest @ ..] if version == 1 => {
+            let (record, rest) = postcard::take_from_bytes::<BlockRecordV1>(rest)?;
+            let record = BlockRecord {
+                version: record.version,
+                base_version: record.base_version,
+                block_hash: record.block_hash,
+                epoch: record.epoch,
+                write_set: record.write_set,
+                write_set_digest: record.write_set_digest,
+                receipts: record.receipts,
+                builds: vec![BuildId::UNKNOWN],
+            };
+            Ok((LogEntry::Block(record), rest))
+        }
+        [LOG_EPOCH_VARIANT, rest @ ..] => {
+            let (log_epoch, rest) = postcard::take_from_bytes(rest)?;
+            Ok((LogEntry::Record(convert_log_epoch(log_epoch)), rest))
+        }
+        _ => postcard::take_from_bytes(bytes),
+    }
+}
+
+/// Gives the record of `index` the initial voters, if it was decoded from a log epoch.
+pub(crate) fn complete_record(index: &mut LogIndex, context: &Context) {
+    let Some(record) = index.record.take_if(|record| record.set.voters.is_empty()) else {
+        return;
+    };
+    // Blocks without a log epoch are a peer's copy that no leader has admitted.
+    let is_copy = record.epoch == 0 && index.get_committed().header != context.identity.base;
+    index.record = (!is_copy).then(|| MembershipRecord {
+        epoch: record.epoch,
+        ..context.initial_record.clone()
+    });
+}
