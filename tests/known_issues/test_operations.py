@@ -8,9 +8,6 @@ import kiroa
 import pytest
 from support import REPOSITORY, Cluster, Vector, run_command
 
-REPLICATED = "--shards 1 --partitions 1 --replicas 3"
-RECOVERY_SECONDS = 15
-
 
 @pytest.fixture
 def vector():
@@ -20,33 +17,6 @@ def vector():
 @pytest.fixture
 def create_cluster(tmp_path, vector, resources):
     return lambda flags: Cluster(tmp_path / "cluster", vector.genesis_path, flags, resources)
-
-
-def test_crash_of_a_second_replica_needs_no_operator(create_cluster, vector):
-    cluster = create_cluster(REPLICATED)
-    cluster.start_all_nodes()
-    client = cluster.open_client(RECOVERY_SECONDS)
-    cluster.kill_node("state-0-0")
-    client.submit_block(vector.blocks[0])
-    cluster.kill_node("state-0-1")
-    cluster.start_node("state-0-1")
-    client.submit_block(vector.blocks[1])
-
-
-def test_paused_old_processes_of_two_moved_replicas_commit_nothing(
-    create_cluster, vector, tmp_path
-):
-    cluster = create_cluster(REPLICATED)
-    original = shutil.copytree(cluster.directory, tmp_path / "original")
-    cluster.start_all_nodes()
-    cluster.kill_node("state-0-2")
-    for node in ("state-0-0", "state-0-1"):
-        cluster.pause_node(node)
-        run_command("cluster", "--dir", original, "move", node, "--old-processes-stopped")
-    for node in ("state-0-0", "state-0-1"):
-        cluster.resume_node(node)
-    with pytest.raises(kiroa.ClusterTimeoutError):
-        cluster.open_client(RECOVERY_SECONDS).submit_block(vector.blocks[0])
 
 
 def test_every_height_that_the_first_release_logged_can_be_exported(create_cluster, tmp_path):

@@ -42,7 +42,8 @@ pub(crate) struct LayoutArguments {
     assignments: Vec<String>,
 }
 
-fn read_hosts(argument: Option<&str>) -> anyhow::Result<Vec<String>> {
+/// Parses a list of hosts, or the file that `@FILE` names.
+pub(crate) fn read_hosts(argument: Option<&str>) -> anyhow::Result<Vec<String>> {
     let Some(argument) = argument else {
         return Ok(Vec::new());
     };

@@ -48,20 +48,6 @@ pub(crate) async fn fetch_diagnostics(client: &Client, node: NodeId) -> Result<N
     Ok((call.await).with_context(|| format!("{node} does not answer"))??)
 }
 
-/// Returns whether the replica `node` answers, and has the standing `voting`.
-pub(crate) async fn is_replica_voting(client: &Client, node: NodeId) -> bool {
-    fetch_diagnostics(client, node)
-        .await
-        .is_ok_and(|diagnostics| {
-            let mut samples = diagnostics.samples.iter();
-            samples.any(|sample| {
-                sample.name == "standing"
-                    && sample.value > 0
-                    && sample.labels.values().any(|it| it == "voting")
-            })
-        })
-}
-
 async fn collect_report(client: &Client, node: NodeId) -> Result<NodeReport> {
     Ok(parse_report(&fetch_diagnostics(client, node).await?))
 }
@@ -86,8 +72,11 @@ pub(crate) fn parse_report(diagnostics: &NodeDiagnostics) -> NodeReport {
     }
 }
 
-/// Asks every node once.
-pub(crate) async fn collect_reports(client: &Client) -> Vec<(NodeId, Result<NodeReport>)> {
-    let nodes = client.cluster().config.list_nodes().into_iter();
+/// Asks each of `nodes` once.
+pub(crate) async fn collect_reports(
+    client: &Client,
+    nodes: Vec<NodeId>,
+) -> Vec<(NodeId, Result<NodeReport>)> {
+    let nodes = nodes.into_iter();
     join_all(nodes.map(async |node| (node, collect_report(client, node).await))).await
 }

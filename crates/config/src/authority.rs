@@ -7,7 +7,7 @@ use rcgen::{
 };
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-use crate::{Holder, Identity, SHARED_SERVER_NAME};
+use crate::{Holder, Identity, SHARED_SERVER_NAME, holder::format_key_name};
 
 pub(crate) const AUTHORITY_KEY_FILE: &str = "ca.key";
 
@@ -71,7 +71,14 @@ impl Authority {
     /// Only a node's certificate is valid for a server.
     pub(crate) fn issue_certificate(&self, holder: &Holder) -> Result<PemPair, rcgen::Error> {
         let identity = holder.identity;
-        let mut names = vec![identity.to_dns_name(), holder.to_dns_name()];
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        // The authority signs the fingerprint, so its 48 bits need only prevent an accidental collision.
+        let fingerprint = Hash::digest(key.public_key_raw()).get_metric_value();
+        let mut names = vec![
+            identity.to_dns_name(),
+            holder.to_dns_name(),
+            format_key_name(fingerprint),
+        ];
         let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if let Identity::Node(_) = identity {
             names.push(SHARED_SERVER_NAME.to_owned());
@@ -84,7 +91,6 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         Ok(PemPair {
             certificate: parameters.signed_by(&key, &self.0)?.pem(),
             private_key: key.serialize_pem(),

@@ -38,15 +38,16 @@ impl ClusterConfig {
                 record.min_generation,
                 record.move_count
             );
+            for (label, key) in [("key", record.key), ("min_key", record.min_key)] {
+                values.extend(key.map(|key| format!(" {label}={key}")));
+            }
         }
         values
     }
 
     fn format_replication_values(&self) -> String {
-        let mut values = format!(
-            "{} {} {}",
-            self.history_id, self.initial_replica_count, self.min_tolerance
-        );
+        let mut values = format!("{} {}", self.initial_replica_count, self.min_tolerance);
+        values.extend(self.get_recovered_history_id().map(|id| format!(" {id}")));
         for table in &self.targets {
             values += &format!("\n{}", table.next_replica);
             for group in [&table.replicas, &table.spares, &table.leaving] {

@@ -193,14 +193,13 @@ impl ClusterConfig {
             )?
         };
         let new_keys = [
-            file.history_id.is_some(),
             file.initial_replicas.is_some(),
             file.min_tolerance.is_some(),
             file.targets.is_some(),
         ];
-        if new_keys != [version >= 3; 4] {
+        if new_keys != [version >= 3; 3] {
             Err(
-                "history_id, initial_replicas, min_tolerance and [[targets]] are required from version 3 on, and unknown before",
+                "initial_replicas, min_tolerance and [[targets]] are required from version 3 on, and unknown before",
             )?;
         }
         let mut config = Self {
@@ -257,7 +256,7 @@ impl ClusterConfig {
             revision: self.revision,
             credentials: self.credentials.clone(),
             cluster_id: self.cluster_id,
-            history_id: Some(self.history_id),
+            history_id: self.get_recovered_history_id(),
             runtime: self.runtime.clone(),
             genesis_digest: self.genesis_digest,
             coordinators: self.topology.coordinator_count,
@@ -275,6 +274,11 @@ impl ClusterConfig {
         };
         let body = toml::to_string(&file).expect("every field has a TOML representation");
         self.format_checksum_lines() + &body
+    }
+
+    /// Returns `None` in the first history, whose id is the cluster id and is not written again.
+    pub(crate) fn get_recovered_history_id(&self) -> Option<HistoryId> {
+        Some(self.history_id).filter(|id| id.0 != self.cluster_id)
     }
 
     /// Lists the current nodes: coordinators, then shards, then state nodes.
@@ -309,6 +313,7 @@ impl ClusterConfig {
             identity,
             generation: self.get_credential_record(&name).generation,
             authority_generation: self.get_credential_record(AUTHORITY_NAME).generation,
+            key: self.get_credential_record(&name).key,
             name,
         };
         initial.chain(added).map(create_holder).collect()
@@ -396,7 +401,9 @@ impl Cluster {
                 self.config.get_credential_record(&holder.name),
                 error.to_string(),
             );
-            match holder.generation < record.generation && !record.is_revoked() {
+            let is_replaced = holder.generation < record.generation
+                || record.revokes(holder.generation, holder.key);
+            match is_replaced && !record.is_revoked() {
                 true => ConfigError::IncompleteCredentials { path, detail },
                 false => ConfigError::InvalidFile { path, detail },
             }

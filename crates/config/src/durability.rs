@@ -23,7 +23,6 @@ impl Cluster {
             credentials,
             revocations.with_file_name(""),
             revocations,
-            data.join("move_count"),
             self.directory.join(CONFIG_FILE),
             data.with_file_name(""),
             self.directory.clone(),

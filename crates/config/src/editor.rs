@@ -2,6 +2,7 @@
 
 mod credentials;
 mod membership;
+mod replicas;
 
 use std::{
     fs::File,

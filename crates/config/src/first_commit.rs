@@ -1,8 +1,8 @@
-//! A coordinator's record that its cluster has committed a block.
+//! A coordinator's record that its history has committed a block.
 
 use std::{fs, io, path::PathBuf};
 
-use kiroa_types::{Hash, NodeId, StateVersion};
+use kiroa_types::{HistoryId, NodeId, StateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,7 +12,9 @@ use crate::{
 
 #[derive(Serialize, Deserialize)]
 struct FirstCommitFile {
-    cluster_id: Hash,
+    /// Earlier releases had one history, whose id is the cluster id.
+    #[serde(alias = "cluster_id")]
+    history_id: HistoryId,
     version: StateVersion,
 }
 
@@ -22,7 +24,7 @@ impl Cluster {
     }
 
     /// Returns the version of [`Self::store_first_commit`]; `None` if `node` has stored none for
-    /// this cluster.
+    /// this history.
     pub fn read_first_commit(&self, node: NodeId) -> Result<Option<StateVersion>, ConfigError> {
         let path = self.get_first_commit_path(node);
         let text = match fs::read_to_string(&path) {
@@ -31,7 +33,7 @@ impl Cluster {
         };
         let file: FirstCommitFile =
             toml::from_str(&text).map_err(|error| ConfigError::reject_file(&path, error))?;
-        Ok((file.cluster_id == self.config.cluster_id).then_some(file.version))
+        Ok((file.history_id == self.config.history_id).then_some(file.version))
     }
 
     /// Durably records in the data directory of `node` that `version` is committed.
@@ -41,7 +43,7 @@ impl Cluster {
         version: StateVersion,
     ) -> Result<(), ConfigError> {
         let file = FirstCommitFile {
-            cluster_id: self.config.cluster_id,
+            history_id: self.config.history_id,
             version,
         };
         let path = self.get_first_commit_path(node);

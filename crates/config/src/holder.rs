@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AUTHORITY_NAME, ClientRole, ConfigError, Identity, authority::parse_generation};
 
 const DNS_SUFFIX: &str = ".holder.kiroa";
+const KEY_DNS_SUFFIX: &str = ".key.kiroa";
 const MAX_NAME_BYTES: usize = 40;
 
 /// Fails unless `name` is a DNS label that no node, role or authority can have.
@@ -27,6 +28,12 @@ pub(crate) fn check_client_name(name: &str) -> Result<(), ConfigError> {
     )))
 }
 
+/// Returns the DNS name with which a certificate states the fingerprint of its key. A TLS client can
+/// then require that key by its server name alone.
+pub(crate) fn format_key_name(fingerprint: u64) -> String {
+    format!("{fingerprint}{KEY_DNS_SUFFIX}")
+}
+
 /// To whom a certificate was issued.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
@@ -38,6 +45,9 @@ pub struct Holder {
     pub generation: u32,
     /// The generation of the authority that issued the certificate.
     pub authority_generation: u32,
+    /// The fingerprint of the key, if the certificate states it. It distinguishes the keys to which
+    /// two copies of a cluster directory gave one generation.
+    pub key: Option<u64>,
 }
 
 impl Holder {
@@ -48,6 +58,7 @@ impl Holder {
             name: identity.to_string(),
             generation: 0,
             authority_generation: 0,
+            key: None,
         }
     }
 
@@ -75,6 +86,9 @@ impl Holder {
             name: name.to_owned(),
             generation: generation.parse().ok()?,
             authority_generation,
+            key: certificate
+                .valid_dns_names()
+                .find_map(|name| name.strip_suffix(KEY_DNS_SUFFIX)?.parse().ok()),
         })
     }
 }
@@ -90,7 +104,13 @@ pub struct CredentialRecord {
     pub generation: u32,
     /// Certificates of lower generations are revoked.
     pub min_generation: u32,
-    /// The number of moves to another host, if the holder is the only replica of its partition.
+    /// The fingerprint of the latest certificate's key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<u64>,
+    /// Certificates of `min_generation` with another key are revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_key: Option<u64>,
+    /// Only the checksum depends on this key of version 2.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub move_count: u32,
 }
@@ -100,6 +120,12 @@ fn is_zero(count: &u32) -> bool {
 }
 
 impl CredentialRecord {
+    /// Returns whether a certificate with `generation` and `key` is revoked.
+    pub(crate) fn revokes(&self, generation: u32, key: Option<u64>) -> bool {
+        generation < self.min_generation
+            || (generation == self.min_generation && self.min_key.is_some() && key != self.min_key)
+    }
+
     /// Returns whether even the latest certificate is revoked.
     pub fn is_revoked(&self) -> bool {
         self.generation < self.min_generation

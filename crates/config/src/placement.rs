@@ -54,8 +54,7 @@ impl Hosts {
         }
     }
 
-    /// Puts each node on the candidate host with the fewest nodes of its role, then the fewest in
-    /// total. With several hosts, replicas of one partition never share a host.
+    /// Gives each node the host of [`select_host`], and that host's next port.
     pub(crate) fn assign_addresses(
         &self,
         topology: Topology,
@@ -67,19 +66,9 @@ impl Hosts {
         let mut host_nodes = BTreeMap::<&str, Vec<NodeId>>::new();
         let mut addresses = BTreeMap::new();
         for node in topology.list_nodes() {
-            let list_nodes = |host| host_nodes.get(host).map_or(&[][..], Vec::as_slice);
+            let list_nodes = |host: &str| host_nodes.get(host).cloned().unwrap_or_default();
             let candidates = self.list_candidates(node);
-            let host = candidates
-                .iter()
-                .copied()
-                .filter(|&host| !is_distributed || !holds_same_partition(list_nodes(host), node))
-                .min_by_key(|&host| (count_same_role(list_nodes(host), node), list_nodes(host).len()))
-                .ok_or_else(|| {
-                    reject(format!(
-                        "no host is available for {node}: its role has {} hosts, and replicas of one partition never share a host",
-                        candidates.len()
-                    ))
-                })?;
+            let host = select_host(node, &candidates, is_distributed, list_nodes)?;
             let port = usize::from(base_port) + list_nodes(host).len();
             let port = u16::try_from(port)
                 .ok()
@@ -100,6 +89,27 @@ impl Hosts {
         }
         Ok(addresses)
     }
+}
+
+/// Returns the candidate with the fewest nodes of the role of `node`, then the fewest in total. If
+/// the cluster `is_distributed`, replicas of one partition never share a host.
+pub(crate) fn select_host<'a>(
+    node: NodeId,
+    candidates: &[&'a str],
+    is_distributed: bool,
+    list_nodes: impl Fn(&str) -> Vec<NodeId>,
+) -> Result<&'a str, ConfigError> {
+    let hosts = candidates.iter().map(|&host| (host, list_nodes(host)));
+    hosts
+        .filter(|(_, nodes)| !is_distributed || !holds_same_partition(nodes, node))
+        .min_by_key(|(_, nodes)| (count_same_role(nodes, node), nodes.len()))
+        .map(|(host, _)| host)
+        .ok_or_else(|| {
+            ConfigError::InvalidParameter(format!(
+                "no host is available for {node}: its role has {} hosts, and replicas of one partition never share a host",
+                candidates.len()
+            ))
+        })
 }
 
 /// Returns whether `host` resolves to an address of this machine, or the error of its lookup. The

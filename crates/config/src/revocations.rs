@@ -18,6 +18,8 @@ struct RevocationsFile {
     /// The latest generation of each name that has a record, which a later revocation must cover.
     #[serde(default)]
     generations: BTreeMap<String, u32>,
+    #[serde(default)]
+    min_keys: BTreeMap<String, u64>,
 }
 
 /// Returns the first line of a file whose remaining content is `body`.
@@ -52,20 +54,33 @@ impl Cluster {
         &mut self,
         node: NodeId,
     ) -> Result<RevocationsIntegrity, ConfigError> {
-        self.merge_stored_values(node, |it| it.min_generations, |it| &mut it.min_generation)
+        self.merge_stored_file(node, |file, records| {
+            for (name, min_generation) in file.min_generations {
+                let min_key = file.min_keys.get(&name).copied();
+                let record = records.entry(name).or_default();
+                if (min_generation, min_key.is_some()) > (record.min_generation, false) {
+                    (record.min_generation, record.min_key) = (min_generation, min_key);
+                }
+            }
+        })
     }
 
     /// Adds the generations that `node` has stored, so that a file without them is no successor.
     /// Load the credentials first: they must not send a moved peer's generation to its old address.
     pub fn restore_generations(&mut self, node: NodeId) -> Result<(), ConfigError> {
-        (self.merge_stored_values(node, |it| it.generations, |it| &mut it.generation)).map(drop)
+        let integrity = self.merge_stored_file(node, |file, records| {
+            for (name, generation) in file.generations {
+                let record = records.entry(name).or_default();
+                record.generation = record.generation.max(generation);
+            }
+        });
+        integrity.map(drop)
     }
 
-    fn merge_stored_values(
+    fn merge_stored_file(
         &mut self,
         node: NodeId,
-        select_values: fn(RevocationsFile) -> BTreeMap<String, u32>,
-        select_field: fn(&mut CredentialRecord) -> &mut u32,
+        merge_file: fn(RevocationsFile, &mut BTreeMap<String, CredentialRecord>),
     ) -> Result<RevocationsIntegrity, ConfigError> {
         let path = self.get_revocations_path(node);
         let file = match fs::read(&path) {
@@ -79,10 +94,7 @@ impl Cluster {
             return Ok(RevocationsIntegrity::Damaged);
         };
         if file.cluster_id == self.config.cluster_id {
-            for (name, value) in select_values(file) {
-                let field = select_field(self.config.credentials.entry(name).or_default());
-                *field = value.max(*field);
-            }
+            merge_file(file, &mut self.config.credentials);
         }
         Ok(RevocationsIntegrity::Intact)
     }
@@ -95,6 +107,10 @@ impl Cluster {
             cluster_id: self.config.cluster_id,
             generations: (records.clone())
                 .map(|(name, record)| (name.clone(), record.generation))
+                .collect(),
+            min_keys: records
+                .clone()
+                .filter_map(|(name, record)| Some((name.clone(), record.min_key?)))
                 .collect(),
             min_generations: (records.filter(|(_, record)| record.min_generation > 0))
                 .map(|(name, record)| (name.clone(), record.min_generation))

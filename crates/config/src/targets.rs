@@ -67,6 +67,22 @@ impl ClusterConfig {
         Vec::from_iter(self.nodes.range(first..=last).map(|(&node, _)| node))
     }
 
+    /// Returns whether `node` is a replica that the operator has removed or moved.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        let NodeId::State { partition, replica } = node else {
+            return false;
+        };
+        let table = self.targets.get(usize::from(partition));
+        table.is_some_and(|table| table.leaving.contains(&replica))
+    }
+
+    /// Lists the nodes on `host` that are not leaving.
+    pub(crate) fn list_remaining_host_nodes(&self, host: &str) -> Vec<NodeId> {
+        let mut nodes = self.list_host_nodes(host);
+        nodes.retain(|&node| !self.is_leaving(node));
+        nodes
+    }
+
     /// Lists the names that were assigned and no longer have an address.
     pub fn list_removed_nodes(&self) -> Vec<NodeId> {
         let replicas = (0..).zip(&self.targets).flat_map(|(partition, table)| {

@@ -104,15 +104,15 @@ impl Credentials {
     /// Fails if the certificate of `holder` or its authority is revoked. A handshake does not check
     /// that.
     pub fn check_holder(&self, holder: &Holder) -> Result<(), CertificateError> {
-        let check_generation = |name: &str, generation| match self.records.get(name) {
-            Some(record) if generation < record.min_generation => Err(CertificateError::Revoked {
+        let check_generation = |name: &str, generation, key| match self.records.get(name) {
+            Some(record) if record.revokes(generation, key) => Err(CertificateError::Revoked {
                 name: name.to_owned(),
                 generation,
             }),
             _ => Ok(()),
         };
-        check_generation(&holder.name, holder.generation)?;
-        check_generation(AUTHORITY_NAME, holder.authority_generation)
+        check_generation(&holder.name, holder.generation, holder.key)?;
+        check_generation(AUTHORITY_NAME, holder.authority_generation, None)
     }
 
     /// Fails unless `certificate` is from a trusted authority and is not revoked.

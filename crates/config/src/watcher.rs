@@ -110,7 +110,8 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
     };
     let is_reused = |node: &NodeId| next.nodes.contains_key(node);
     let is_restored = |(name, record): &(&String, &CredentialRecord)| {
-        next.get_credential_record(name).min_generation < record.min_generation
+        let next = next.get_credential_record(name);
+        record.revokes(next.min_generation, next.min_key)
     };
     // A revocation covers only the names and generations that its file has.
     let is_omitted = |(name, record): &(&String, &CredentialRecord)| {
@@ -130,7 +131,7 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
         Err(format!("{node} was removed, and ids are never reused"))
     } else if let Some((name, record)) = loaded.credentials.iter().find(is_restored) {
         Err(format!(
-            "it lacks the revocation of the credentials of {name} below generation {}",
+            "it lacks the revocation of the credentials of {name} before its key of generation {}",
             record.min_generation
         ))
     } else if let Some((name, record)) = loaded.credentials.iter().find(is_omitted) {

@@ -49,6 +49,15 @@ fn add_shard(editor: &mut ClusterEditor, host: &str, port: Option<u16>) -> Resul
     (editor.add_node(StatelessRole::Shard, Some(host), port)).map(drop)
 }
 
+fn complete_change(editor: &mut ClusterEditor) -> Result<(), ConfigError> {
+    editor.complete_replica_change();
+    Ok(())
+}
+
+fn parse_name(name: &str) -> NodeId {
+    name.parse().unwrap()
+}
+
 fn read_credentials(cluster: &Cluster) -> BTreeMap<String, Vec<u8>> {
     let entries = fs::read_dir(cluster.get_credentials_directory()).unwrap();
     (entries.map(|entry| entry.unwrap().path()))
@@ -60,7 +69,7 @@ fn read_credentials(cluster: &Cluster) -> BTreeMap<String, Vec<u8>> {
 fn invalid_changes_name_the_cause_and_write_nothing() {
     let (directory, cluster) = create_cluster();
     let credentials = read_credentials(&cluster);
-    let cases: [(Change, &str); 16] = [
+    let cases: [(Change, &str); 21] = [
         (
             |it| it.add_client("../x", ClientRole::Query),
             "lowercase letters",
@@ -91,16 +100,26 @@ fn invalid_changes_name_the_cause_and_write_nothing() {
         ),
         (|it| it.remove_node(REPLICA), "only be moved"),
         (
-            |it| it.move_node(NodeId::Shard(2), None, None),
+            |it| it.move_node(NodeId::Shard(2), None, None).map(drop),
             "has no node",
         ),
         (
             |it| {
-                ["a.example", "b.example"]
-                    .iter()
-                    .try_for_each(|host| it.move_node(REPLICA, Some(host), None))
+                let host = it.config().nodes[&parse_name("state-0-1")].host.clone();
+                it.move_node(REPLICA, Some(&host), None).map(drop)
             },
             "never share a host",
+        ),
+        (|it| it.set_replica_count(0, &[]), "from 1 to 5, not 0"),
+        (|it| it.set_replica_count(6, &[]), "from 1 to 5, not 6"),
+        (|it| it.set_replica_count(4, &[]), "never share a host"),
+        (
+            |it| it.add_spare(0, Some("a.example"), None).map(drop),
+            "never share a host",
+        ),
+        (
+            |it| it.add_spare(1, Some("d.example"), None).map(drop),
+            "no partition 1",
         ),
     ];
     for (change, expected) in cases {
@@ -123,17 +142,23 @@ fn invalid_changes_name_the_cause_and_write_nothing() {
 #[test]
 fn ids_are_not_reused_and_keys_follow_their_nodes() {
     let (directory, original) = create_cluster();
-    let changes: [Change; 3] = [
+    let changes: [Change; 4] = [
         |it| it.remove_node(NodeId::Shard(1)),
         |it| add_shard(it, "d.example", None),
-        |it| it.move_node(REPLICA, Some("d.example"), None),
+        |it| it.move_node(REPLICA, Some("d.example"), None).map(drop),
+        complete_change,
     ];
     let [.., cluster] = changes.map(|change| apply_change(directory.path(), change).unwrap());
     assert_eq!(
         (cluster.config.list_shards(), cluster.config.revision),
-        (vec![0, 2], 3)
+        (vec![0, 2], 4)
     );
-    assert_eq!(cluster.config.nodes[&REPLICA].to_string(), "d.example:7401");
+    assert_eq!(
+        cluster.config.nodes[&parse_name("state-0-3")].to_string(),
+        "d.example:7401"
+    );
+    let removed_nodes = cluster.config.list_removed_nodes();
+    assert_eq!(removed_nodes, [NodeId::Shard(1), REPLICA]);
     for host in original
         .config
         .list_hosts()
@@ -142,7 +167,7 @@ fn ids_are_not_reused_and_keys_follow_their_nodes() {
     {
         let bundle = Cluster::open(cluster.get_host_bundle(host)).unwrap();
         assert_eq!(bundle.config, cluster.config);
-        for node in cluster.config.topology.list_nodes() {
+        for node in [cluster.config.list_nodes(), removed_nodes.clone()].concat() {
             let is_local = cluster.config.list_host_nodes(host).contains(&node);
             assert_eq!(
                 bundle.load_credentials(Identity::Node(node)).is_ok(),
@@ -154,6 +179,101 @@ fn ids_are_not_reused_and_keys_follow_their_nodes() {
             assert_eq!(unit.exists(), is_local);
         }
     }
+}
+
+/// Membership rule 6.
+#[test]
+fn min_tolerance_falls_before_the_records_change_and_rises_afterwards() {
+    let (directory, _) = create_cluster();
+    let steps: [(Change, _, &[u16], &[u16]); 5] = [
+        (|it| it.set_replica_count(1, &[]), 0, &[0], &[1, 2]),
+        (
+            |it| it.set_replica_count(3, &["a.example", "b.example", "c.example"].map(Into::into)),
+            0,
+            &[0, 3, 4],
+            &[1, 2],
+        ),
+        (|it| it.set_replica_count(3, &[]), 0, &[0, 3, 4], &[1, 2]),
+        (complete_change, 1, &[0, 3, 4], &[]),
+        (
+            |it| it.set_replica_count(5, &["d.example", "e.example"].map(Into::into)),
+            1,
+            &[0, 3, 4, 5, 6],
+            &[],
+        ),
+    ];
+    for (change, min_tolerance, replicas, leaving) in steps {
+        let loaded = Cluster::open(directory.path()).unwrap();
+        apply_change(directory.path(), change).unwrap();
+        let config = loaded.open_successor().unwrap().config;
+        assert_eq!(config.min_tolerance, min_tolerance);
+        assert!(config.targets[0].replicas.iter().eq(replicas), "{config:?}");
+        assert!(config.targets[0].leaving.iter().eq(leaving), "{config:?}");
+        assert_eq!(
+            config.list_replicas(0).len(),
+            replicas.len() + leaving.len()
+        );
+    }
+}
+
+#[test]
+fn decrease_keeps_the_replicas_on_the_named_hosts() {
+    let (directory, cluster) = create_cluster();
+    let host = cluster.config.nodes[&parse_name("state-0-2")].host.clone();
+    let mut editor = ClusterEditor::open(directory.path()).unwrap();
+    editor.set_replica_count(1, &[host]).unwrap();
+    assert_eq!(editor.config().targets[0].replicas, [2].into());
+}
+
+#[test]
+fn repeated_move_completes_an_interrupted_one_and_adds_no_second_replica() {
+    let (directory, cluster) = create_cluster();
+    let move_replica: Change = |it| {
+        assert_eq!(
+            it.move_node(REPLICA, Some("d.example"), None)?,
+            parse_name("state-0-3")
+        );
+        Ok(())
+    };
+    let blocking_path = cluster
+        .get_credentials_directory()
+        .join("state-0-3.crt.partial");
+    fs::create_dir(&blocking_path).unwrap();
+    apply_change(directory.path(), move_replica).unwrap_err();
+    fs::remove_dir(blocking_path).unwrap();
+    apply_change(directory.path(), move_replica).unwrap();
+    let bundle = Cluster::open(cluster.get_host_bundle("d.example")).unwrap();
+    assert_eq!(bundle.config.targets[0].replicas, [1, 2, 3].into());
+    bundle
+        .load_credentials(Identity::Node(parse_name("state-0-3")))
+        .unwrap();
+    let move_elsewhere: Change = |it| it.move_node(REPLICA, Some("e.example"), None).map(drop);
+    let error = apply_change(directory.path(), move_elsewhere).unwrap_err();
+    assert!(error.to_string().contains("already leaving"), "{error}");
+}
+
+#[test]
+fn spare_succeeds_a_removed_replica() {
+    let (directory, _) = create_cluster();
+    let changes: [Change; 2] = [
+        |it| it.add_spare(0, Some("d.example"), None).map(drop),
+        |it| it.remove_node(REPLICA),
+    ];
+    let [before, after] = changes.map(|it| {
+        apply_change(directory.path(), it)
+            .unwrap()
+            .config
+            .targets
+            .remove(0)
+    });
+    assert_eq!(
+        (before.replicas, before.spares),
+        ([0, 1, 2].into(), [3].into())
+    );
+    assert_eq!(
+        (after.replicas, after.spares, after.leaving),
+        ([1, 2, 3].into(), [].into(), [0].into())
+    );
 }
 
 /// The files are those that version 0.1.0 wrote for a test cluster.
@@ -261,10 +381,22 @@ fn truncated_file_that_loses_a_revocation_is_invalid() {
 }
 
 #[test]
-fn flipped_bit_changes_no_revision_and_no_revocation() {
+fn flipped_bit_changes_no_value_that_only_commands_change() {
     let (directory, _) = create_cluster();
     let cluster = apply_change(directory.path(), |it| it.revoke_credentials("query")).unwrap();
-    let select_values = |Cluster { config, .. }: Cluster| (config.revision, config.credentials);
+    let select_values = |Cluster { config, .. }: Cluster| {
+        let replication = (
+            config.history_id.0 == config.cluster_id,
+            config.min_tolerance,
+            config.initial_replica_count,
+        );
+        (
+            config.revision,
+            config.credentials,
+            config.targets,
+            replication,
+        )
+    };
     let text = cluster.config.to_toml().into_bytes();
     for bit in 0..text.len() * 8 {
         let mut damaged = text.clone();
@@ -597,7 +729,6 @@ fn older_copy_that_lacks_an_issued_key_is_refused_until_it_has_that_generation()
 }
 
 #[test]
-#[should_panic(expected = "the other copy's key is still valid")]
 fn rotation_in_an_older_copy_replaces_the_key_that_another_copy_issued() {
     let (directory, older) = create_cluster();
     let rotate_key: Change = |it| it.rotate_credentials("admin");
@@ -609,11 +740,27 @@ fn rotation_in_an_older_copy_replaces_the_key_that_another_copy_issued() {
     for change in [rotate_key, revoke_keys] {
         apply_change(directory.path(), change).unwrap();
     }
-    let is_valid = loaded.open_successor().is_ok_and(|successor| {
-        let verifier = successor.load_credentials(ADMIN).unwrap();
-        verifier.verify_certificate(&certificate).is_ok()
-    });
-    assert!(!is_valid, "the other copy's key is still valid");
+    let successor = loaded.open_successor().unwrap();
+    successor.store_revocations(REPLICA).unwrap();
+    let rotated_again = apply_change(directory.path(), rotate_key).unwrap();
+    let mut restarted = loaded.clone();
+    restarted.restore_revocations(REPLICA).unwrap();
+    for cluster in [&successor, &rotated_again, &restarted] {
+        let verifier = cluster.load_credentials(Identity::Node(REPLICA)).unwrap();
+        let error = verifier.verify_certificate(&certificate).unwrap_err();
+        assert!(error.to_string().contains("admin is revoked"), "{error}");
+    }
+
+    // The same revocation in the other copy would make its key valid again.
+    let mut other = loaded.config;
+    let record = other.credentials.get_mut("admin").unwrap();
+    (record.min_generation, record.min_key, other.revision) = (1, record.key, 9);
+    fs::write(directory.path().join("cluster.toml"), other.to_toml()).unwrap();
+    let error = successor.open_successor().unwrap_err();
+    assert!(
+        error.to_string().contains("lacks the revocation"),
+        "{error}"
+    );
 }
 
 #[test]

@@ -6,12 +6,16 @@ use kiroa_config::{
     ClientRole, Cluster, ClusterSpec, ConfigError, Hosts, Identity, Tuning, build_topology,
     write_cluster,
 };
-use kiroa_types::{Hash, Header, NodeId};
+use kiroa_types::{ClusterMembers, Hash, Header, HistoryId, NodeId};
 use rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
 use tempfile::tempdir;
 use webpki::KeyUsage;
 
 const FIXTURE: &str = include_str!("fixtures/cluster.toml");
+const VERSION_2_FIXTURE: &str = include_str!("fixtures/cluster-v2.toml");
+/// Version 2, after the move of a sole replica.
+const MOVED_FIXTURE: &str = include_str!("fixtures/cluster-v2-moved.toml");
+const VERSION_3_FIXTURE: &str = include_str!("fixtures/cluster-v3.toml");
 
 fn build_spec(hosts: &[&str]) -> ClusterSpec {
     ClusterSpec {
@@ -52,16 +56,62 @@ fn list_keys(cluster_directory: &Path) -> BTreeSet<String> {
 }
 
 #[test]
-fn version_1_fixture_round_trips() {
-    let config = open_text(FIXTURE).unwrap().config;
-    assert_eq!(config.base, Header::from_genesis_root(Hash([3; 32])));
-    assert_eq!(config.to_toml(), FIXTURE);
+fn files_of_every_version_open_and_survive_a_rewrite() {
+    for (text, revision, replica_count) in [
+        (FIXTURE, 0, 1),
+        (VERSION_2_FIXTURE, 1, 3),
+        (MOVED_FIXTURE, 1, 1),
+    ] {
+        let config = open_text(text).unwrap().config;
+        assert_eq!(config.history_id, HistoryId(config.cluster_id));
+        assert_eq!(config.initial_replica_count, replica_count);
+        let expected = ClusterMembers {
+            revision,
+            ..ClusterMembers::new(config.topology)
+        };
+        assert_eq!(config.list_members(), expected);
+        assert_eq!(open_text(&config.to_toml()).unwrap().config, config);
+    }
+    let base = open_text(FIXTURE).unwrap().config.base;
+    assert_eq!(base, Header::from_genesis_root(Hash([3; 32])));
+    assert_eq!(
+        open_text(VERSION_3_FIXTURE).unwrap().config.to_toml(),
+        VERSION_3_FIXTURE
+    );
+}
+
+#[test]
+fn targets_that_contradict_the_counts_are_invalid() {
+    for (old, new, expected) in [
+        ("\nreplicas = 3", "\nreplicas = 5", "must have 5 replicas"),
+        ("spares = []", "spares = [1]", "distinct indexes"),
+        ("next_replica = 4", "next_replica = 3", "below next_replica"),
+        (
+            "min_tolerance = 1",
+            "min_tolerance = 2",
+            "above the tolerance",
+        ),
+        (
+            "min_tolerance = 1",
+            "min_tolerance = 0",
+            "do not match their checksum",
+        ),
+        ("min_tolerance = 1", "", "required from version 3"),
+        (
+            "partitions = 1",
+            "partitions = 2",
+            "1 [[targets]] for 2 partitions",
+        ),
+    ] {
+        let error = open_text(&VERSION_3_FIXTURE.replace(old, new)).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }
 
 #[test]
 fn invalid_file_names_the_cause() {
     for (old, new, expected) in [
-        ("version = 1", "version = 3", "it has version 3"),
+        ("version = 1", "version = 4", "it has version 4"),
         ("partitions = 1", "partitions = 3", "power of two"),
         ("shards = 1", "shards = 0", "shards must be from 1"),
         ("shards = 1", "shards = 2", "[nodes.shard-1] is missing"),

@@ -1,6 +1,6 @@
 //! The reasons that a node exits.
 
-use std::{error::Error, io, net::SocketAddr, path::PathBuf};
+use std::{error::Error, io, net::SocketAddr};
 
 use kiroa_config::ConfigError;
 use kiroa_state_service::ReplicaError;
@@ -41,27 +41,6 @@ pub enum NodeError {
     /// The data directory is in use or cannot be opened.
     #[error("{0}")]
     Storage(StorageError),
-    /// The only replica of a partition has new credentials, as after a move, but no state.
-    #[error(
-        "{} has no state and the partition has no other replica; after a move, copy that directory \
-         from the old host, or else restore the cluster with `kiroa snapshot import` (see docs/operations.md)",
-        .0.display()
-    )]
-    MissingState(PathBuf),
-    /// The only replica of a partition was moved, and its directory is not the one that it left.
-    #[error(
-        "{} may not be a complete copy of the directory that the node used before its move: {cause}; \
-         copy that directory from the old host, or, if this one is complete, {confirmation}",
-        directory.display()
-    )]
-    IncompleteCopy {
-        /// The data directory.
-        directory: PathBuf,
-        /// What is missing or different.
-        cause: String,
-        /// How the operator accepts the directory.
-        confirmation: String,
-    },
     /// The process that started the node has ended.
     #[error("the supervisor with process id {0} has ended")]
     SupervisorEnded(i32),

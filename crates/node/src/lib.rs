@@ -12,7 +12,6 @@ mod error;
 mod first_commit;
 mod home_core;
 mod log_writer;
-mod moved_state;
 mod node;
 mod own_host;
 mod pool;

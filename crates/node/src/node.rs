@@ -10,13 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiroa_config::{Cluster, Identity, RevocationsIntegrity, format_release_name};
+use kiroa_config::{Cluster, Identity, RevocationsIntegrity};
 use kiroa_coordinator::Coordinator;
 use kiroa_ed25519::Backend;
 use kiroa_protocol::Endpoint;
 use kiroa_shard::Shard;
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
-use kiroa_storage::{FileDisk, StorageError, remove_outdated_inventory};
+use kiroa_storage::{FileDisk, StorageError};
 use kiroa_transport::{Faults, Transport, create_listener};
 use kiroa_types::{GenesisSource, NodeId, Runtime};
 use rustix::process::{self, Resource, Rlimit};
@@ -29,12 +29,11 @@ use crate::{
     first_commit::FirstCommit,
     get_storage_identity, list_versions,
     log_writer::FLUSH_TIMEOUT,
-    moved_state::{check_moved_state, compare_inventory},
     own_host::check_own_host,
     pools::Pools,
     priority::Priority,
     process_metrics::ProcessMetrics,
-    reload::{Departure, Reloader},
+    reload::Reloader,
     settings::Settings,
     signals::{CleanStop, stop_on_signal},
     stopped_peers::{report_stopped_nodes, trust_beside_stopped_peers},
@@ -112,13 +111,9 @@ pub struct Node {
     query_runtime: Executor,
     handshake_runtime: Executor,
     _upload_runtime: Option<Executor>,
-    disk: Arc<FileDisk>,
-    /// The file that releases the data directory for the next move.
-    release_name: String,
     reloader_guard: Option<mpsc::Sender<()>>,
     /// `None` unless the node is a replica.
     clean_stop: Option<Arc<CleanStop>>,
-    has_sole_replicas: bool,
 }
 
 /// A tokio runtime that may be dropped within another one.
@@ -204,21 +199,10 @@ impl Node {
                 .map_err(|cause| NodeError::Realtime { priority, cause })?;
         }
         let is_host_local = check_own_host(cluster, node)?;
-        check_moved_state(cluster, node)?;
         let disk = lock_data_directory(&cluster.get_data_directory(node))?;
         sync_node_files(cluster, node);
-        cluster.check_move_count(node)?;
-        compare_inventory(cluster, node, disk.clone())?;
-        // Otherwise the reloader records it, once a peer has confirmed the address.
-        if is_host_local {
-            cluster.record_move_count(node)?;
-        }
-        // Only a replica's statuses depend on the file. For any other node, the reloader repeats
-        // the write and reports its failure.
-        let storage = cluster.store_revocations(node);
-        if matches!(node, NodeId::State { .. }) {
-            storage?;
-        }
+        // The reloader repeats a failed write, and reports its failure.
+        drop(cluster.store_revocations(node));
         let io_runtime = Executor::start("io", threads.io_count, io_priority)?;
         let io_handle = io_runtime.handle.clone();
         let _context = io_handle.enter();
@@ -278,11 +262,8 @@ impl Node {
             query_runtime,
             handshake_runtime,
             _upload_runtime: upload_runtime,
-            disk: disk.clone(),
-            release_name: format_release_name(config.get_move_count(node).saturating_add(1)),
             reloader_guard: None,
             clean_stop: None,
-            has_sole_replicas: config.topology.replica_count == 1,
         };
         let launch = Launch {
             cluster,
@@ -399,17 +380,6 @@ impl Node {
     /// Blocks until the state machine stops the node, and returns the cause.
     pub fn wait_for_failure(self) -> NodeError {
         let cause = (self.stop_receiver.recv()).expect("`resources` holds the sender");
-        // The directory of a moved sole replica must follow it, with the inventory of a clean stop.
-        let is_copy_due = self.has_sole_replicas && cause.is::<Departure>();
-        if let Some(clean_stop) = self.clean_stop.clone().filter(|_| is_copy_due) {
-            let task =
-                (self.api_runtime.handle).spawn(async move { clean_stop.stop_replica().await });
-            drop(futures::executor::block_on(task));
-            // A replica that is still loading writes none, and has that of its previous stop.
-            if let Err(error) = remove_outdated_inventory(self.disk.clone(), &self.release_name) {
-                tracing::warn!(%error, "cannot check the inventory for the move");
-            }
-        }
         NodeError::Stopped(cause)
     }
 }

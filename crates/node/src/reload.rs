@@ -36,9 +36,6 @@ pub(crate) struct Reloader<M: Machine> {
     /// The removed nodes that are still connected, with the end of their drain time.
     draining_nodes: BTreeMap<NodeId, (NodeAddress, Instant)>,
     last_error: Option<String>,
-    /// The directory as of the start.
-    initial_cluster: Cluster,
-    is_move_count_recorded: bool,
 }
 
 /// Fails if a copy of the directory is incomplete, or if the node could not start from it.
@@ -61,8 +58,6 @@ impl<M: Machine> Reloader<M> {
             config: cluster.config.clone(),
             draining_nodes: BTreeMap::new(),
             last_error: None,
-            initial_cluster: cluster.clone(),
-            is_move_count_recorded: false,
         };
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
@@ -89,7 +84,6 @@ impl<M: Machine> Reloader<M> {
             Ok(Some(change)) => self.apply_change(driver, change)?.err(),
             Err(error) => Some(error),
         };
-        let error = error.or(self.record_move_count(driver).err());
         let error = error.map(|error| error.to_string());
         if error.is_some() {
             self.watcher.forget_files();
@@ -113,15 +107,6 @@ impl<M: Machine> Reloader<M> {
         Ok(())
     }
 
-    /// A process on the node's old host must not mark its directory as current.
-    fn record_move_count(&mut self, driver: &Driver<M>) -> Result<(), ConfigError> {
-        if !self.is_move_count_recorded && driver.resources.transport.is_address_confirmed() {
-            self.initial_cluster.record_move_count(self.node)?;
-            self.is_move_count_recorded = true;
-        }
-        Ok(())
-    }
-
     /// Applies the revocations and the nodes of `change` even if its other files are unusable. Only
     /// a complete change counts as the loaded revision.
     fn apply_change(
@@ -132,16 +117,7 @@ impl<M: Machine> Reloader<M> {
         let (cluster, transport) = (change.cluster, &driver.resources.transport);
         let config = &cluster.config;
         let address = config.nodes.get(&self.node);
-        // A sole replica that moved away and back has its address, but maybe not the latest state.
-        let has_moved = address != self.config.nodes.get(&self.node)
-            || config.get_move_count(self.node) != self.config.get_move_count(self.node);
-        if let Some(address) = address.filter(|_| has_moved) {
-            if let Err(error) = self
-                .initial_cluster
-                .release_data_directory(self.node, config)
-            {
-                tracing::error!(%error, "cannot release the data directory for the move");
-            }
+        if let Some(address) = address.filter(|_| address != self.config.nodes.get(&self.node)) {
             let is_revoked = (transport.get_credentials().holder().generation)
                 < config
                     .get_credential_record(&self.node.to_string())
@@ -153,7 +129,8 @@ impl<M: Machine> Reloader<M> {
             });
         }
         // Addresses change first, so that no moved peer's new generation is sent to its old address.
-        if config.nodes != self.config.nodes {
+        if config.nodes != self.config.nodes || config.list_members() != self.config.list_members()
+        {
             let previous = std::mem::replace(&mut self.config, config.clone()).nodes;
             let removed =
                 (previous.into_iter()).filter(|(node, _)| !config.nodes.contains_key(node));
@@ -170,11 +147,8 @@ impl<M: Machine> Reloader<M> {
             ),
         };
         transport.set_credentials(credentials);
-        // A replica's statuses vouch for these revocations, so they must survive its restart.
+        driver.update_generations(config);
         let storage = cluster.store_revocations(self.node);
-        if storage.is_ok() || !matches!(self.node, NodeId::State { .. }) {
-            driver.update_generations(config);
-        }
         crate::node::sync_node_files(&cluster, self.node);
         let (result, revision) = (storage.and(result), config.revision);
         if result.is_ok() {

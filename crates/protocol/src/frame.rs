@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Message;
 
 /// Version of the wire format. The transport refuses a peer with another one.
-pub const PROTOCOL_VERSION: u16 = 5;
+pub const PROTOCOL_VERSION: u16 = 6;
 
 /// Maximum size of an encoded frame. The link layer splits larger messages into fragments.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;

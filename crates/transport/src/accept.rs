@@ -12,8 +12,9 @@ use tokio::{
 
 use crate::{
     ConnectionBudget, Handler, Transport,
-    connect::{PEER_TIMEOUT, authenticate_client, read_dialed_generation},
+    connect::{PEER_TIMEOUT, authenticate_client},
     descriptors::{has_reserved_descriptor, scale_connection_limit},
+    hello::Hello,
 };
 
 const API_ALPNS: [&[u8]; 2] = [HTTP2_ALPN, b"http/1.1"];
@@ -85,14 +86,20 @@ impl Transport {
         };
         (connection.certificate.check_revocation()).map_err(io::Error::other)?;
         let identity = connection.certificate.holder().identity;
-        let sender = match identity {
-            Identity::Node(peer) => self.find_accepted_sender(peer, kind),
+        let slot = match identity {
+            Identity::Node(peer) => Some(peer).zip(self.find_accepted_sender(peer, kind)),
             Identity::Client(_) => None,
         };
-        let sender = sender
-            .ok_or_else(|| io::Error::other(format!("{identity} may not connect as a peer")))?;
+        let (peer, sender) =
+            slot.ok_or_else(|| io::Error::other(format!("{identity} may not connect as a peer")))?;
         SockRef::from(socket.get_ref()).set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
-        self.check_dialed_generation(read_dialed_generation(&mut connection.stream).await?)?;
+        let hello = Hello::read_from(&mut connection.stream).await?;
+        // A refused peer gets the answer too, so that it can log the cause.
+        self.create_hello(peer)
+            .write_to(&mut connection.stream)
+            .await?;
+        self.check_hello(peer, kind, &hello)?;
+        self.check_dialed_generation(hello.receiver_generation)?;
         sender
             .try_send(connection)
             .map_err(|error| io::Error::other(error.to_string()))

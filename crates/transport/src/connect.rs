@@ -6,12 +6,7 @@ use kiroa_config::{ClusterConfig, Credentials, get_server_name};
 use kiroa_protocol::{Connection, PROTOCOL_VERSION};
 use kiroa_types::{Hash, NodeId};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::TcpStream,
-    sync::watch,
-    time::timeout,
-};
+use tokio::{io::BufReader, net::TcpStream, sync::watch, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::PeerCertificate;
@@ -54,16 +49,10 @@ impl ApiConnection {
     }
 }
 
-/// Returns the ALPN identifier of `connection`. Peers whose protocol version, state layout or base
-/// header differ have no identifier in common, so their handshake fails.
+/// Returns the ALPN identifier of `connection`. Peers whose protocol version or base header
+/// differ have no identifier in common, so their handshake fails.
 pub(crate) fn format_peer_alpn(config: &ClusterConfig, connection: Connection) -> Vec<u8> {
-    let topology = config.topology;
-    let counts = [
-        topology.partitioning.partition_count(),
-        topology.replica_count,
-    ];
     let digest = Hash::digest_parts(&[
-        counts.map(u16::to_le_bytes).as_flattened(),
         &config.base.version.height.to_le_bytes(),
         &config.base.version.lineage.0,
         &config.base.state_root.0,
@@ -86,7 +75,6 @@ fn configure_socket(stream: TcpStream, dead_timeout: Duration) -> io::Result<Buf
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
 }
 
-/// After the handshake, sends the latest generation of `peer` that `credentials` know of.
 pub(crate) async fn authenticate_server(
     stream: TcpStream,
     mut credentials: watch::Receiver<Credentials>,
@@ -95,20 +83,12 @@ pub(crate) async fn authenticate_server(
 ) -> io::Result<(PeerStream, PeerCertificate)> {
     let stream = configure_socket(stream, PEER_TIMEOUT)?;
     let config = credentials.borrow_and_update().build_client_config(alpn);
-    let generation = credentials.borrow().get_node_record(peer).generation;
     let handshake = TlsConnector::from(config).connect(get_server_name(peer), stream);
     let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
     let certificate = PeerCertificate::from_session(session, credentials)?;
-    stream.write_u32_le(generation).await?;
-    stream.flush().await?;
     Ok((stream.into(), certificate))
-}
-
-/// Reads the generation that [`authenticate_server`] sent.
-pub(crate) async fn read_dialed_generation(stream: &mut ServerStream) -> io::Result<u32> {
-    timeout(HANDSHAKE_TIMEOUT, stream.read_u32_le()).await?
 }
 
 pub(crate) async fn authenticate_client(

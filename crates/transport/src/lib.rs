@@ -13,6 +13,7 @@ mod delay;
 mod descriptors;
 mod dial;
 mod faults;
+mod hello;
 mod listen;
 mod receive;
 mod revocation;

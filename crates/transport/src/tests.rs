@@ -12,7 +12,7 @@ use kiroa_protocol::{
     Connection::{self, Bulk, Control},
     Frame, MAX_FRAME_BYTES, Message, Metrics,
 };
-use kiroa_types::{Hash, Header, NodeId};
+use kiroa_types::{Hash, Header, HistoryId, NodeId, Partitioning};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::{
@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::{
     ApiConnection, Faults, Handler, Transport, accept::MAX_HANDSHAKES, connect, dial::Dialer,
-    scale_connection_limit,
+    hello::Hello, scale_connection_limit,
 };
 
 const DIALER: NodeId = NodeId::Coordinator(0);
@@ -269,12 +269,13 @@ fn connection_without_a_reset_is_detected_as_dead_and_dialed_again() {
             let (socket, _) = tokio::net::TcpListener::from_std(listener)?
                 .accept()
                 .await?;
-            connect::authenticate_client(
-                socket,
-                credentials.subscribe(),
-                vec![&alpns[0], &alpns[1]],
-            )
-            .await
+            let alpns = vec![&alpns[0][..], &alpns[1]];
+            let mut connection =
+                connect::authenticate_client(socket, credentials.subscribe(), alpns).await?;
+            Hello::new(&cluster.cluster.config)
+                .write_to(&mut connection.stream)
+                .await?;
+            std::io::Result::Ok(connection)
         };
         let connections = [(); 2].map(|()| dialer.runtime.block_on(accept_connection()).unwrap());
         dialer.wait_for_metric("transport_missing_connections", |count| count == 2);
@@ -356,6 +357,8 @@ fn write_until_closed(
             .await;
         let (mut stream, _) =
             connect::authenticate_server(socket, credentials, &alpn, expected_node).await?;
+        Hello::new(&source.config).write_to(&mut stream).await?;
+        Hello::read_from(&mut stream).await?;
         stream.write_all(bytes).await?;
         stream.flush().await?;
         stream.read_u8().await
@@ -383,7 +386,9 @@ fn only_the_named_node_of_the_same_cluster_is_a_peer() {
     )
     .unwrap();
     let mut reconfigured = target.cluster.clone();
-    reconfigured.config.topology.replica_count = 2;
+    reconfigured.config.topology.partitioning = Partitioning::new(2).unwrap();
+    let mut recovered = target.cluster.clone();
+    recovered.config.history_id = HistoryId(Hash::ZERO);
     let cases = [
         (
             &target.cluster,
@@ -399,6 +404,7 @@ fn only_the_named_node_of_the_same_cluster_is_a_peer() {
         (&target.cluster, Identity::Node(DIALER), OTHER),
         (&foreign.cluster, Identity::Node(DIALER), LISTENER),
         (&reconfigured, Identity::Node(DIALER), LISTENER),
+        (&recovered, Identity::Node(DIALER), LISTENER),
     ];
     for ((source, identity, expected_node), refusal_count) in cases.into_iter().zip(1..) {
         write_until_closed(
@@ -414,6 +420,31 @@ fn only_the_named_node_of_the_same_cluster_is_a_peer() {
         });
     }
     assert!(listener.frames.try_recv().is_err());
+}
+
+#[test]
+fn node_of_another_history_connects_in_neither_direction_until_it_has_the_same_id() {
+    let mut cluster = TestCluster::create();
+    let [dialer, other] = [DIALER, OTHER].map(|node| cluster.start_node(node, Faults::default()));
+    let history_id = cluster.cluster.config.history_id;
+    cluster.cluster.config.history_id = history_id.derive_child([1; 16]);
+    let recovered = cluster.start_node(LISTENER, Faults::default());
+    recovered.wait_for_metric("transport_mismatched_connections", |count| count == 4);
+    for node in [&dialer, &other] {
+        node.wait_for_metric("transport_mismatched_connections", |count| count == 2);
+        node.wait_for_metric("transport_connects", |count| count == 2);
+    }
+    recovered.wait_for_metric("transport_connects", |count| count == 0);
+    drop(recovered);
+
+    // The replica count changes while nodes run, so it separates no peers.
+    cluster.cluster.config.history_id = history_id;
+    cluster.cluster.config.topology.replica_count = 3;
+    let listener = cluster.start_node(LISTENER, Faults::default());
+    for node in [&dialer, &listener, &other] {
+        node.wait_for_metric("transport_missing_connections", |count| count == 0);
+        node.wait_for_metric("transport_mismatched_connections", |count| count == 0);
+    }
 }
 
 #[test]
@@ -452,7 +483,10 @@ fn old_process_of_a_moved_peer_does_not_replace_the_new_one() {
         let alpn = connect::format_peer_alpn(config, Control);
         let connection =
             connect::authenticate_server(socket, credentials.subscribe(), &alpn, LISTENER);
-        connection.await.unwrap().0.read_u8().await.unwrap_err();
+        let (mut stream, _) = connection.await.unwrap();
+        Hello::new(config).write_to(&mut stream).await.unwrap();
+        Hello::read_from(&mut stream).await.unwrap();
+        stream.read_u8().await.unwrap_err();
     };
     new_process.runtime.block_on(connect_old_process);
     listener.wait_for_metric("transport_refused_connections", |count| count == 1);

@@ -17,7 +17,7 @@ use kiroa_types::NodeId;
 use parking_lot::RwLock;
 use tokio::{
     io::AsyncRead,
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, mpsc, watch},
     time::sleep,
@@ -30,6 +30,7 @@ use crate::{
     delay::DelayQueue,
     dial::Dialer,
     faults::ConnectionIndex,
+    hello::Hello,
     receive::FrameReader,
     send::FrameSender,
 };
@@ -68,6 +69,8 @@ struct Slot {
     connection_index: ConnectionIndex,
     is_inbound_blocked: AtomicBool,
     is_outbound_blocked: AtomicBool,
+    /// Whether the peer's latest [`Hello`] was refused.
+    is_mismatched: AtomicBool,
 }
 
 /// Ordered by peer, then connection.
@@ -86,6 +89,7 @@ pub struct Transport {
     slots: RwLock<Slots>,
     /// The ALPN identifier of each connection.
     pub(crate) peer_alpns: [Vec<u8>; 2],
+    hello: Hello,
     pub(crate) credentials: watch::Sender<Credentials>,
     /// Where the slots' tasks run, and what they deliver to; set by [`Self::start`].
     receiver: OnceLock<(Handle, Weak<dyn Handler>)>,
@@ -169,6 +173,7 @@ impl Transport {
             slots: RwLock::default(),
             peer_alpns: Connection::ALL
                 .map(|connection| connect::format_peer_alpn(config, connection)),
+            hello: Hello::new(config),
             credentials: watch::Sender::new(credentials),
             receiver: OnceLock::new(),
             faults,
@@ -240,6 +245,7 @@ impl Transport {
                 connection_index: ConnectionIndex { index, count },
                 is_inbound_blocked: AtomicBool::new(false),
                 is_outbound_blocked: AtomicBool::new(false),
+                is_mismatched: AtomicBool::new(false),
             });
             self.spawn_slot_task(&slot);
             slot
@@ -338,6 +344,40 @@ impl Transport {
             "Peer connections that are down.",
             missing_count as u64,
         );
+        let is_mismatched = |slot: &&Arc<Slot>| slot.is_mismatched.load(Ordering::Relaxed);
+        metrics.add_gauge(
+            "transport_mismatched_connections",
+            "Peer connections whose latest handshake named another history or partition count.",
+            slots.iter().filter(is_mismatched).count() as u64,
+        );
+    }
+
+    pub(crate) fn create_hello(&self, peer: NodeId) -> Hello {
+        Hello {
+            receiver_generation: self.credentials.borrow().get_node_record(peer).generation,
+            ..self.hello
+        }
+    }
+
+    /// Fails if `peer` has another history, and logs the first of consecutive failures. Neither node
+    /// exits, because histories are never ranked: the outdated one follows its next `cluster.toml`.
+    pub(crate) fn check_hello(
+        &self,
+        peer: NodeId,
+        connection: Connection,
+        hello: &Hello,
+    ) -> io::Result<()> {
+        let (result, slots) = (self.hello.check_peer(hello), self.slots.read().clone());
+        if let Some(index) = find_slot(&slots, peer, connection)
+            && !slots[index]
+                .is_mismatched
+                .swap(result.is_err(), Ordering::Relaxed)
+            && connection == Connection::Control
+            && let Err(error) = &result
+        {
+            tracing::error!(%peer, %error, "refusing a peer");
+        }
+        result
     }
 
     pub(crate) fn find_accepted_sender(
@@ -350,26 +390,44 @@ impl Transport {
         slot.accepted_sender.get().cloned()
     }
 
+    async fn perform_handshake(
+        &self,
+        slot: &Slot,
+        socket: TcpStream,
+    ) -> io::Result<(PeerStream, PeerCertificate)> {
+        let (credentials, alpn) = (
+            self.credentials.subscribe(),
+            &self.peer_alpns[slot.connection as usize],
+        );
+        let (mut stream, certificate) =
+            connect::authenticate_server(socket, credentials, alpn, slot.peer).await?;
+        self.create_hello(slot.peer).write_to(&mut stream).await?;
+        self.check_hello(
+            slot.peer,
+            slot.connection,
+            &Hello::read_from(&mut stream).await?,
+        )?;
+        Ok((stream, certificate))
+    }
+
     async fn dial_peer(&self, slot: &Slot, handler: &dyn Handler) {
-        let (address, alpn) = (&slot.address, &self.peer_alpns[slot.connection as usize]);
+        let address = &slot.address;
         let mut backoff = MIN_HANDSHAKE_BACKOFF;
         let dialer = Dialer::new(address.clone());
         drop((self.address_confirmation.subscribe().wait_for(|&it| it)).await);
         loop {
             let started_at = Instant::now();
             let (socket, socket_address) = dialer.connect_socket().await;
-            let credentials = self.credentials.subscribe();
-            let error =
-                match connect::authenticate_server(socket, credentials, alpn, slot.peer).await {
-                    Ok((stream, certificate)) => {
-                        self.run_connection(slot, stream, certificate, handler)
-                            .await
-                    }
-                    Err(error) => {
-                        dialer.demote_address(socket_address);
-                        error
-                    }
-                };
+            let error = match self.perform_handshake(slot, socket).await {
+                Ok((stream, certificate)) => {
+                    self.run_connection(slot, stream, certificate, handler)
+                        .await
+                }
+                Err(error) => {
+                    dialer.demote_address(socket_address);
+                    error
+                }
+            };
             backoff = match started_at.elapsed() > MAX_HANDSHAKE_BACKOFF {
                 true => MIN_HANDSHAKE_BACKOFF,
                 false => MAX_HANDSHAKE_BACKOFF.min(backoff * 2),

@@ -1,26 +1,20 @@
 //! `kiroa cluster`.
 
+mod wait;
+
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
-use kiroa_client::ClientOptions;
-use kiroa_config::{
-    ClientRole, Cluster, ClusterConfig, ClusterEditor, Identity, RELOAD_INTERVAL, StatelessRole,
-    format_release_name, is_local_host,
-};
-use kiroa_storage::{FileDisk, complete_inventory, has_manifest};
+use anyhow::Result;
+use kiroa_config::{ClusterEditor, StatelessRole};
 use kiroa_types::NodeId;
 
-use crate::node_report::{
-    NodeReport, collect_reports, fetch_diagnostics, is_replica_voting, open_query_client,
-};
+use crate::layout::read_hosts;
 
-/// Add, remove and move nodes, also while the cluster runs
+/// Add, remove and move nodes and change the replica count, also while the cluster runs
 ///
 /// Each change is written to the cluster directory and its bundles. Nodes and clients load it once
 /// their copy changes; see docs/operations.md.
@@ -58,33 +52,46 @@ enum Action {
         #[command(flatten)]
         address: Address,
     },
-    /// Remove a shard or a coordinator. It finishes its work and exits
+    /// Add a replica that replaces any other of its partition after 60 s of silence, and print its name
+    AddSpare {
+        /// The index of the partition
+        partition: u16,
+        #[command(flatten)]
+        address: Address,
+    },
+    /// Remove a shard, a coordinator, a spare, or a replica that a spare succeeds. It finishes its
+    /// work and exits
     Remove {
-        /// shard-I or coordinator-I
+        /// coordinator-I, shard-I or state-P-R
         name: NodeId,
     },
-    /// Give a node a new address and new credentials. Its process at the old address exits
+    /// Move a node, and print its name at the new address. Its process at the old address exits
+    ///
+    /// A replica gets a new name, copies its partition's state, and votes before the old one exits.
     Move {
         /// coordinator-I, shard-I or state-P-R
         name: NodeId,
         #[command(flatten)]
         address: Address,
-        /// Move a stopped replica although a peer that may have been moved does not vote. Their data
-        /// directories must move too. Acknowledged blocks can be lost if both old processes run again
-        #[arg(long = "old-processes-stopped")]
-        are_old_processes_stopped: bool,
     },
-    /// On the old host of a moved sole replica that was stopped or killed, prepare its data
-    /// directory for the copy
-    Release {
-        /// state-P-0
-        name: NodeId,
+    /// Change the number of replicas of each partition, and print the names of the new ones
+    SetReplicas {
+        /// 1 to 5
+        count: u16,
+        /// Hosts for the replicas, separated by commas, or @FILE; those on other hosts leave first
+        /// [default: the hosts of the state nodes, or all hosts if those are too few]
+        #[arg(long, value_name = "HOSTS")]
+        hosts: Option<String>,
     },
     /// Write a new revision to the bundles, after an edit of the tuning in cluster.toml
     Update,
-    /// Wait until every node has loaded this directory's revision and runs with its halt height
+    /// Wait until every node has loaded this directory's revision and runs with its halt height, and
+    /// exactly the configured replicas vote
+    ///
+    /// After a change of the replicas it writes one more revision, which forgets those that left and
+    /// raises min_tolerance. It can be interrupted and repeated.
     Wait {
-        /// Fail after this long, and name the nodes that have not
+        /// Fail after this long, and name what is missing
         #[arg(long, default_value = "30s", value_parser = kiroa_harness::parse_duration)]
         timeout: Duration,
     },
@@ -111,155 +118,6 @@ pub(super) fn commit_changes(editor: ClusterEditor) -> Result<()> {
     )?)
 }
 
-/// Returns the assignment of the one setting that decides which blocks commit. Hosts may differ in
-/// any other.
-fn find_halt_height(assignments: &str) -> Option<&str> {
-    (assignments.split(' ')).find(|it| it.starts_with("coordinator.halt_height="))
-}
-
-#[tokio::main(flavor = "current_thread")]
-async fn wait_for_revision(directory: &Path, timeout: Duration) -> Result<()> {
-    let client = open_query_client(directory, ClientOptions::default())?;
-    let (revision, start) = (client.cluster().config.revision, Instant::now());
-    let expected_tuning = client.cluster().config.tuning.format_assignments();
-    let describe_tuning = |node: NodeId, report: &NodeReport| {
-        (report.tuning.as_ref().filter(|&tuning| *tuning != expected_tuning)).map(|tuning| {
-            format!(
-                "{node} runs with the tuning [{tuning}], but this directory has [{expected_tuning}]; \
-                 correct the directory or restart the node (see \"Change tuning\" in docs/operations.md)"
-            )
-        })
-    };
-    let describe_problem = |(node, report): &(NodeId, Result<NodeReport>)| match report {
-        Ok(report) if report.has_reload_failure => Some(format!(
-            "{node} cannot reload its directory; its log has the cause"
-        )),
-        Ok(report) if report.revision < revision => {
-            Some(format!("{node} has revision {}", report.revision))
-        }
-        // Another copy of the directory counts its own revisions. This one may have changed again.
-        Ok(report)
-            if (report.config_digest)
-                .is_some_and(|it| it != client.get_config().compute_digest()) =>
-        {
-            Some(format!(
-                "{node} has revision {}, with other nodes or credentials than this directory, which \
-                 may be an older copy (see \"Rotate or revoke credentials\" in docs/operations.md)",
-                report.revision
-            ))
-        }
-        Ok(report) => describe_tuning(*node, report).filter(|_| {
-            report.tuning.as_deref().and_then(find_halt_height)
-                != find_halt_height(&expected_tuning)
-        }),
-        Err(error) => Some(error.to_string()),
-    };
-    loop {
-        let reports = Vec::from_iter(collect_reports(&client).await);
-        let problems: Vec<_> = reports.iter().filter_map(describe_problem).collect();
-        if problems.is_empty() {
-            for (node, report) in reports {
-                if let Some(difference) = describe_tuning(node, &report?) {
-                    writeln!(io::stderr(), "{difference}")?;
-                }
-            }
-            return Ok(writeln!(
-                io::stdout(),
-                "every node has revision {revision}"
-            )?);
-        }
-        ensure!(
-            start.elapsed() < timeout,
-            "not every node has revision {revision}:\n{}",
-            problems.join("\n")
-        );
-        tokio::time::sleep(RELOAD_INTERVAL).await;
-    }
-}
-
-/// Fails if another replica of the partition of `node` may have been moved, and its new process
-/// does not vote. The old process of `node` may then lack that revocation, so the two old processes
-/// could form a majority. With `are_old_processes_stopped` it fails only if `node` answers at its
-/// old address. Returns that other replica, if there is one.
-#[tokio::main(flavor = "current_thread")]
-async fn check_earlier_moves(
-    directory: &Path,
-    config: &ClusterConfig,
-    node: NodeId,
-    are_old_processes_stopped: bool,
-) -> Result<Option<NodeId>> {
-    let NodeId::State { partition, .. } = node else {
-        return Ok(None);
-    };
-    let open_client = || open_query_client(directory, ClientOptions::default());
-    ensure!(
-        !are_old_processes_stopped || fetch_diagnostics(&open_client()?, node).await.is_err(),
-        "--old-processes-stopped was given, but {node} still answers at its old address; stop it, \
-         or omit the option"
-    );
-    for replica in 0..config.topology.replica_count {
-        let peer = NodeId::State { partition, replica };
-        let record = config.get_credential_record(&peer.to_string());
-        if peer == node || record.min_generation == 0 {
-            continue;
-        }
-        if is_replica_voting(&open_client()?, peer).await {
-            continue;
-        }
-        ensure!(
-            are_old_processes_stopped,
-            "{peer} has a revoked generation, as after a move, and does not report that it votes; \
-             wait until it does, or pass --old-processes-stopped if no old process of {peer} or \
-             {node} can run again (see \"Move a node\" in docs/operations.md)"
-        );
-        return Ok(Some(peer));
-    }
-    Ok(None)
-}
-
-/// Releases the data directory of a moved sole replica that ran from the directory of `previous` on
-/// this machine, and is stopped. A running one releases it when it loads the change.
-fn release_stopped_replica(previous: &Cluster, node: NodeId, config: &ClusterConfig) -> Result<()> {
-    let directory = previous.get_data_directory(node);
-    if config.get_move_count(node) > previous.config.get_move_count(node)
-        && has_manifest(&directory)
-        && is_local_host(&previous.get_address(node)?.host).unwrap_or(false)
-        && let Ok(disk) = FileDisk::open(directory)
-        && let Some(move_count) = previous.release_data_directory(node, config)?
-    {
-        write_release_inventory(disk, move_count)?;
-    }
-    Ok(())
-}
-
-/// Lists the files of `disk`, which this host has released for move `move_count`.
-pub(super) fn write_release_inventory(disk: FileDisk, move_count: u32) -> Result<()> {
-    complete_inventory(Arc::new(disk), &format_release_name(move_count))
-        .context("the node is moved and its directory is released, but `inventory` was not written")
-}
-
-/// Releases the data directory of the stopped sole replica `node`, whose move `cluster` already has.
-fn release_moved_replica(cluster: &Cluster, node: NodeId) -> Result<()> {
-    let (directory, address) = (cluster.get_data_directory(node), cluster.get_address(node)?);
-    // Behind NAT, only the node's current key in a host's bundle identifies the new host.
-    let is_new_host = is_local_host(&address.host).unwrap_or(false)
-        || (cluster.load_credentials(Identity::Node(node)).is_ok()
-            && !cluster.has_credentials(Identity::Client(ClientRole::Admin)));
-    // The inventory of a partial copy would pass that copy. Loopback hosts share one machine.
-    ensure!(
-        address.get_loopback_ip().is_some() || !is_new_host,
-        "this is the machine or the bundle of {}, the current host of {node}; run this command on its old host",
-        address.host
-    );
-    ensure!(
-        has_manifest(&directory),
-        "{} has no state; run this command on the old host of {node}",
-        directory.display()
-    );
-    let disk = FileDisk::open(directory)?;
-    write_release_inventory(disk, cluster.release_for_latest_move(node)?)
-}
-
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let open_editor = || open_editor(&arguments.directory);
     match arguments.action {
@@ -273,38 +131,33 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             commit_changes(editor)?;
             Ok(writeln!(io::stdout(), "{node}")?)
         }
+        Action::AddSpare { partition, address } => {
+            let mut editor = open_editor()?;
+            let node = editor.add_spare(partition, address.host.as_deref(), address.port)?;
+            commit_changes(editor)?;
+            Ok(writeln!(io::stdout(), "{node}")?)
+        }
         Action::Remove { name } => {
             let mut editor = open_editor()?;
             editor.remove_node(name)?;
             commit_changes(editor)
         }
-        Action::Move {
-            name,
-            address,
-            are_old_processes_stopped,
-        } => {
+        Action::Move { name, address } => {
             let mut editor = open_editor()?;
-            let previous = Cluster::open(&arguments.directory)?;
-            editor.move_node(name, address.host.as_deref(), address.port)?;
-            let (directory, config) = (&arguments.directory, editor.config());
-            let peer = check_earlier_moves(directory, config, name, are_old_processes_stopped)?;
-            let config = config.clone();
+            let node = editor.move_node(name, address.host.as_deref(), address.port)?;
             commit_changes(editor)?;
-            release_stopped_replica(&previous, name, &config)?;
-            if let Some(peer) = peer {
-                writeln!(
-                    io::stderr(),
-                    "{name} may start empty only beside replicas that have their data; if {peer} \
-                     moves too, copy their directories in data to the new hosts, run `sync` there, \
-                     and only then delete the originals and run `sync` on the old hosts"
-                )?;
-            }
-            Ok(())
+            Ok(writeln!(io::stdout(), "{node}")?)
         }
-        Action::Release { name } => {
-            release_moved_replica(&Cluster::open(&arguments.directory)?, name)
+        Action::SetReplicas { count, hosts } => {
+            let mut editor = open_editor()?;
+            let previous_nodes = editor.config().list_state_nodes();
+            editor.set_replica_count(count, &read_hosts(hosts.as_deref())?)?;
+            let nodes = editor.config().list_state_nodes();
+            commit_changes(editor)?;
+            let mut added_nodes = nodes.iter().filter(|node| !previous_nodes.contains(node));
+            Ok(added_nodes.try_for_each(|node| writeln!(io::stdout(), "{node}"))?)
         }
         Action::Update => commit_changes(open_editor()?),
-        Action::Wait { timeout } => wait_for_revision(&arguments.directory, timeout),
+        Action::Wait { timeout } => wait::wait_for_change(&arguments.directory, timeout),
     }
 }

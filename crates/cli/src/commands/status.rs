@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Write},
     path::PathBuf,
     time::Duration,
@@ -12,6 +12,7 @@ use anyhow::{Result, bail};
 use kiroa_api::proto;
 use kiroa_client::{ClientOptions, ClusterStatus};
 use kiroa_harness::format_voting_status;
+use kiroa_protocol::api::Standing;
 use kiroa_types::NodeId;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -43,6 +44,11 @@ fn is_disk_full(reports: &Reports, replica: NodeId) -> bool {
         .any(|(node, report)| *node == replica && report.as_ref().is_ok_and(|it| it.is_disk_full))
 }
 
+fn list_names(partition: u16, replicas: &BTreeSet<u16>) -> Vec<String> {
+    let format_name = |&replica| NodeId::State { partition, replica }.to_string();
+    replicas.iter().map(format_name).collect()
+}
+
 fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -> Value {
     let nodes = reports.iter().map(|(node, report)| {
         let report = report.as_ref().ok();
@@ -61,6 +67,17 @@ fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -
             "is_disk_full": is_disk_full(reports, replica.node),
         })
     });
+    let partitions = (0..).zip(&status.partitions).map(|(partition, summary)| {
+        let record = &summary.record;
+        json!({
+            "voters": list_names(partition, &record.set.voters),
+            "next_voters": record.next_set.as_ref().map(|set| list_names(partition, &set.voters)),
+            "learners": list_names(partition, &record.learners),
+            "tolerance": record.set.tolerance,
+            "is_durable": summary.is_durable,
+            "is_target_reached": summary.is_target_reached,
+        })
+    });
     let problem = status.problem.as_ref().map(proto::Error::from);
     json!({
         "committed_height": status.committed.version.height,
@@ -75,6 +92,7 @@ fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -
         "epoch": status.epoch,
         "usable_shards": status.usable_shards,
         "replicas": replicas.collect::<Vec<_>>(),
+        "partitions": partitions.collect::<Vec<_>>(),
         "nodes": nodes.collect::<Vec<_>>(),
     })
 }
@@ -175,7 +193,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
                 timeout_at(deadline, client.wait_until_ready()).await,
                 Ok(Ok(_))
             );
-        let (answer, reports) = tokio::join!(client.get_status(), collect_reports(&client));
+        let (answer, reports) = tokio::join!(
+            client.get_status(),
+            collect_reports(&client, client.get_config().list_nodes())
+        );
         let is_ready = matches!(&answer, Ok((_, status)) if status.problem.is_none());
         // A stalled cluster takes blocks, and any can lose its readiness between the two calls.
         if is_ready || !was_ready || Instant::now() >= deadline {
@@ -183,13 +204,23 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         }
         sleep(POLL_INTERVAL).await;
     };
-    let (index, status) = answer?;
+    let (index, mut status) = answer?;
+    // Such a replica only awaits the revision that forgets its address.
+    status
+        .replicas
+        .retain(|replica| replica.standing != Some(Standing::Removed));
+    let history_id = client.cluster().config.history_id;
     let (coordinator, mut output) = (NodeId::Coordinator(index), io::stdout());
     match arguments.json {
-        true => writeln!(output, "{}", format_json(coordinator, &status, &reports))?,
+        true => {
+            let mut object = format_json(coordinator, &status, &reports);
+            object["history_id"] = json!(history_id);
+            writeln!(output, "{object}")?
+        }
         false => {
             let shard_count = client.cluster().config.list_shards().len();
             write_text(&mut output, coordinator, &status, shard_count, &reports)?;
+            writeln!(output, "history id        {history_id}")?;
             write_versions(&mut output, &reports)?;
         }
     }

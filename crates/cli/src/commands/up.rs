@@ -1,6 +1,5 @@
 //! `kiroa up`.
 
-mod arrivals;
 mod local_nodes;
 
 use std::{
@@ -17,7 +16,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use self::{arrivals::Arrivals, local_nodes::LocalNodes};
+use self::local_nodes::LocalNodes;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(20);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -30,7 +29,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 ///
 /// Ctrl-C, SIGTERM or the death of this process ends them all. So does an error in a node's first
 /// start, such as a port in use. Nodes restart from this process's binary, even if its file changes.
-/// Nodes that are later added to this host are started too.
+/// Nodes that are later added to this host are started too, and removed ones stop.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     /// The cluster directory, or this host's bundle
@@ -84,21 +83,8 @@ impl Restart {
     }
 
     /// Only a failure of the first start ends the other nodes.
-    fn start_node(
-        &mut self,
-        supervisor: &mut Supervisor,
-        arrivals: Option<&mut Arrivals>,
-        node: NodeId,
-    ) -> io::Result<()> {
+    fn start_node(&mut self, supervisor: &mut Supervisor, node: NodeId) -> io::Result<()> {
         self.started_at = Instant::now();
-        // No operator has requested a later start, so it may fall into the copy of a moved state.
-        if self.delay.is_some()
-            && let Some(Err(error)) = arrivals.map(|it| it.check_arrival(node))
-        {
-            let delay = self.schedule_start();
-            tracing::warn!(%node, %error, ?delay, "postponing the start of a moved node");
-            return Ok(());
-        }
         match supervisor.start_node(node) {
             Err(error) if self.delay.is_some() => self.schedule_restart(node, error),
             result => result?,
@@ -107,12 +93,6 @@ impl Restart {
     }
 
     fn schedule_restart(&mut self, node: NodeId, status: impl Display) {
-        let delay = self.schedule_start();
-        tracing::warn!(%node, %status, ?delay, "node exited; restarting it");
-    }
-
-    /// Schedules the next start, and returns its delay.
-    fn schedule_start(&mut self) -> Duration {
         let delay = match self
             .delay
             .filter(|_| self.started_at.elapsed() < STABLE_UPTIME)
@@ -121,14 +101,13 @@ impl Restart {
             None => MIN_RESTART_DELAY,
         };
         (self.delay, self.due_at) = (Some(delay), Some(Instant::now() + delay));
-        delay
+        tracing::warn!(%node, %status, ?delay, "node exited; restarting it");
     }
 }
 
 async fn supervise_nodes(
     mut supervisor: Supervisor,
     mut local_nodes: LocalNodes,
-    mut arrivals: Option<Arrivals>,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -153,36 +132,33 @@ async fn supervise_nodes(
         );
         local_nodes.reload_directory();
         let nodes = local_nodes.list_nodes();
-        arrivals.iter_mut().for_each(Arrivals::read_changes);
         for (node, previous) in previous_addresses {
             let address = local_nodes.get_address(node);
             // A process that started during a move may have loaded the new key.
             if address.is_some() && address != previous.as_ref() {
-                // Only a clean stop lets the copy of a sole replica's directory be checked.
-                match node {
-                    NodeId::State { .. } if arrivals.is_some() => supervisor.stop_nodes([node])?,
-                    _ => supervisor.kill_node(node)?,
-                }
+                supervisor.kill_node(node)?;
             }
             if address != previous.as_ref() || !nodes.contains(&node) {
                 restarts.remove(&node);
                 exits.remove(&node);
-                arrivals.iter_mut().for_each(|it| it.record_departure(node));
             }
         }
-        local_nodes.complete_releases();
         for node in nodes {
             (restarts.entry(node)).or_insert_with(|| Restart::new(Some(RELOAD_INTERVAL)));
         }
         for (&node, restart) in &mut restarts {
             if let Some(&status) = exits.get(&node) {
-                restart.handle_exit(node, status)?;
+                if local_nodes.is_leaving(node) && status.code() == Some(STARTUP_EXIT_CODE.into()) {
+                    tracing::info!(%node, "a leaving replica exited; not restarting it");
+                } else {
+                    restart.handle_exit(node, status)?;
+                }
             } else if restart
                 .due_at
                 .take_if(|due_at| *due_at <= Instant::now())
                 .is_some()
             {
-                restart.start_node(&mut supervisor, arrivals.as_mut(), node)?;
+                restart.start_node(&mut supervisor, node)?;
             }
         }
     }
@@ -193,7 +169,6 @@ async fn supervise_nodes(
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = Cluster::open(&arguments.directory)?;
     kiroa_node::check_tuning(&cluster.config.tuning)?;
-    let arrivals = Arrivals::new(&cluster);
     let local_nodes = LocalNodes::new(cluster, arguments.host);
     let nodes = local_nodes.list_nodes();
     ensure!(
@@ -219,7 +194,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "starting nodes; Ctrl-C stops them"
     );
     let supervisor = Supervisor::new(&arguments.directory, options)?;
-    supervise_nodes(supervisor, local_nodes, arrivals).await
+    supervise_nodes(supervisor, local_nodes).await
 }
 
 #[cfg(test)]

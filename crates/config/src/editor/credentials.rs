@@ -67,7 +67,11 @@ impl ClusterEditor {
         Ok((path, text))
     }
 
-    pub(super) fn issue_certificate(&mut self, holder: &Holder) -> Result<(), ConfigError> {
+    /// Returns the fingerprint of the new key.
+    pub(super) fn issue_certificate(
+        &mut self,
+        holder: &Holder,
+    ) -> Result<Option<u64>, ConfigError> {
         let (key_path, key) = self.read_authority_file(AUTHORITY_KEY_FILE)?;
         check_key_mode(&key_path)?;
         let (_, authorities) = self.read_authority_file(AUTHORITY_FILE)?;
@@ -75,7 +79,8 @@ impl ClusterEditor {
         let authority = Authority::from_key(&self.cluster.config.cluster_id, generation, &key)
             .map_err(|error| ConfigError::reject_file(&key_path, error))?;
         let pair = authority.issue_certificate(holder)?;
-        if !verify_issuer(&authorities, &pair.to_der_certificate()) {
+        let certificate = pair.to_der_certificate();
+        if !verify_issuer(&authorities, &certificate) {
             let detail = "it is not the key of the latest certificate in ca.crt";
             return Err(ConfigError::reject_file(&key_path, detail));
         }
@@ -91,7 +96,7 @@ impl ClusterEditor {
                 PUBLIC_MODE,
             ),
         ]);
-        Ok(())
+        Ok(Holder::from_certificate(&certificate).and_then(|issued| issued.key))
     }
 
     /// `ca.crt` is written last, so it lacks `generation` after any interruption.
@@ -217,7 +222,9 @@ impl ClusterEditor {
             ..CredentialRecord::default()
         };
         self.set_record(name, record);
-        self.issue_certificate(&self.find_holder(name)?)
+        let key = self.issue_certificate(&self.find_holder(name)?)?;
+        self.set_record(name, CredentialRecord { key, ..record });
+        Ok(())
     }
 
     /// Issues a new key and certificate to `name`. Its earlier ones stay valid until they are
@@ -229,7 +236,7 @@ impl ClusterEditor {
         if name == AUTHORITY_NAME {
             self.add_authority(record.generation)?;
         } else {
-            self.issue_certificate(&Holder {
+            record.key = self.issue_certificate(&Holder {
                 generation: record.generation,
                 ..self.find_holder(name)?
             })?;
@@ -251,6 +258,7 @@ impl ClusterEditor {
             Err(_) if nodes.any(|node| node.to_string() == name) => u32::MAX,
             Err(error) => return Err(error),
         };
+        record.min_key = None;
         self.set_record(name, record);
         Ok(())
     }
@@ -266,7 +274,10 @@ impl ClusterEditor {
             _ if self.is_bundle_absent(&self.find_holder(name)?) => record.generation,
             _ => {
                 let certificate = self.read_certificate(&self.find_holder(name)?)?;
-                Holder::from_certificate(&certificate).map_or(0, |holder| holder.generation)
+                let holder = Holder::from_certificate(&certificate);
+                // The completion of an interrupted change issues another key than the recorded one.
+                record.key = holder.as_ref().and_then(|holder| holder.key);
+                holder.map_or(0, |holder| holder.generation)
             }
         };
         record.min_generation = record.min_generation.max(generation);
@@ -279,6 +290,7 @@ impl ClusterEditor {
                 record.generation
             ));
         }
+        record.min_key = record.key.filter(|_| !record.is_revoked());
         self.set_record(name, record);
         Ok(())
     }

@@ -48,16 +48,35 @@ impl ClusterEditor {
                 "{node} could not connect from {host}: either all nodes have loopback addresses, or none"
             ));
         }
-        let state_nodes = config.topology.list_state_nodes();
-        let is_distributed =
-            (state_nodes.map(|node| &config.nodes[&node].host)).any(|it| it != host);
-        if is_distributed && holds_same_partition(&others.list_host_nodes(host), node) {
+        let state_nodes = config.list_state_nodes();
+        let is_distributed = state_nodes.iter().any(|it| config.nodes[it].host != host);
+        if is_distributed && holds_same_partition(&others.list_remaining_host_nodes(host), node) {
             return reject(format!(
                 "{host} has another replica of the partition of {node}, and replicas never share a host"
             ));
         }
         self.cluster.config.nodes.insert(node, address);
         Ok(())
+    }
+
+    /// Adds the address and the first certificate of `node`.
+    pub(super) fn create_node(
+        &mut self,
+        node: NodeId,
+        host: &str,
+        port: Option<u16>,
+    ) -> Result<(), ConfigError> {
+        self.place_node(node, host, port)?;
+        self.issue_certificate(&Holder::from_identity(Identity::Node(node)))
+            .map(drop)
+    }
+
+    /// Returns `host`, or the cluster's only host.
+    pub(super) fn resolve_host(&self, host: Option<&str>) -> Result<String, ConfigError> {
+        match (host, &Vec::from_iter(self.cluster.config.list_hosts())[..]) {
+            (Some(host), _) | (None, &[host]) => Ok(host.to_owned()),
+            _ => reject("the cluster has several hosts, so the new node needs one".into()),
+        }
     }
 
     /// Adds a node with an id that was never used, and returns its name. `host` is optional in a
@@ -68,11 +87,7 @@ impl ClusterEditor {
         host: Option<&str>,
         port: Option<u16>,
     ) -> Result<NodeId, ConfigError> {
-        let hosts = Vec::from_iter(self.cluster.config.list_hosts());
-        let host = match (host, &hosts[..]) {
-            (Some(host), _) | (None, &[host]) => host.to_owned(),
-            _ => return reject("the cluster has several hosts, so the new node needs one".into()),
-        };
+        let host = self.resolve_host(host)?;
         let topology = &mut self.cluster.config.topology;
         let (node, id_count) = match role {
             StatelessRole::Coordinator => (
@@ -88,21 +103,19 @@ impl ClusterEditor {
             return reject(format!("the ids end before {node}, and are never reused"));
         };
         *id_count = next_id;
-        self.place_node(node, &host, port)?;
-        self.issue_certificate(&Holder::from_identity(Identity::Node(node)))?;
+        self.create_node(node, &host, port)?;
         Ok(node)
     }
 
-    /// Removes a shard or a coordinator. Its revocations stay.
+    /// Removes a shard, a coordinator, a spare, or a replica whose partition has a spare. Its
+    /// revocations stay.
     pub fn remove_node(&mut self, node: NodeId) -> Result<(), ConfigError> {
         self.cluster.get_address(node)?;
         let config = &mut self.cluster.config;
         let remaining_count = match node {
             NodeId::Coordinator(_) => config.list_coordinators().len() - 1,
             NodeId::Shard(_) => config.list_shards().len() - 1,
-            NodeId::State { .. } => {
-                return reject(format!("{node} is a state node, which can only be moved"));
-            }
+            NodeId::State { partition, replica } => return self.remove_replica(partition, replica),
         };
         if remaining_count == 0 {
             return reject(format!("{node} is the last node of its role"));
@@ -111,27 +124,28 @@ impl ClusterEditor {
         Ok(())
     }
 
-    /// Changes the address of `node`. It also replaces and revokes its credentials, so that a process
-    /// at the old address cannot take part under the same name. `None` keeps the host.
+    /// Moves `node` to another address, and returns its name there. `None` keeps the host.
+    ///
+    /// A replica is replaced by one with a new name. Any other node gets new credentials, so that a
+    /// process at the old address cannot take part under the same name.
     pub fn move_node(
         &mut self,
         node: NodeId,
         host: Option<&str>,
         port: Option<u16>,
-    ) -> Result<(), ConfigError> {
+    ) -> Result<NodeId, ConfigError> {
         let previous = self.cluster.get_address(node)?.clone();
-        self.place_node(node, host.unwrap_or(&previous.host), port)?;
-        if self.cluster.config.nodes[&node] == previous {
+        let host = host.unwrap_or(&previous.host);
+        if host == previous.host && port == Some(previous.port) {
             return reject(format!("{node} already has the address {previous}"));
         }
-        let config = &mut self.cluster.config;
-        let is_sole_replica =
-            matches!(node, NodeId::State { .. }) && config.topology.replica_count == 1;
-        if is_sole_replica && config.nodes[&node].host != previous.host {
-            let record = config.credentials.entry(node.to_string()).or_default();
-            record.move_count = record.move_count.saturating_add(1);
+        if let NodeId::State { partition, replica } = node {
+            let replica = self.move_replica(partition, replica, host, port)?;
+            return Ok(NodeId::State { partition, replica });
         }
+        self.place_node(node, host, port)?;
         self.revoke_credentials(&node.to_string())?;
-        self.rotate_credentials(&node.to_string())
+        self.rotate_credentials(&node.to_string())?;
+        Ok(node)
     }
 }

@@ -8,10 +8,7 @@ use std::{
 };
 
 use kiroa_config::{Cluster, NodeAddress, is_local_host};
-use kiroa_storage::{FileDisk, has_manifest};
 use kiroa_types::NodeId;
-
-use crate::commands::cluster::write_release_inventory;
 
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -29,8 +26,6 @@ pub(super) struct LocalNodes {
     check_host: HostCheck,
     /// The threads that repeat `check_host` until a lookup succeeds.
     lookups: BTreeMap<String, JoinHandle<bool>>,
-    /// The released replicas that may lack an inventory, each with the number of its move.
-    releases: Vec<(NodeId, u32)>,
 }
 
 impl LocalNodes {
@@ -46,7 +41,6 @@ impl LocalNodes {
             local_hosts: host.into_iter().collect(),
             check_host,
             lookups: BTreeMap::new(),
-            releases: Vec::new(),
         };
         for host in nodes.select_sole_host() {
             match check_host(&host) {
@@ -102,15 +96,6 @@ impl LocalNodes {
         let Ok(cluster) = self.cluster.open_successor() else {
             return;
         };
-        // A moved replica may be stopped before it loads the change itself.
-        for node in self.list_nodes() {
-            match self.cluster.release_data_directory(node, &cluster.config) {
-                Ok(move_count) => self.releases.extend(move_count.map(|count| (node, count))),
-                Err(error) => {
-                    tracing::error!(%node, %error, "cannot release the data directory for the move")
-                }
-            }
-        }
         let keyed_hosts = cluster.list_keyed_hosts();
         let is_changed =
             cluster.config.nodes != self.cluster.config.nodes || keyed_hosts != self.keyed_hosts;
@@ -122,19 +107,9 @@ impl LocalNodes {
         }
     }
 
-    /// Writes the inventories of the directories that [`Self::reload_directory`] has released. Their
-    /// processes must have ended.
-    pub(super) fn complete_releases(&mut self) {
-        for (node, move_count) in self.releases.drain(..) {
-            let directory = self.cluster.get_data_directory(node);
-            let write_inventory =
-                || write_release_inventory(FileDisk::open(&directory)?, move_count);
-            if has_manifest(&directory)
-                && let Err(error) = write_inventory()
-            {
-                tracing::error!(%node, "cannot list the files for the move: {error:#}");
-            }
-        }
+    /// Returns whether `node` is a replica that exits once its partition no longer needs it.
+    pub(super) fn is_leaving(&self, node: NodeId) -> bool {
+        self.cluster.config.is_leaving(node)
     }
 
     /// Returns the address of `node`, unless it was removed.
@@ -219,6 +194,7 @@ mod tests {
         for node in nodes.list_nodes() {
             editor.move_node(node, Some("b.example"), None).unwrap();
         }
+        editor.complete_replica_change();
         let cluster = editor.commit_changes().unwrap();
         nodes.reload_directory();
         let restarted = LocalNodes::with_host_check(cluster, None, check_host);

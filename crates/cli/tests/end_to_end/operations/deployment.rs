@@ -68,12 +68,18 @@ pub(super) struct Deployment {
     /// The copy of each bundle, by the bundle's path below `bundles`.
     copies: BTreeMap<String, PathBuf>,
     subnet: String,
+    up_arguments: &'static str,
     pub(super) fixture: Fixture,
 }
 
 impl Deployment {
     /// Starts 2 coordinators, 2 shards and 3 replicas on hosts 1 to 3, and the load.
     pub(super) fn start() -> Self {
+        Self::start_with("--partitions 1", "")
+    }
+
+    /// As [`Self::start`], with further arguments for `kiroa init` and `kiroa up`.
+    pub(super) fn start_with(init_arguments: &str, up_arguments: &'static str) -> Self {
         let subnet = format!(
             "127.{}.{}",
             rand::random_range(1..255),
@@ -83,12 +89,14 @@ impl Deployment {
         run_successfully(
             create_command(&format!("{GENERATE} --force --genesis")).arg(genesis.path()),
         );
-        let layout = format!("--shards 2 --partitions 1 --hosts {subnet}.1,{subnet}.2,{subnet}.3");
+        let layout =
+            format!("--shards 2 {init_arguments} --hosts {subnet}.1,{subnet}.2,{subnet}.3");
         let mut deployment = Self {
             load: None,
             supervisors: BTreeMap::new(),
             copies: BTreeMap::new(),
             subnet,
+            up_arguments,
             fixture: Fixture::create_with_genesis(Vector::load("tiny"), genesis.path(), &layout),
         };
         (1..=3).for_each(|index| deployment.install_host(index));
@@ -123,7 +131,7 @@ impl Deployment {
     /// Runs `kiroa up` on a copy of the bundle of host `index`.
     pub(super) fn install_host(&mut self, index: u8) {
         let host = self.format_host(index);
-        let mut command = create_command("up --dir");
+        let mut command = create_command(&format!("up {} --dir", self.up_arguments));
         command.arg(self.install_bundle(&format!("hosts/{host}")));
         let logs = self.fixture.directory.path().join("logs");
         command.stderr(File::create(logs.join(format!("{host}.log"))).unwrap());

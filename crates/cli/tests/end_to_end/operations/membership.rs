@@ -2,10 +2,11 @@
 
 use std::{fs, net::TcpStream};
 
+use kiroa_config::Cluster;
 use kiroa_types::NodeId;
 
 use super::deployment::Deployment;
-use crate::fixture::{assert_refused, wait_until};
+use crate::fixture::{Process, assert_refused, wait_until};
 
 impl Deployment {
     #[track_caller]
@@ -102,9 +103,10 @@ fn nodes_of_every_role_move_from_a_lost_host_and_from_a_running_one() {
         if source == 1 {
             deployment.destroy_host(source);
         }
+        let mut new_names = Vec::new();
         for node in &nodes {
             let host = deployment.format_host(target);
-            deployment.run_command(&format!("cluster move {node} --host {host}"));
+            new_names.push(deployment.run_command(&format!("cluster move {node} --host {host}")));
             expected.remove(node);
         }
         deployment.distribute_bundles(|_| true);
@@ -114,11 +116,51 @@ fn nodes_of_every_role_move_from_a_lost_host_and_from_a_running_one() {
             (old_addresses.iter()).all(|address| TcpStream::connect(address).is_err())
         });
         let mut incarnations = deployment.list_incarnations();
-        incarnations.retain(|node, _| !nodes.contains(node));
+        incarnations.retain(|node, _| !new_names.contains(&node.to_string()));
         assert_eq!(incarnations, expected);
     }
     // Only the moved replicas and coordinators remain.
     deployment.destroy_host(3);
+    deployment.wait_for_commits();
+    deployment.verify_results();
+}
+
+#[test]
+fn cluster_grows_to_three_replicas_moves_one_and_loses_a_host_with_late_messages_p1() {
+    let mut deployment = Deployment::start_with(
+        "--partitions 2 --replicas 1",
+        "--inject-latency 500us --inject-tail-delay 2s --inject-tail-probability 0.01",
+    );
+    deployment.run_command("cluster set-replicas 3");
+    deployment.distribute_bundles(|_| true);
+    let mut wait = deployment
+        .fixture
+        .create_command("cluster wait --timeout 120s");
+    let mut wait = Process(wait.spawn().unwrap());
+    wait_until("`cluster wait` raises the tolerance", || {
+        let cluster = Cluster::open(&deployment.fixture.cluster.directory).unwrap();
+        let bundle = Cluster::open(cluster.directory.join("bundles/query")).unwrap();
+        bundle.config.min_tolerance == 1
+    });
+    deployment.wait_for_commits();
+    assert_eq!(
+        wait.0.try_wait().unwrap(),
+        None,
+        "no host has the tolerance yet"
+    );
+    deployment.publish_revision();
+    assert!(wait.0.wait().unwrap().success());
+
+    let host = deployment.format_host(4);
+    let name = deployment.run_command(&format!("cluster move state-0-0 --host {host}"));
+    assert_eq!(name, "state-0-3");
+    deployment.install_host(4);
+    deployment.publish_revision();
+
+    let leader = deployment.fixture.find_active_coordinator();
+    let host = &deployment.fixture.cluster.config.nodes[&leader].host;
+    let index = (1..=3).find(|&index| deployment.format_host(index) == *host);
+    deployment.destroy_host(index.unwrap());
     deployment.wait_for_commits();
     deployment.verify_results();
 }

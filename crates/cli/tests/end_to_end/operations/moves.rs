@@ -1,82 +1,323 @@
-//! Moves that not every node has loaded, or during which a partition has no quorum.
+//! Moves of replicas and changes of their number, in one directory from which all nodes run.
 
-use std::{fs, time::Duration};
-
-use kiroa_client::{Client, ClientOptions, SubmitOptions};
-use kiroa_config::ClusterEditor;
-use kiroa_types::NodeId;
-
-use crate::fixture::{Fixture, assert_refused, run_successfully, wait_until};
-
-const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas";
-const REPLICA: NodeId = NodeId::State {
-    partition: 0,
-    replica: 0,
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
 };
 
-#[test]
-fn client_uses_no_coordinator_that_lacks_a_move() {
-    let fixture = Fixture::start("tiny", &format!("{LAYOUT} 1"));
-    let directory = fixture.directory.path().join("client");
-    fs::create_dir(&directory).unwrap();
-    let sources = ["cluster.toml", "credentials"].map(|it| fixture.cluster.directory.join(it));
-    run_successfully((std::process::Command::new("cp").arg("-a").args(sources)).arg(&directory));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _context = runtime.enter();
-    let client = Client::open(&directory, ClientOptions::default()).unwrap();
-    let (sender, mut results) = client.start_submitter(SubmitOptions::default());
-    let send_block = |index: usize| {
-        let block = fixture.vector.blocks[index].clone();
-        runtime.block_on(sender.send(block.into())).unwrap();
-    };
-    send_block(0);
-    runtime.block_on(results.recv()).unwrap().unwrap();
+use kiroa_config::Cluster;
+use kiroa_node::STARTUP_EXIT_CODE;
+use kiroa_types::NodeId;
+use serde_json::{Value, json};
 
-    let mut editor = ClusterEditor::open(&directory).unwrap();
-    editor.move_node(REPLICA, Some("127.0.0.2"), None).unwrap();
-    editor.commit_changes().unwrap();
-    wait_until("the client loads the move", || {
-        client.get_config().revision == 1
-    });
-    send_block(1);
-    let timeout = Duration::from_secs(1);
-    let result = runtime.block_on(tokio::time::timeout(timeout, results.recv()));
-    assert!(result.is_err(), "the open stream got an answer");
-    wait_until("a new client reports the refusal", || {
-        let options = ClientOptions {
-            timeout,
-            ..ClientOptions::default()
-        };
-        let client = Client::open(&directory, options).unwrap();
-        let error = runtime.block_on(client.wait_for_leader()).unwrap_err();
-        error.to_string().contains("has move_count 0 for state-0-0")
-    });
+use crate::fixture::{
+    Fixture, Process, assert_refused, create_command, list_children, parse_lines, run_successfully,
+    wait_until,
+};
+
+const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas";
+
+fn get_replica(replica: u16) -> NodeId {
+    NodeId::State {
+        partition: 0,
+        replica,
+    }
+}
+
+fn start_cluster(replica_count: u16) -> Fixture {
+    let fixture = Fixture::start("tiny", &format!("{LAYOUT} {replica_count}"));
+    fixture.submit_prefix(1);
+    fixture
+}
+
+/// Replaces `target`, if it exists, by a copy of `source`.
+fn copy_directory(source: &Path, target: &Path) {
+    fs::remove_dir_all(target).ok();
+    run_successfully(Command::new("cp").arg("-a").arg(source).arg(target));
+}
+
+impl Fixture {
+    /// Runs `kiroa cluster ARGUMENTS`, and returns the nodes that it prints.
+    #[track_caller]
+    fn change_cluster(&mut self, arguments: &str) -> Vec<NodeId> {
+        let output = run_successfully(&mut self.create_command(&format!("cluster {arguments}")));
+        self.cluster = Cluster::open(&self.cluster.directory).unwrap();
+        let output = String::from_utf8(output).unwrap();
+        output.lines().filter_map(|it| it.parse().ok()).collect()
+    }
+
+    /// Makes a change, starts its new nodes, and waits until it is complete.
+    #[track_caller]
+    fn complete_change(&mut self, arguments: &str) {
+        let added_nodes = self.change_cluster(arguments);
+        self.supervisor.start_nodes(added_nodes).unwrap();
+        self.wait_for_change();
+    }
+
+    /// Waits until the change is complete, and exactly the removed replicas have exited.
+    #[track_caller]
+    fn wait_for_change(&mut self) {
+        self.change_cluster("wait --timeout 120s");
+        let nodes = self.list_nodes();
+        wait_until("the removed replicas exit", || {
+            for (node, status) in self.supervisor.collect_exits().unwrap() {
+                assert!(!nodes.contains(&node), "{node} ended with {status}");
+                assert_eq!(status.code(), Some(STARTUP_EXIT_CODE.into()), "{node}");
+            }
+            self.supervisor.list_running_nodes() == nodes
+        });
+    }
+
+    fn restart_every_node(&mut self) {
+        self.supervisor.kill_nodes(self.list_nodes()).unwrap();
+        self.supervisor.start_nodes(self.list_nodes()).unwrap();
+    }
+
+    /// Returns the output of `kiroa status --json`, which is null if no coordinator answers.
+    fn poll_status(&self) -> Value {
+        let output = self.create_command("status --json").output().unwrap();
+        parse_lines(&output.stdout).pop().unwrap_or_default()
+    }
+
+    #[track_caller]
+    fn wait_for_voters(&self, expected: &[u16]) {
+        let names = Vec::from_iter(expected.iter().map(|&it| get_replica(it).to_string()));
+        wait_until(&format!("the voters are {expected:?}"), || {
+            let partition = &self.poll_status()["partitions"][0];
+            partition["voters"] == json!(names)
+                && partition["next_voters"].is_null()
+                && partition["is_durable"] == true
+        });
+    }
+
+    /// Waits until `replica` answers with its state, and asserts that no coordinator is elected.
+    #[track_caller]
+    fn assert_no_quorum_beside(&self, replica: usize) {
+        wait_until("the replica answers", || {
+            self.poll_status()["replicas"][replica]["standing"] == "unverified"
+        });
+        assert_refused(&mut self.create_command("status --wait 5s"), "no quorum");
+    }
 }
 
 #[test]
-fn lost_replica_starts_empty_on_another_host_while_its_peers_with_revoked_keys_wait() {
+fn up_starts_the_successor_of_a_sole_replica_and_does_not_restart_the_old_one() {
+    let mut fixture = Fixture::create("tiny", &format!("{LAYOUT} 1"));
+    let mut command = fixture.create_command("up --log-dir");
+    command.arg(fixture.directory.path().join("logs"));
+    let up = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    fixture.submit_prefix(2);
+    assert_eq!(fixture.change_cluster("move state-0-0"), [get_replica(1)]);
+    assert_eq!(fixture.change_cluster("move state-0-0"), [get_replica(1)]);
+    fixture.submit_prefix(3);
+    fixture.wait_for_voters(&[1]);
+    wait_until("the old replica exits before `cluster wait`", || {
+        list_children(up.0.id()).len() == 3
+    });
+    fixture.change_cluster("wait --timeout 120s");
+    let replicas = fixture.get_status()["replicas"].take();
+    assert_eq!(replicas.as_array().unwrap().len(), 1);
+    assert!(replicas[0]["node"] == "state-0-1" && replicas[0]["standing"] == "voting");
+    let log = fs::read_to_string(fixture.supervisor.get_log_path(get_replica(0)).unwrap());
+    assert_eq!(log.unwrap().matches("listening").count(), 1);
+
+    drop(up);
+    fs::remove_dir_all(fixture.cluster.get_data_directory(get_replica(0))).unwrap();
+    fixture.start_all_nodes();
+    fixture.assert_height(3);
+}
+
+#[test]
+fn old_host_of_a_sole_replica_elects_no_coordinator_that_lacks_the_move() {
+    let mut fixture = start_cluster(1);
+    let directory = fixture.cluster.directory.clone();
+    let [old_files, current] = ["old", "current"].map(|it| fixture.directory.path().join(it));
+    let old_config = fixture.cluster.config.clone();
+    copy_directory(&directory.join("credentials"), &old_files);
+    fixture.complete_change("move state-0-0");
+    fixture.submit_prefix(3);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    copy_directory(&directory, &current);
+
+    copy_directory(&old_files, &directory.join("credentials"));
+    fs::write(directory.join("cluster.toml"), old_config.to_toml()).unwrap();
+    fixture
+        .supervisor
+        .start_nodes(old_config.list_nodes())
+        .unwrap();
+    fixture.assert_no_quorum_beside(0);
+    fixture
+        .supervisor
+        .kill_nodes(old_config.list_nodes())
+        .unwrap();
+
+    copy_directory(&current, &directory);
+    fixture.start_all_nodes();
+    fixture.assert_height(3);
+}
+
+#[test]
+fn successor_refuses_a_copy_of_the_old_replicas_directory() {
+    let mut fixture = start_cluster(1);
+    fixture.complete_change("move state-0-0");
+    fixture.submit_prefix(3);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let [old, new] = [0, 1].map(|it| fixture.cluster.get_data_directory(get_replica(it)));
+    copy_directory(&old, &new);
+    let mut start = fixture.create_command("node --name state-0-1");
+    let output = assert_refused(&mut start, "has node name");
+    assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
+}
+
+/// The old processes remain the voters until the records change, so what they commit is kept.
+#[test]
+fn blocks_of_two_paused_replicas_that_were_moved_together_are_not_lost() {
+    let mut fixture = Fixture::create("tiny", &format!("{LAYOUT} 3"));
+    let directory = fixture.cluster.directory.clone();
+    let unpublished = fixture.directory.path().join("unpublished");
+    copy_directory(&directory, &unpublished);
+    fixture.start_all_nodes();
+    fixture.supervisor.kill_node(get_replica(2)).unwrap();
+    let moved_nodes = [0, 1].map(get_replica);
+    for node in moved_nodes {
+        fixture.supervisor.pause_node(node).unwrap();
+        let mut command = create_command("cluster --dir");
+        run_successfully(command.arg(&unpublished).args(["move", &node.to_string()]));
+    }
+    for node in moved_nodes {
+        fixture.supervisor.resume_node(node).unwrap();
+    }
+    fixture.submit_prefix(2);
+
+    let sources = ["credentials", "cluster.toml"].map(|name| unpublished.join(name));
+    run_successfully(Command::new("cp").arg("-a").args(sources).arg(&directory));
+    fixture
+        .supervisor
+        .start_nodes([2, 3, 4].map(get_replica))
+        .unwrap();
+    fixture.wait_for_change();
+    fixture.wait_for_voters(&[2, 3, 4]);
+    fixture.restart_every_node();
+    fixture.assert_height(2);
+}
+
+#[test]
+fn replica_count_rises_and_falls_and_survives_a_restart_at_each_size() {
+    let mut fixture = start_cluster(1);
+    for (height, (count, min_tolerance)) in (2..).zip([(5, 2), (2, 0), (4, 1), (3, 1), (1, 0)]) {
+        fixture.complete_change(&format!("set-replicas {count}"));
+        assert_eq!(fixture.cluster.config.min_tolerance, min_tolerance);
+        let status = fixture.get_status();
+        assert_eq!(status["replicas"].as_array().unwrap().len(), count);
+        assert_eq!(status["partitions"][0]["tolerance"], min_tolerance);
+        fixture.submit_prefix(height);
+        fixture.restart_every_node();
+        fixture.assert_height(height);
+    }
+}
+
+#[test]
+fn change_resumes_after_crashes_of_every_node_and_of_wait() {
+    let mut fixture = start_cluster(1);
+    for (height, change) in (2..).zip(["set-replicas 3", "move state-0-0", "set-replicas 1"]) {
+        fixture.submit_prefix(height);
+        let added_nodes = fixture.change_cluster(change);
+        fixture.supervisor.start_nodes(added_nodes).unwrap();
+        for delay_ms in [50, 150, 250, 400] {
+            let mut wait = fixture.create_command("cluster wait");
+            let wait = Process(wait.stdout(Stdio::null()).spawn().unwrap());
+            thread::sleep(Duration::from_millis(delay_ms));
+            drop(wait);
+            fixture.restart_every_node();
+        }
+        fixture.wait_for_change();
+        fixture.assert_height(height);
+    }
+    fixture.wait_for_voters(&[1]);
+}
+
+/// Membership rule 6: the old disk has the record `{state-0-0}`, with tolerance 0.
+#[test]
+fn disk_from_before_an_increase_elects_no_coordinator_alone() {
+    let mut fixture = start_cluster(1);
+    let directory = fixture.cluster.get_data_directory(get_replica(0));
+    let backup = fixture.directory.path().join("backup");
+    fixture.supervisor.kill_node(get_replica(0)).unwrap();
+    copy_directory(&directory, &backup);
+    fixture.supervisor.start_node(get_replica(0)).unwrap();
+    fixture.complete_change("set-replicas 3");
+    fixture.submit_prefix(3);
+    let nodes = fixture.list_nodes();
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    copy_directory(&backup, &directory);
+    fixture.supervisor.start_nodes(nodes[..3].to_vec()).unwrap();
+    fixture.assert_no_quorum_beside(0);
+    fixture.supervisor.start_nodes(nodes[3..].to_vec()).unwrap();
+    fixture.assert_height(3);
+}
+
+#[test]
+fn wait_names_a_new_replica_that_does_not_run_and_raises_no_tolerance() {
+    let mut fixture = start_cluster(1);
+    fixture.change_cluster("set-replicas 3");
+    fixture.supervisor.start_node(get_replica(1)).unwrap();
+    let mut wait = fixture.create_command("cluster wait --timeout 2s");
+    assert_refused(&mut wait, "state-0-2");
+    assert_eq!(
+        Cluster::open(&fixture.cluster.directory).unwrap().config,
+        fixture.cluster.config
+    );
+    fixture.supervisor.restart_node(get_replica(0)).unwrap();
+    fixture.submit_prefix(2);
+    fixture.complete_change("set-replicas 1");
+    fixture.wait_for_voters(&[0]);
+}
+
+#[test]
+fn crash_of_a_second_replica_after_a_demotion_needs_no_operator() {
+    let mut fixture = start_cluster(3);
+    fixture.supervisor.kill_node(get_replica(0)).unwrap();
+    fixture.wait_for_voters(&[1, 2]);
+    fixture.supervisor.restart_node(get_replica(1)).unwrap();
+    fixture.submit_prefix(2);
+}
+
+#[test]
+fn four_replicas_survive_a_power_loss_after_which_one_never_returns() {
+    let mut fixture = start_cluster(4);
+    let nodes = fixture.list_nodes();
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+    fixture.supervisor.start_nodes(nodes[..5].to_vec()).unwrap();
+    fixture.assert_height(1);
+    fixture.complete_change("move state-0-3");
+    fixture.submit_prefix(2);
+}
+
+#[test]
+fn lost_replica_moves_while_its_peers_have_revoked_keys() {
     let mut fixture = Fixture::create("tiny", &format!("{LAYOUT} 3"));
     for step in ["rotate --all", "revoke --previous --all"] {
         run_successfully(&mut fixture.create_command(&format!("credentials {step}")));
     }
     fixture.start_all_nodes();
     fixture.submit_prefix(2);
-    let replicas = Vec::from_iter(fixture.cluster.config.topology.list_state_nodes());
-    fixture.supervisor.kill_nodes(replicas.clone()).unwrap();
-    fs::remove_dir_all(fixture.cluster.get_data_directory(REPLICA)).unwrap();
-    let port = fixture.cluster.config.nodes[&REPLICA].port;
-    let arguments = format!("cluster move {REPLICA} --host 127.0.0.2 --port {port}");
-    assert_refused(
-        &mut fixture.create_command(&arguments),
-        "or pass --old-processes-stopped",
-    );
-    let mut command = fixture.create_command(&format!("{arguments} --old-processes-stopped"));
-    let output = command.output().unwrap();
-    let advice = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success(), "{advice}");
-    for expected in ["if state-0-1 moves too", "run `sync` there"] {
-        assert!(advice.contains(expected), "{advice}");
-    }
-    fixture.supervisor.start_nodes(replicas).unwrap();
+    fixture.supervisor.kill_node(get_replica(0)).unwrap();
+    fixture.complete_change("move state-0-0");
+    fixture.wait_for_voters(&[1, 2, 3]);
     fixture.submit_prefix(3);
+}
+
+#[test]
+fn spare_replaces_a_silent_replica_which_is_then_removed() {
+    let mut fixture = start_cluster(3);
+    fixture.complete_change("add-spare 0");
+    assert_eq!(fixture.get_status()["replicas"][3]["standing"], "spare");
+    fixture.supervisor.kill_node(get_replica(0)).unwrap();
+    fixture.wait_for_voters(&[1, 2, 3]);
+    fixture.complete_change("remove state-0-0");
+    fixture.supervisor.kill_node(get_replica(1)).unwrap();
+    fixture.submit_prefix(2);
 }

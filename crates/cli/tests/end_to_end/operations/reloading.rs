@@ -13,8 +13,8 @@ use kiroa_node::{STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE};
 use kiroa_types::NodeId;
 
 use crate::fixture::{
-    Fixture, PROGRAM, Process, assert_refused, create_command, get_diagnostics, list_children,
-    run_successfully, wait_until,
+    Fixture, PROGRAM, Process, assert_refused, create_command, get_diagnostics, run_successfully,
+    wait_until,
 };
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
@@ -137,75 +137,6 @@ fn client_is_not_refused_for_a_key_that_was_just_rotated_and_revoked() {
 }
 
 #[test]
-fn moved_sole_replica_writes_nothing_until_its_directory_has_followed() {
-    let mut fixture = Fixture::start("tiny", LAYOUT);
-    fixture.submit_prefix(1);
-    let node = "state-0-0".parse().unwrap();
-    fixture.supervisor.kill_node(node).unwrap();
-    let directory = fixture.cluster.get_data_directory(node);
-    let old_directory = fixture.directory.path().join("old-host");
-    fs::rename(&directory, &old_directory).unwrap();
-    fixture.run_change("cluster move state-0-0");
-    fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
-    let mut start = fixture.create_command("node --name state-0-0");
-    let output = assert_refused(&mut start, "copy that directory from the old host");
-    assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
-    assert!(!directory.exists());
-    fs::rename(old_directory, directory).unwrap();
-    fixture.supervisor.start_node(node).unwrap();
-    fixture.submit_prefix(2);
-}
-
-#[test]
-fn sole_replica_that_moves_back_refuses_the_directory_that_it_left() {
-    let mut fixture = Fixture::start("tiny", LAYOUT);
-    fixture.submit_prefix(1);
-    let node = "state-0-0".parse().unwrap();
-    let address = fixture.cluster.config.nodes[&node].clone();
-    let move_replica = |fixture: &mut Fixture, host: &str| {
-        fixture.supervisor.kill_node(node).unwrap();
-        fixture.run_change(&format!(
-            "cluster move {node} --host {host} --port {}",
-            address.port
-        ));
-        fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
-    };
-    let directory = fixture.cluster.get_data_directory(node);
-    let [outdated, current] = ["outdated", "current"].map(|it| fixture.directory.path().join(it));
-    move_replica(&mut fixture, "127.0.0.2");
-    run_successfully(Command::new("cp").arg("-a").arg(&directory).arg(&outdated));
-    fixture.supervisor.start_node(node).unwrap();
-    fixture.submit_prefix(2);
-    move_replica(&mut fixture, &address.host);
-    fs::rename(&directory, &current).unwrap();
-    fs::rename(&outdated, &directory).unwrap();
-    let mut start = fixture.create_command("node --name state-0-0");
-    let output = assert_refused(&mut start, "has move_count 0, but cluster.toml has 2");
-    assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
-    fs::remove_dir_all(&directory).unwrap();
-    fs::rename(current, directory).unwrap();
-    fixture.supervisor.start_node(node).unwrap();
-    fixture.submit_prefix(3);
-}
-
-#[test]
-fn running_sole_replica_exits_if_it_was_moved_away_and_back() {
-    let mut fixture = Fixture::start("tiny", LAYOUT);
-    let node = "state-0-0".parse().unwrap();
-    let address = &fixture.cluster.config.nodes[&node];
-    let mut editor = ClusterEditor::open(&fixture.cluster.directory).unwrap();
-    for host in ["127.0.0.2", &address.host] {
-        editor
-            .move_node(node, Some(host), Some(address.port))
-            .unwrap();
-    }
-    editor.commit_changes().unwrap();
-    wait_until("the replica exits", || {
-        !fixture.supervisor.collect_exits().unwrap().is_empty()
-    });
-}
-
-#[test]
 fn coordinator_that_cannot_store_a_revocation_starts_and_enforces_it() {
     let mut fixture = Fixture::start("tiny", LAYOUT);
     let leaked = fixture.leak_client();
@@ -223,61 +154,6 @@ fn coordinator_that_cannot_store_a_revocation_starts_and_enforces_it() {
         "of leaked is revoked",
     );
     fixture.wait_for_reload_failure();
-}
-
-#[test]
-fn second_replica_moves_only_after_the_first_one_votes() {
-    let mut fixture = Fixture::start(
-        "tiny",
-        "--coordinators 1 --shards 1 --partitions 1 --replicas 3",
-    );
-    fixture.submit_prefix(1);
-    let node = "state-0-0".parse().unwrap();
-    let port = fixture.cluster.config.nodes[&node].port;
-    fixture.supervisor.kill_node(node).unwrap();
-    fixture.supervisor.kill_node(COORDINATOR).unwrap();
-    fixture.run_change("cluster move state-0-0");
-    fixture.run_change(&format!("cluster move state-0-0 --port {port}"));
-    let mut second_move = fixture.create_command("cluster move state-0-1");
-    assert_refused(&mut second_move, "does not report that it votes");
-    // Without a coordinator, the new process answers but is not admitted.
-    fixture.supervisor.start_node(node).unwrap();
-    wait_until("the replica answers", || {
-        fixture.read_metric(node, "config_revision") == Some(2)
-    });
-    assert_refused(&mut second_move, "does not report that it votes");
-    fixture.supervisor.start_node(COORDINATOR).unwrap();
-    wait_until("the move is accepted", || {
-        second_move.output().unwrap().status.success()
-    });
-    let mut third_move = fixture.create_command("cluster move state-0-2 --old-processes-stopped");
-    assert_refused(&mut third_move, "still answers at its old address");
-}
-
-#[test]
-fn two_stopped_replicas_move_together_with_their_data() {
-    let mut fixture = Fixture::start(
-        "tiny",
-        "--coordinators 1 --shards 1 --partitions 1 --replicas 3",
-    );
-    fixture.submit_prefix(1);
-    let nodes = ["state-0-0", "state-0-1"].map(|name| name.parse::<NodeId>().unwrap());
-    let mut errors = String::new();
-    for (node, host) in nodes.into_iter().zip(["127.0.0.2", "127.0.0.3"]) {
-        let port = fixture.cluster.config.nodes[&node].port;
-        let arguments =
-            format!("cluster move {node} --host {host} --port {port} --old-processes-stopped");
-        assert_refused(&mut fixture.create_command(&arguments), "still answers");
-        fixture.supervisor.kill_node(node).unwrap();
-        let output = fixture.create_command(&arguments).output().unwrap();
-        errors = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success(), "{errors}");
-    }
-    assert!(errors.contains("copy their directories"), "{errors}");
-    for node in nodes {
-        fixture.supervisor.start_node(node).unwrap();
-    }
-    fixture.submit_prefix(3);
 }
 
 /// Like a file capability, the shell's fork leaves the node without the parent-death signal.
@@ -379,47 +255,6 @@ fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
     let mut command = create_command(&format!("node --name {node} --dir"));
     command.arg(create_nat_bundle(fixture, node));
     Process(command.stderr(Stdio::null()).spawn().unwrap())
-}
-
-/// Returns a stopped cluster at height 1, and the bundle of its sole replica's new host.
-fn move_sole_replica_behind_nat() -> (Fixture, PathBuf) {
-    let mut fixture = Fixture::start("tiny", LAYOUT);
-    fixture.submit_prefix(1);
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    let node = "state-0-0".parse().unwrap();
-    let port = fixture.cluster.config.nodes[&node].port;
-    fixture.run_change(&format!(
-        "cluster move {node} --host 127.0.0.2 --port {port}"
-    ));
-    let bundle = create_nat_bundle(&fixture, node);
-    (fixture, bundle)
-}
-
-#[test]
-fn up_restarts_a_moved_replica_behind_nat_that_no_peer_has_dialed() {
-    let (mut fixture, bundle) = move_sole_replica_behind_nat();
-    let inventory_path = bundle.join("data/state-0-0/inventory");
-    assert!(inventory_path.exists());
-    let up = Process(create_command("up --dir").arg(bundle).spawn().unwrap());
-    wait_until("recovery removes the inventory", || {
-        !inventory_path.exists()
-    });
-    run_successfully((Command::new("kill").arg("-KILL")).args(list_children(up.0.id())));
-    let peers = [COORDINATOR, NodeId::Shard(0)];
-    fixture.supervisor.start_nodes(peers).unwrap();
-    fixture.submit_prefix(2);
-}
-
-/// The release would give a partial copy an inventory that it passes.
-#[test]
-fn release_is_refused_on_the_new_host_behind_nat() {
-    let (_fixture, bundle) = move_sole_replica_behind_nat();
-    let inventory_path = bundle.join("data/state-0-0/inventory");
-    fs::remove_file(&inventory_path).unwrap();
-    let mut release = create_command("cluster --dir");
-    release.arg(bundle).args(["release", "state-0-0"]);
-    assert_refused(&mut release, "run this command on its old host");
-    assert!(!inventory_path.exists());
 }
 
 /// A unit restarts the node at its new port while the files of the move are still arriving.

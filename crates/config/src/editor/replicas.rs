@@ -1,0 +1,196 @@
+//! Changing the targets of the partitions. The leader then changes their membership records.
+
+use std::collections::BTreeSet;
+
+use kiroa_types::NodeId;
+
+use super::{ClusterEditor, reject};
+use crate::{ConfigError, placement::select_host};
+
+/// The most replicas that [`ClusterEditor::set_replica_count`] accepts.
+const MAX_TARGET_REPLICAS: u16 = 5;
+
+impl ClusterEditor {
+    /// Adds an address and a certificate for an index that `partition` has never had, and returns
+    /// that index. The caller puts it in a group of the target.
+    fn create_replica(
+        &mut self,
+        partition: u16,
+        host: &str,
+        port: Option<u16>,
+    ) -> Result<u16, ConfigError> {
+        let Some(table) = self.cluster.config.targets.get_mut(usize::from(partition)) else {
+            return reject(format!("the cluster has no partition {partition}"));
+        };
+        let replica = table.next_replica;
+        let node = NodeId::State { partition, replica };
+        let Some(next_replica) = replica.checked_add(1) else {
+            return reject(format!("the ids end before {node}, and are never reused"));
+        };
+        table.next_replica = next_replica;
+        self.create_node(node, host, port)?;
+        Ok(replica)
+    }
+
+    /// Gives each partition `replica_count` replicas. New ones are spread over `hosts`, and those on
+    /// other hosts leave first. Without `hosts`, it takes those of the state nodes if they suffice,
+    /// and otherwise all hosts of the cluster.
+    pub fn set_replica_count(
+        &mut self,
+        replica_count: u16,
+        hosts: &[String],
+    ) -> Result<(), ConfigError> {
+        if !(1..=MAX_TARGET_REPLICAS).contains(&replica_count) {
+            return reject(format!(
+                "replicas must be from 1 to {MAX_TARGET_REPLICAS}, not {replica_count}"
+            ));
+        }
+        let hosts = match hosts {
+            [] => self.list_default_replica_hosts(replica_count),
+            _ => hosts.to_vec(),
+        };
+        for partition in 0..self.cluster.config.topology.partitioning.partition_count() {
+            self.resize_partition(partition, replica_count.into(), &hosts)?;
+        }
+        let config = &mut self.cluster.config;
+        config.topology.replica_count = replica_count;
+        // A decrease lowers `min_tolerance` before the records change. An increase must leave it
+        // until afterwards, because the smaller set could form no quorum after a restart.
+        config.min_tolerance = config.min_tolerance.min(config.topology.get_tolerance());
+        Ok(())
+    }
+
+    fn list_default_replica_hosts(&self, replica_count: u16) -> Vec<String> {
+        let config = &self.cluster.config;
+        let replicas = config.list_state_nodes().into_iter();
+        let remaining = replicas.filter(|&node| !config.is_leaving(node));
+        let mut hosts =
+            BTreeSet::from_iter(remaining.map(|node| config.nodes[&node].host.as_str()));
+        if hosts.len() < replica_count.into() {
+            let remaining = config
+                .nodes
+                .iter()
+                .filter(|(node, _)| !config.is_leaving(**node));
+            hosts.extend(remaining.map(|(_, address)| address.host.as_str()));
+        }
+        hosts.into_iter().map(str::to_owned).collect()
+    }
+
+    fn resize_partition(
+        &mut self,
+        partition: u16,
+        replica_count: usize,
+        hosts: &[String],
+    ) -> Result<(), ConfigError> {
+        let (config, index) = (&mut self.cluster.config, usize::from(partition));
+        let table = &mut config.targets[index];
+        let mut replicas = Vec::from_iter(table.replicas.iter().copied());
+        replicas.sort_by_key(|&replica| {
+            !hosts.contains(&config.nodes[&NodeId::State { partition, replica }].host)
+        });
+        for &replica in replicas.iter().skip(replica_count) {
+            table.replicas.remove(&replica);
+            table.leaving.insert(replica);
+        }
+        let candidates = Vec::from_iter(hosts.iter().map(String::as_str));
+        let mut all_hosts = config.list_hosts();
+        all_hosts.extend(&candidates);
+        let is_distributed = all_hosts.len() > 1;
+        for _ in replicas.len()..replica_count {
+            let config = &self.cluster.config;
+            let replica = config.targets[index].next_replica;
+            let node = NodeId::State { partition, replica };
+            let list_nodes = |host: &str| config.list_remaining_host_nodes(host);
+            let host = select_host(node, &candidates, is_distributed, list_nodes)?;
+            let replica = self.create_replica(partition, host, None)?;
+            self.cluster.config.targets[index].replicas.insert(replica);
+        }
+        Ok(())
+    }
+
+    /// Adds a replica with which the leader may replace a silent one of `partition`, and returns
+    /// its name. `host` is optional in a cluster that has only one.
+    pub fn add_spare(
+        &mut self,
+        partition: u16,
+        host: Option<&str>,
+        port: Option<u16>,
+    ) -> Result<NodeId, ConfigError> {
+        let replica = self.create_replica(partition, &self.resolve_host(host)?, port)?;
+        let table = &mut self.cluster.config.targets[usize::from(partition)];
+        table.spares.insert(replica);
+        Ok(NodeId::State { partition, replica })
+    }
+
+    /// Makes a replica leave. A spare succeeds one that should vote.
+    pub(super) fn remove_replica(
+        &mut self,
+        partition: u16,
+        replica: u16,
+    ) -> Result<(), ConfigError> {
+        let table = &mut self.cluster.config.targets[usize::from(partition)];
+        if table.replicas.contains(&replica) {
+            let Some(spare) = table.spares.pop_first() else {
+                return reject(format!(
+                    "partition {partition} has no spare, so {} can only be moved; `kiroa cluster \
+                     set-replicas` changes the number of replicas",
+                    NodeId::State { partition, replica }
+                ));
+            };
+            table.replicas.insert(spare);
+        }
+        table.replicas.remove(&replica);
+        table.spares.remove(&replica);
+        table.leaving.insert(replica);
+        Ok(())
+    }
+
+    /// Replaces a replica by a new one at the given address, and returns the index of that one.
+    pub(super) fn move_replica(
+        &mut self,
+        partition: u16,
+        replica: u16,
+        host: &str,
+        port: Option<u16>,
+    ) -> Result<u16, ConfigError> {
+        let (config, index) = (&self.cluster.config, usize::from(partition));
+        let node = NodeId::State { partition, replica };
+        if config.is_leaving(node) {
+            // The command is repeated, as it may be after an interruption.
+            let is_successor = |&replica: &u16| {
+                let address = &config.nodes[&NodeId::State { partition, replica }];
+                address.host == host && port.is_none_or(|port| port == address.port)
+            };
+            let remaining = &config.targets[index].replicas | &config.targets[index].spares;
+            return match remaining.range(replica..).copied().rfind(is_successor) {
+                Some(successor) => Ok(successor),
+                None => reject(format!(
+                    "{node} is already leaving its partition; move the replica that replaces it"
+                )),
+            };
+        }
+        let table = &mut self.cluster.config.targets[index];
+        let is_spare = table.spares.remove(&replica);
+        table.replicas.remove(&replica);
+        table.leaving.insert(replica);
+        let successor = self.create_replica(partition, host, port)?;
+        let table = &mut self.cluster.config.targets[index];
+        match is_spare {
+            true => table.spares.insert(successor),
+            false => table.replicas.insert(successor),
+        };
+        Ok(successor)
+    }
+
+    /// Removes the leaving replicas and raises `min_tolerance` to the tolerance of the targets. The
+    /// caller must have seen that every partition's durable final record has its target.
+    pub fn complete_replica_change(&mut self) {
+        let config = &mut self.cluster.config;
+        for (partition, table) in (0..).zip(&mut config.targets) {
+            for replica in std::mem::take(&mut table.leaving) {
+                config.nodes.remove(&NodeId::State { partition, replica });
+            }
+        }
+        config.min_tolerance = config.topology.get_tolerance();
+    }
+}
