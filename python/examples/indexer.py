@@ -3,7 +3,7 @@
 The feed names a record by its key and a transaction by its position, so the addresses and ids come
 from the block file of consensus. One SQLite transaction holds all of a block, with its height, so
 the indexer resumes after a crash at exactly the next block. A balance appears at its first change.
-It refuses a block file or a cluster whose chain differs from the indexed one.
+It refuses a block file or a cluster whose chain or history differs from the indexed one.
 """
 
 import argparse
@@ -17,6 +17,8 @@ import kiroa
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, state_root BLOB NOT NULL);
+-- One row. A recovery starts another history, which may lack indexed blocks.
+CREATE TABLE IF NOT EXISTS history (id TEXT PRIMARY KEY);
 -- A height does not identify a chain: a restored cluster can commit other blocks at it.
 CREATE TABLE IF NOT EXISTS versions (
     height INTEGER PRIMARY KEY, block_hash BLOB NOT NULL, lineage BLOB NOT NULL
@@ -88,7 +90,7 @@ def check_parent(database: sqlite3.Connection, header: kiroa.Header) -> None:
 
 
 def index_block(
-    database: sqlite3.Connection, block: kiroa.Block, changes: kiroa.BlockChanges
+    database: sqlite3.Connection, block: kiroa.Block, changes: kiroa.BlockChanges, history_id: str
 ) -> None:
     """Stores all of `block`, or nothing."""
     if block.compute_hash() != changes.header.block_hash:
@@ -110,6 +112,25 @@ def index_block(
         state_root = changes.header.state_root
         database.execute("INSERT INTO blocks VALUES (?, ?)", (block.height, state_root))
         store_version(database, changes.header)
+        database.execute("INSERT OR IGNORE INTO history VALUES (?)", (history_id,))
+
+
+def open_client(database: sqlite3.Connection, directory: str) -> kiroa.Client:
+    """Opens a client in the history that `database` was filled from."""
+    (history_id,) = database.execute("SELECT max(id) FROM history").fetchone()
+    return kiroa.Client(directory, role="query", history_id=history_id)
+
+
+def index_file(database: sqlite3.Connection, client: kiroa.Client, path: str) -> None:
+    migrate_database(database, client)
+    (indexed_height,) = database.execute("SELECT max(height) FROM blocks").fetchone()
+    feed = None
+    for block in kiroa.read_block_file(path):
+        if block.height > (indexed_height or 0):
+            feed = feed or client.stream_changes((indexed_height or block.height - 1) + 1)
+            index_block(database, block, next(feed), client.history_id)
+        else:
+            check_indexed_block(database, block)
 
 
 def main() -> None:
@@ -118,20 +139,10 @@ def main() -> None:
     parser.add_argument("--blocks", required=True, help="the block file; the run ends with it")
     parser.add_argument("--database", required=True, help="the SQLite file to create or continue")
     arguments = parser.parse_args()
-    with (
-        closing(sqlite3.connect(arguments.database)) as database,
-        kiroa.Client(arguments.dir, role="query") as client,
-    ):
+    with closing(sqlite3.connect(arguments.database)) as database:
         database.executescript("PRAGMA journal_mode = WAL;" + SCHEMA)
-        migrate_database(database, client)
-        (indexed_height,) = database.execute("SELECT max(height) FROM blocks").fetchone()
-        feed = None
-        for block in kiroa.read_block_file(arguments.blocks):
-            if block.height > (indexed_height or 0):
-                feed = feed or client.stream_changes((indexed_height or block.height - 1) + 1)
-                index_block(database, block, next(feed))
-            else:
-                check_indexed_block(database, block)
+        with open_client(database, arguments.dir) as client:
+            index_file(database, client, arguments.blocks)
 
 
 if __name__ == "__main__":

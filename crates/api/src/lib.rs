@@ -8,12 +8,12 @@ mod compression;
 mod convert;
 mod diagnostics;
 mod error;
-mod moves;
+mod history;
 
 pub use convert::{parse_hash, parse_required};
 pub use diagnostics::{format_stage, parse_stage};
 pub use error::{ERROR_TRAILER, RETRYABLE_TRAILER, decode_status, encode_status};
-pub use moves::{decode_move_counts, encode_move_counts};
+pub use history::{HISTORY_HEADER, HistoryInterceptor, check_history_header};
 
 /// The code generated from `proto/kiroa/v1/kiroa.proto`.
 #[allow(missing_docs, reason = "self-explanatory fields have no comment")]

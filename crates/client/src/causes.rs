@@ -11,10 +11,25 @@ use crate::ClientError;
 const MAX_AGE: Duration = Duration::from_secs(3);
 
 struct Cause {
-    /// A problem that a coordinator reports explains more than a coordinator that does not answer.
-    rank: u8,
+    /// `None` if the coordinator did not answer.
+    refusal: Option<ApiError>,
     time: Instant,
     message: String,
+}
+
+impl Cause {
+    /// A problem that a coordinator reports explains more than a coordinator that does not answer.
+    fn get_rank(&self) -> u8 {
+        match self.refusal {
+            Some(ApiError::NotActive | ApiError::OtherHistory { .. }) => 0,
+            None => 1,
+            Some(_) => 2,
+        }
+    }
+
+    fn is_other_history(&self) -> bool {
+        matches!(self.refusal, Some(ApiError::OtherHistory { .. }))
+    }
 }
 
 /// The last failure of each coordinator.
@@ -24,10 +39,9 @@ pub(crate) struct Causes(BTreeMap<u16, Cause>);
 impl Causes {
     pub(crate) fn record_failure(&mut self, coordinator: u16, error: &ClientError) {
         let cause = Cause {
-            rank: match error {
-                ClientError::Api(ApiError::NotActive) => 0,
-                ClientError::Api(_) => 2,
-                _ => 1,
+            refusal: match error {
+                ClientError::Api(refusal) => Some(refusal.clone()),
+                _ => None,
             },
             time: Instant::now(),
             message: error.to_string(),
@@ -36,8 +50,25 @@ impl Causes {
         self.0.insert(coordinator, cause);
     }
 
+    /// Returns whether each of `coordinators` has refused the client's history.
+    pub(crate) fn have_other_history(&self, coordinators: &[u16]) -> bool {
+        let has_refused = |index| self.0.get(index).is_some_and(Cause::is_other_history);
+        coordinators.iter().all(has_refused)
+    }
+
+    /// Returns the refusal of the client's history, if no coordinator has recently answered otherwise.
+    pub(crate) fn find_history_error(&self) -> Option<ApiError> {
+        let is_answer = |it: &&Cause| it.refusal.is_some() && it.time.elapsed() < MAX_AGE;
+        let mut answers = self.0.values().filter(is_answer);
+        let refusal = answers.clone().next()?.refusal.clone();
+        refusal.filter(|_| answers.all(Cause::is_other_history))
+    }
+
     pub(crate) fn select_message(&self) -> Option<String> {
-        let cause = self.0.values().max_by_key(|cause| (cause.rank, cause.time));
+        let cause = self
+            .0
+            .values()
+            .max_by_key(|cause| (cause.get_rank(), cause.time));
         cause.map(|cause| cause.message.clone())
     }
 }

@@ -11,15 +11,18 @@ use std::{
 };
 
 use hyper_util::rt::TokioIo;
-use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES};
+use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, HistoryInterceptor};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
-use kiroa_types::{Block, Hash, Header, NodeId, Topology};
+use kiroa_types::{Block, Hash, Header, HistoryId, NodeId, Topology};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tonic::transport::{Channel, Endpoint};
+use tonic::{
+    service::interceptor::InterceptedService,
+    transport::{Channel, Endpoint},
+};
 
 use crate::{
-    ClientError,
+    ApiError, ClientError,
     causes::Causes,
     connection::{NodeStream, TransferMeter},
     directory::Directory,
@@ -34,6 +37,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const WARM_PING_INTERVAL: Duration = Duration::from_millis(150);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A channel whose calls name the client's history.
+pub(crate) type HistoryChannel = InterceptedService<Channel, HistoryInterceptor>;
+
 /// Settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -46,6 +52,9 @@ pub struct ClientOptions {
     pub preload_timeout: Duration,
     /// Whether large blocks go straight to the shards. Otherwise all go through the coordinator.
     pub is_direct_upload_enabled: bool,
+    /// The [`Client::history_id`] that an earlier process stored with its last height. `None`
+    /// selects the history that the directory has when the client is opened.
+    pub history_id: Option<HistoryId>,
 }
 
 impl ClientOptions {
@@ -60,6 +69,7 @@ impl Default for ClientOptions {
             timeout: Duration::from_secs(60),
             preload_timeout: Duration::from_secs(1),
             is_direct_upload_enabled: true,
+            history_id: None,
         }
     }
 }
@@ -77,7 +87,8 @@ pub(crate) enum Connection {
 }
 
 /// A handle to one cluster. Clones share connections, which open on first use. Its methods need a
-/// tokio runtime. It follows changes to the addresses and credentials in its directory.
+/// tokio runtime. It follows changes to the addresses and credentials in its directory, but stays in
+/// one history: after a recovery, its calls fail with [`ApiError::OtherHistory`].
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
@@ -103,6 +114,7 @@ pub(crate) struct Shared {
     /// Whether this client submits blocks. Only then does it report a lost leader to the standbys.
     pub(crate) is_submitting: AtomicBool,
     cluster: Cluster,
+    interceptor: HistoryInterceptor,
     directory: Arc<Directory>,
     channels: Mutex<BTreeMap<(NodeId, Connection), CachedChannel>>,
     acknowledged_height: AtomicU64,
@@ -115,6 +127,8 @@ impl Client {
     /// Reads the configuration and credentials of a cluster directory or client bundle.
     pub fn open(directory: impl AsRef<Path>, options: ClientOptions) -> Result<Self, ClientError> {
         let cluster = Cluster::open(directory)?;
+        let history_id = cluster.config.history_id;
+        compare_histories(options.history_id.unwrap_or(history_id), history_id)?;
         let role = options.role.unwrap_or_else(|| {
             match cluster.has_credentials(Identity::Client(ClientRole::Admin)) {
                 true => ClientRole::Admin,
@@ -132,6 +146,7 @@ impl Client {
             causes: Mutex::default(),
             is_submitting: AtomicBool::new(false),
             cluster,
+            interceptor: HistoryInterceptor::new(history_id),
             directory: directory.into(),
             channels: Mutex::default(),
             acknowledged_height: AtomicU64::new(0),
@@ -157,13 +172,22 @@ impl Client {
         (self.shared.directory.get_revision().cluster.config).list_coordinators()
     }
 
-    /// Lists the sole replicas that were moved, each with its current `move_count`.
-    pub(crate) fn list_move_counts(&self) -> Vec<(NodeId, u32)> {
-        let config = &self.shared.directory.get_revision().cluster.config;
-        (config.credentials.iter())
-            .filter(|(_, record)| record.move_count > 0)
-            .filter_map(|(name, record)| Some((name.parse().ok()?, record.move_count)))
-            .collect()
+    /// Lists the state nodes of `partition`, including its spares.
+    pub(crate) fn list_replicas(&self, partition: u16) -> Vec<NodeId> {
+        let revision = self.shared.directory.get_revision();
+        revision.cluster.config.list_replicas(partition)
+    }
+
+    /// Returns the history of every result of this client. Store it with them, and pass it as
+    /// [`ClientOptions::history_id`] to resume in another process.
+    pub fn history_id(&self) -> HistoryId {
+        self.shared.cluster.config.history_id
+    }
+
+    /// Fails once the directory has another history. Nodes that missed that recovery may still answer.
+    pub(crate) fn check_history(&self) -> Result<(), ApiError> {
+        let revision = self.shared.directory.get_revision();
+        compare_histories(self.history_id(), revision.cluster.config.history_id)
     }
 
     pub(crate) fn is_remote(&self, node: NodeId) -> bool {
@@ -249,14 +273,10 @@ impl Client {
             .then(|| self.sender.get_or_init(start).sender())
     }
 
-    /// Returns the authenticated channel to `node`, for the generated clients of `kiroa_api`.
+    /// Returns the authenticated channel to `node`, for the generated clients of `kiroa_api`. Without
+    /// a [`HistoryInterceptor`], a node of any history answers their calls.
     pub fn get_channel(&self, node: NodeId) -> Result<Channel, ClientError> {
-        self.connect_node(node, Connection::Default)
-    }
-
-    /// Returns a channel to `node` whose connection no other call shares.
-    pub(crate) fn create_uncached_channel(&self, node: NodeId) -> Channel {
-        create_channel(node, Connection::Default, &self.shared, Arc::default())
+        self.get_cached_channel(node, Connection::Default)
     }
 
     /// Waits for the first lookup of the host of `node`. A name server can take longer than the
@@ -283,6 +303,19 @@ impl Client {
         &self,
         node: NodeId,
         connection: Connection,
+    ) -> Result<HistoryChannel, ClientError> {
+        self.check_history()?;
+        let channel = self.get_cached_channel(node, connection)?;
+        Ok(HistoryChannel::new(
+            channel,
+            self.shared.interceptor.clone(),
+        ))
+    }
+
+    fn get_cached_channel(
+        &self,
+        node: NodeId,
+        connection: Connection,
     ) -> Result<Channel, ClientError> {
         let revision = self.shared.directory.get_revision();
         let address = revision.get_address(node)?;
@@ -303,6 +336,13 @@ impl Client {
         };
         channels.insert((node, connection), cached);
         Ok(channel)
+    }
+}
+
+fn compare_histories(expected: HistoryId, actual: HistoryId) -> Result<(), ApiError> {
+    match expected == actual {
+        true => Ok(()),
+        false => Err(ApiError::OtherHistory { expected, actual }),
     }
 }
 

@@ -30,8 +30,6 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection attempt that failed longer ago is repeated.
 const MAX_ERROR_AGE: Duration = Duration::from_millis(50);
-/// Begins the message of a failed connection attempt, unlike that of a broken connection.
-pub(crate) const CONNECT_ERROR_PREFIX: &str = "cannot connect to";
 /// A bulk connection ends when TCP's data or keepalives are unacknowledged for this long.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -131,7 +129,7 @@ impl NodeStream {
             stream.check_revocation().map(|()| stream)
         };
         (connect.await)
-            .map_err(|cause| io::Error::other(format!("{CONNECT_ERROR_PREFIX} {address}: {cause}")))
+            .map_err(|cause| io::Error::other(format!("cannot connect to {address}: {cause}")))
     }
 
     /// Fails if the directory refuses the node's certificate, or has replaced and revoked the

@@ -74,6 +74,11 @@ impl ClientError {
         )
     }
 
+    /// Returns whether a recovery or restore separates the client from a node or from its directory.
+    pub fn is_other_history(&self) -> bool {
+        matches!(self, Self::Api(ApiError::OtherHistory { .. }))
+    }
+
     /// Returns whether the same request can succeed later without an operator.
     pub fn is_retryable(&self) -> bool {
         match self {

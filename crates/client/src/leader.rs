@@ -16,11 +16,15 @@ use kiroa_protocol::{
 use kiroa_types::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::{Response, Status, transport::Channel};
+use tonic::{Response, Status};
 
 use crate::{
-    Client, ClientError, client::Connection, error::parse_response, nodes::call_node,
-    preload::needs_whole_block, task::run_in_task,
+    Client, ClientError,
+    client::{Connection, HistoryChannel},
+    error::parse_response,
+    nodes::call_node,
+    preload::needs_whole_block,
+    task::run_in_task,
 };
 
 /// Time between status polls of one coordinator, and between retries of a request.
@@ -53,8 +57,6 @@ async fn sleep_punctually(duration: Duration) {
 pub(crate) struct Leader {
     pub(crate) index: u16,
     epoch: u64,
-    /// [`Client::count_moves`] before the poll that found this leader.
-    move_count: u64,
 }
 
 impl Leader {
@@ -72,7 +74,7 @@ impl Client {
         &self,
         index: u16,
         connection: Connection,
-    ) -> Result<CoordinatorClient<Channel>, ClientError> {
+    ) -> Result<CoordinatorClient<HistoryChannel>, ClientError> {
         let channel = self.connect_node(NodeId::Coordinator(index), connection)?;
         Ok(CoordinatorClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
@@ -136,12 +138,7 @@ impl Client {
         lost: &LostCoordinators,
     ) -> Result<Leader, ClientError> {
         loop {
-            let move_count = self.count_moves();
-            let create_leader = |epoch| Leader {
-                index,
-                epoch,
-                move_count,
-            };
+            let create_leader = |epoch| Leader { index, epoch };
             let cause = match self.ping_coordinator(index, lost).await {
                 Ok(status @ ClusterStatus { epoch, .. })
                     if status.is_accepting_submissions()
@@ -156,10 +153,16 @@ impl Client {
             };
             // A standby's state does not explain a delay while another coordinator leads.
             if predecessor.is_none() {
-                if !cause.is_retryable() {
+                let mut causes = self.shared.causes.lock();
+                causes.record_failure(index, &cause);
+                // A coordinator of another history may be the only one that has missed a recovery.
+                let is_final = match cause.is_other_history() {
+                    true => causes.have_other_history(&self.list_coordinators()),
+                    false => !cause.is_retryable(),
+                };
+                if is_final {
                     return Err(cause);
                 }
-                self.shared.causes.lock().record_failure(index, &cause);
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -202,23 +205,9 @@ impl Client {
         run_in_task(async move { client.poll_coordinators(predecessor).await }).await
     }
 
-    fn count_moves(&self) -> u64 {
-        (self
-            .list_move_counts()
-            .iter()
-            .map(|&(_, count)| u64::from(count)))
-        .sum()
-    }
-
-    /// Returns whether the directory has a move of a sole replica that `leader` may lack.
-    pub(crate) fn is_outdated(&self, leader: Leader) -> bool {
-        leader.move_count < self.count_moves()
-    }
-
     /// Returns the cached leader, or waits for a coordinator to become active.
     pub(crate) async fn find_leader(&self) -> Result<Leader, ClientError> {
-        (self.shared.leader)
-            .send_if_modified(|it| it.take_if(|it| self.is_outdated(*it)).is_some());
+        self.check_history()?;
         if let Some(leader) = *self.shared.leader.borrow() {
             return Ok(leader);
         }
@@ -239,7 +228,6 @@ impl Client {
     /// Polls each coordinator once, except the owner of `epoch`. Caches the first that leads a later
     /// epoch, and returns whether there is one. A leader without a quorum does not learn of it.
     async fn switch_to_successor(&self, epoch: u64) -> bool {
-        let move_count = self.count_moves();
         let mut polls: FuturesUnordered<_> = (self.list_coordinators().into_iter())
             .filter(|&index| NodeId::Coordinator(index) != get_epoch_owner(epoch))
             .map(|index| async move { (index, self.poll_status(index, Connection::Control).await) })
@@ -252,7 +240,6 @@ impl Client {
                 self.shared.leader.send_replace(Some(Leader {
                     index,
                     epoch: status.epoch,
-                    move_count,
                 }));
                 return true;
             }
@@ -282,7 +269,11 @@ impl Client {
     }
 
     pub(crate) fn create_timeout_error(&self) -> ClientError {
-        let last_cause = self.shared.causes.lock().select_message();
+        let causes = self.shared.causes.lock();
+        if let Some(error) = causes.find_history_error() {
+            return error.into();
+        }
+        let last_cause = causes.select_message();
         ClientError::Timeout {
             timeout: self.shared.options.timeout,
             last_cause: last_cause.unwrap_or_else(|| "the coordinator did not respond".into()),
@@ -292,7 +283,7 @@ impl Client {
     /// Makes an idempotent call to the active coordinator, with retries until the timeout.
     pub(crate) async fn call_leader<T, F>(
         &self,
-        call: impl Fn(CoordinatorClient<Channel>) -> F,
+        call: impl Fn(CoordinatorClient<HistoryChannel>) -> F,
     ) -> Result<T, ClientError>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -304,7 +295,7 @@ impl Client {
     pub(crate) async fn call_leader_on<T, F>(
         &self,
         connection: Connection,
-        call: impl Fn(CoordinatorClient<Channel>) -> F,
+        call: impl Fn(CoordinatorClient<HistoryChannel>) -> F,
     ) -> Result<T, ClientError>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -318,7 +309,7 @@ impl Client {
     pub(crate) async fn call_with_leader<T, F>(
         &self,
         connection: Connection,
-        call: impl Fn(Leader, CoordinatorClient<Channel>) -> F,
+        call: impl Fn(Leader, CoordinatorClient<HistoryChannel>) -> F,
     ) -> Result<(Leader, T), ClientError>
     where
         F: Future<Output = Result<Response<T>, Status>>,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiroa_api::{
-    MAX_MESSAGE_BYTES, encode_move_counts,
+    MAX_MESSAGE_BYTES,
     proto::{
         self, admin_client::AdminClient, diagnostics_client::DiagnosticsClient,
         state_client::StateClient,
@@ -12,7 +12,7 @@ use kiroa_api::{
 };
 use kiroa_protocol::api::{ApiError, ClusterStatus};
 use kiroa_types::{NodeId, StateVersion, SubtreeRoot};
-use tonic::{Request, Response, Status, metadata::MetadataMap};
+use tonic::{Response, Status};
 
 use crate::{Client, ClientError, client::Connection, error::parse_response};
 
@@ -36,32 +36,17 @@ pub(crate) async fn call_node<T>(
 impl Client {
     /// Returns the status that coordinator `index` reports, whether or not it is active.
     pub async fn get_coordinator_status(&self, index: u16) -> Result<ClusterStatus, ClientError> {
-        self.request_status(index, Connection::Control, MetadataMap::new())
-            .await
+        self.poll_status(index, Connection::Control).await
     }
 
-    /// Like [`Self::get_coordinator_status`], but a coordinator refuses if it lacks a move of a sole
-    /// replica that the client's directory has. It could commit on a copy that the move abandoned.
     pub(crate) async fn poll_status(
         &self,
         index: u16,
         connection: Connection,
     ) -> Result<ClusterStatus, ClientError> {
-        let metadata = encode_move_counts(&self.list_move_counts());
-        self.request_status(index, connection, metadata).await
-    }
-
-    async fn request_status(
-        &self,
-        index: u16,
-        connection: Connection,
-        metadata: MetadataMap,
-    ) -> Result<ClusterStatus, ClientError> {
         self.wait_for_lookup(NodeId::Coordinator(index)).await;
         let mut coordinator = self.connect_coordinator(index, connection)?;
-        let mut request = Request::new(proto::GetStatusRequest {});
-        *request.metadata_mut() = metadata;
-        let call = coordinator.get_status(request);
+        let call = coordinator.get_status(proto::GetStatusRequest {});
         parse_response(call_node(NodeId::Coordinator(index), CALL_TIMEOUT, call).await?)
     }
 
@@ -132,7 +117,7 @@ impl Client {
         node: NodeId,
         height: u64,
     ) -> Result<(StateVersion, SubtreeRoot), ClientError> {
-        let mut service = StateClient::new(self.get_channel(node)?);
+        let mut service = StateClient::new(self.connect_node(node, Connection::Default)?);
         let call = service.get_subtree_root(proto::GetSubtreeRootRequest { height });
         let response = call_node(node, self.shared.options.timeout, call).await?;
         let version = parse_response::<proto::StateVersion, _>(response.version)?;

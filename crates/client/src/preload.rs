@@ -6,7 +6,7 @@ use kiroa_api::proto::{self, shard_client::ShardClient};
 use kiroa_protocol::api::{ApiError, BatchReference};
 use kiroa_types::{Block, Hash, NodeId, limits::MAX_SLICES};
 
-use crate::{Client, ClientError, nodes::call_node};
+use crate::{Client, ClientError, client::Connection, nodes::call_node};
 
 /// A block to submit, with the location of its batches if they are preloaded.
 #[derive(Clone, Debug)]
@@ -83,7 +83,7 @@ impl Client {
         batch: Bytes,
     ) -> Result<BatchReference, ClientError> {
         let node = NodeId::Shard(shard);
-        let mut service = ShardClient::new(self.get_channel(node)?);
+        let mut service = ShardClient::new(self.connect_node(node, Connection::Default)?);
         let call = service.preload_batch(proto::PreloadBatchRequest { batch });
         let response = call_node(node, self.shared.options.preload_timeout, call).await?;
         let digest = kiroa_api::parse_hash("digest", &response.digest)

@@ -11,8 +11,10 @@ use kiroa_api::proto::{
     self, block::Content, coordinator_client::CoordinatorClient, shard_client::ShardClient,
 };
 use prost::Message;
-use tonic::{Response, Status, body::Body, codegen::http, transport::Channel};
+use tonic::{Response, Status, body::Body, codegen::http};
 use tower::{ServiceExt, util::MapRequest};
+
+use crate::client::HistoryChannel;
 
 /// The key of a length-delimited field with number 1: `SubmitRequest.block` and `Block.encoded`.
 const FIRST_FIELD_KEY: u8 = 0x0a;
@@ -66,9 +68,9 @@ fn frame_message(head: Vec<u8>, tail: Bytes) -> [Bytes; 2] {
 
 /// Returns a service whose first call has the body `messages`, whatever tonic encodes.
 fn replace_body(
-    channel: Channel,
+    channel: HistoryChannel,
     messages: impl Stream<Item = [Bytes; 2]> + Send + 'static,
-) -> MapRequest<Channel, impl FnMut(http::Request<Body>) -> http::Request<Body>> {
+) -> MapRequest<HistoryChannel, impl FnMut(http::Request<Body>) -> http::Request<Body>> {
     let list_chunks = |chunks: [Bytes; 2]| chunks.into_iter().filter(|chunk| !chunk.is_empty());
     let frames = (messages.map(list_chunks).flat_map(stream::iter))
         .map(|chunk| Ok::<_, Status>(Frame::data(chunk)));
@@ -78,7 +80,7 @@ fn replace_body(
 }
 
 pub(crate) async fn upload_run(
-    channel: Channel,
+    channel: HistoryChannel,
     request: proto::UploadRunRequest,
 ) -> Result<Response<proto::UploadRunResponse>, Status> {
     let mut shard = ShardClient::new(replace_body(
@@ -90,7 +92,7 @@ pub(crate) async fn upload_run(
 
 /// Sends `requests` over `channel` and yields the results.
 pub(crate) fn open_submit_stream(
-    channel: Channel,
+    channel: HistoryChannel,
     requests: impl Stream<Item = proto::SubmitRequest> + Send + 'static,
 ) -> impl Stream<Item = Result<proto::BlockResult, Status>> {
     let mut coordinator =

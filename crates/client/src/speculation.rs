@@ -5,11 +5,11 @@ use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_types::{Block, Hash, StateVersion};
 use tokio::time::{sleep, timeout};
-use tonic::{Response, transport::Channel};
+use tonic::Response;
 
 use crate::{
     Client, ClientError, Submission,
-    client::Connection,
+    client::{Connection, HistoryChannel},
     leader::POLL_INTERVAL,
     preload::{needs_whole_block, switch_to_whole},
     queries::parse_result,
@@ -46,7 +46,7 @@ impl Client {
                 block: Some(content.clone()),
                 parent_lineage: parent_lineage.map(|lineage| lineage.0.to_vec().into()),
             };
-            let call = |mut coordinator: CoordinatorClient<Channel>| async move {
+            let call = |mut coordinator: CoordinatorClient<HistoryChannel>| async move {
                 match coordinator.speculate(request.clone()).await {
                     Ok(response) => Ok(response.map(Ok)),
                     Err(status) => match kiroa_api::decode_status(&status) {

@@ -377,9 +377,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
         response: proto::BlockResult,
     ) -> Result<(), ClientError> {
         let received_at = Instant::now();
-        if self.client.is_outdated(leader) {
-            return Err(ApiError::NotActive.into());
-        }
+        self.client.check_history()?;
         let block = self.pending.pop_front().ok_or_else(|| {
             ClientError::InvalidResponse("a result arrived without a pending block".into())
         })?;

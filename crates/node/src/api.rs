@@ -9,7 +9,6 @@ mod diagnostics;
 mod fragment_cache;
 mod http2;
 mod message_budget;
-mod moves;
 mod request_body;
 mod request_buffers;
 mod request_window;

@@ -367,6 +367,7 @@ impl Node {
         let reloader = Reloader::start(launch.cluster, launch.node, &driver);
         self.reloader_guard = Some(reloader.map_err(NodeError::Resource)?);
         let options = ApiOptions {
+            history_id: launch.cluster.config.history_id,
             admin_runtime: self.api_runtime.handle.clone(),
             query_runtime: self.query_runtime.handle.clone(),
             query_timeout: launch.settings.coordinator.request_timeout,

@@ -8,7 +8,8 @@ pub use block::{
 };
 use bytes::Bytes;
 use kiroa_types::{
-    Hash, Header, Key, MembershipRecord, NodeId, RunCutter, StateVersion, limits::MAX_SLICES,
+    Hash, Header, HistoryId, Key, MembershipRecord, NodeId, RunCutter, StateVersion,
+    limits::MAX_SLICES,
 };
 use serde::{Deserialize, Serialize};
 
@@ -323,6 +324,13 @@ pub enum ApiError {
     BehindClient {
         committed_height: u64,
         acknowledged_height: u64,
+    },
+    #[error(
+        "the client follows history {expected}, but found history {actual}: a recovery or restore separates them, and may have given up blocks. Install the current cluster.toml on both sides, compare your stored blocks with the cluster's, and open a new client (see \"Histories\" in docs/api.md)"
+    )]
+    OtherHistory {
+        expected: HistoryId,
+        actual: HistoryId,
     },
     #[error(
         "version {version} {}",

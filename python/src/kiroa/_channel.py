@@ -1,24 +1,12 @@
 """The channel that `Client.open_channel` returns."""
 
-from collections.abc import Callable
-from functools import partial, partialmethod
+from functools import partialmethod
 from typing import Any, Self
 
 import grpc
 
 from kiroa._cluster import ClusterDirectory, NodeChannel
-
-
-class _MultiCallable:
-    """One RPC method. `call` takes the name of gRPC's calling convention, then its arguments."""
-
-    def __init__(self, call: Callable[..., Any]) -> None:
-        self._call = call
-        self.with_call = partial(call, "with_call")
-        self.future = partial(call, "future")
-
-    def __call__(self, *arguments: Any, **options: Any) -> Any:
-        return self._call("__call__", *arguments, **options)
+from kiroa._history_channel import MultiCallable
 
 
 class ReloadingChannel(grpc.Channel):
@@ -43,7 +31,7 @@ class ReloadingChannel(grpc.Channel):
                     self._cluster.start_probe(route.node)
                 raise
 
-        return _MultiCallable(call_method)
+        return MultiCallable(call_method)
 
     unary_unary: Any = partialmethod(_create_multi_callable, "unary_unary")
     unary_stream: Any = partialmethod(_create_multi_callable, "unary_stream")

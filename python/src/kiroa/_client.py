@@ -65,6 +65,9 @@ class Client:
     `directory` is a cluster directory or client bundle. `role` selects the credentials; the default
     is "admin" if they are present. Calls are retried for `timeout` seconds. Large blocks go
     straight to the shards if `is_direct_upload_enabled` and they are reachable.
+
+    The client stays in one history: `history_id`, which an earlier process stored, or else the one
+    that `directory` has now. After a recovery, its calls raise the `ApiError` "other_history".
     """
 
     def __init__(
@@ -74,10 +77,11 @@ class Client:
         role: Role | None = None,
         timeout: float = 60.0,
         is_direct_upload_enabled: bool = True,
+        history_id: str | None = None,
     ) -> None:
         if not timeout > 0:
             raise ValueError(f"timeout must be above 0, not {timeout}")
-        self._cluster = ClusterDirectory(Path(directory), role, timeout)
+        self._cluster = ClusterDirectory(Path(directory), role, timeout, history_id)
         self._timeout = timeout
         self._tracker = LeaderTracker(self._cluster, timeout)
         self._uploader = Uploader(self._cluster, self._tracker, is_direct_upload_enabled)
@@ -99,6 +103,11 @@ class Client:
         """Returns a new channel to `node`, such as "shard-0", for the stubs in `kiroa.v1`."""
         self._cluster.lifetime.check_open()
         return ReloadingChannel(self._cluster, node)
+
+    @property
+    def history_id(self) -> str:
+        """The history of every result of this client, in hex. Store it with them."""
+        return self._cluster.history_id
 
     @property
     def acknowledged_height(self) -> int:

@@ -12,7 +12,14 @@ from typing import Any, Literal
 import grpc
 
 from kiroa._encoding import compute_digest
-from kiroa._errors import CallError, ConfigurationError, KiroaError, convert_rpc_error
+from kiroa._errors import (
+    CallError,
+    ConfigurationError,
+    KiroaError,
+    convert_rpc_error,
+    report_other_history,
+)
+from kiroa._history_channel import HistoryChannel
 from kiroa._keys import read_private_file
 from kiroa._lifetime import Lifetime
 from kiroa._revocation import (
@@ -21,13 +28,12 @@ from kiroa._revocation import (
     format_server_name,
     select_authorities,
 )
-from kiroa._unregistered import UnregisteredChannel
 
 Role = Literal["admin", "query"]
 
 _AUTHORITY_NAME = "ca"
 _CHECKSUM_PREFIX = "# checksum of revision and credentials: "
-_CONFIG_VERSIONS = (1, 2)
+_CONFIG_VERSIONS = (1, 2, 3)
 _RELOAD_INTERVAL_SECONDS = 0.25
 _MIN_PING_TIMEOUT_SECONDS = 15.0
 _MAX_PING_TIMEOUT_SECONDS = 60.0
@@ -56,15 +62,15 @@ _CHANNEL_OPTIONS = (
 @dataclass(frozen=True)
 class _Revision:
     cluster_id: str
+    history_id: str
     number: int
     addresses: dict[str, tuple[str, int]]
-    partition_replicas: list[list[str]]
+    target_replicas: list[set[str]]
+    """For each partition, the replicas that are neither spare nor leaving."""
     generations: dict[str, int]
     """That of each holder's latest certificate."""
     min_generations: dict[str, int]
     """Certificates below the highest value of any loaded revision are revoked."""
-    move_counts: dict[str, int]
-    """For each sole replica that was moved, the number of its moves."""
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     """The authorities, the private key and the certificate."""
 
@@ -115,27 +121,31 @@ def _verify_checksum(text: str, config: dict[str, Any]) -> None:
             raise ValueError("its revision or [credentials] do not match its checksum")
 
 
+def _list_target_replicas(config: dict[str, Any]) -> list[set[str]]:
+    # Versions 1 and 2 have only the count.
+    targets = (
+        config.get("targets") or [{"replicas": range(config["replicas"])}] * config["partitions"]
+    )
+    return [
+        {f"state-{partition}-{replica}" for replica in target["replicas"]}
+        for partition, target in enumerate(targets)
+    ]
+
+
 def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Revision:
     path, credentials = directory / "cluster.toml", directory / "credentials"
     try:
         text = path.read_text(encoding="utf-8-sig")
         config = tomllib.loads(text)
         if config["version"] not in _CONFIG_VERSIONS:
-            raise ValueError(f"expected version 1 or 2, found {config['version']}")
+            raise ValueError(f"expected version 1 to 3, found {config['version']}")
         _verify_checksum(text, config)
         addresses = {name: (node["host"], node["port"]) for name, node in config["nodes"].items()}
         if not any(name.startswith("coordinator-") for name in addresses):
             raise ValueError("it has no coordinator")
-        replicas = [
-            [f"state-{partition}-{replica}" for replica in range(config["replicas"])]
-            for partition in range(config["partitions"])
-        ]
         number = int(config.get("revision", 0))
         generations, min_generations = {}, dict(loaded.min_generations if loaded else {})
-        move_counts = {}
         for name, record in config.get("credentials", {}).items():
-            if "move_count" in record:
-                move_counts[name] = int(record["move_count"])
             generations[name] = int(record["generation"])
             min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
         authorities, key_pem, certificate_pem = _read_pem_files(directory, role, loaded)
@@ -147,12 +157,12 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
         pem_files = (authorities or certificate_pem, key_pem, certificate_pem)
         return _Revision(
             config["cluster_id"],
+            config.get("history_id", config["cluster_id"]),
             number,
             addresses,
-            replicas,
+            _list_target_replicas(config),
             generations,
             min_generations,
-            move_counts,
             pem_files,
         )
     except ssl.SSLError as error:
@@ -176,6 +186,7 @@ class Route:
     min_authority_generation: int
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     ping_timeout: float
+    history_id: str
 
     def open_channel(self) -> grpc.Channel:
         """Returns a new channel that accepts only the certificate of the node."""
@@ -192,13 +203,19 @@ class Route:
             for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
         ]
         options = (*_CHANNEL_OPTIONS, *timeouts, server_name)
-        return UnregisteredChannel(grpc.secure_channel(target, credentials, options))
+        return HistoryChannel(grpc.secure_channel(target, credentials, options), self.history_id)
 
 
 class ClusterDirectory:
     """Reads and rereads `directory`. Without `role`, it prefers the admin credentials."""
 
-    def __init__(self, directory: Path, role: Role | None, call_timeout: float = 0.0) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        role: Role | None,
+        call_timeout: float = 0.0,
+        history_id: str | None = None,
+    ) -> None:
         self.lifetime = Lifetime()
         # A ping queues behind blocks, but a call must have time to replace three stalled channels.
         self._ping_timeout = min(
@@ -209,11 +226,13 @@ class ClusterDirectory:
         has_admin_key = (directory / "credentials" / "admin.key").exists()
         self._role: Role = role or ("admin" if has_admin_key else "query")
         revision = _read_revision(directory, self._role, None)
-        self.partition_replicas = revision.partition_replicas
+        self.partition_count = len(revision.target_replicas)
+        self.history_id = revision.history_id if history_id is None else history_id
         # The lock protects the fields below it.
         self._lock = threading.Lock()
         self._revision = revision
         self._read_at = time.monotonic()
+        self.check_history()
 
     def _get_revision(self, is_forced: bool = False) -> _Revision:
         """Files that are invalid, older or from another cluster change nothing."""
@@ -228,10 +247,21 @@ class ClusterDirectory:
     def list_coordinators(self) -> list[str]:
         return [node for node in self._get_revision().addresses if node.startswith("coordinator-")]
 
-    def format_move_counts(self) -> str:
-        """Returns the value of the request header `kiroa-move-counts`."""
-        move_counts = self._get_revision().move_counts
-        return ",".join(f"{node}={count}" for node, count in move_counts.items())
+    def list_replicas(self, partition: int) -> list[str]:
+        """Lists the state nodes of `partition`, including its spares."""
+        prefix = f"state-{partition}-"
+        return [node for node in self._get_revision().addresses if node.startswith(prefix)]
+
+    def get_target_replicas(self, partition: int) -> set[str]:
+        return self._get_revision().target_replicas[partition]
+
+    def has_other_history(self) -> bool:
+        """Returns whether the directory has left `history_id`, whose nodes may still answer."""
+        return self._get_revision().history_id != self.history_id
+
+    def check_history(self) -> None:
+        if self.has_other_history():
+            raise report_other_history(self.history_id, self._revision.history_id)
 
     def find_route(self, node: str) -> Route:
         revision = self._get_revision()
@@ -244,7 +274,9 @@ class ClusterDirectory:
             generation = presented if presented >= generation else latest
         min_authority = revision.min_generations.get(_AUTHORITY_NAME, 0)
         address, pem_files = revision.addresses[node], revision.pem_files
-        return Route(node, address, generation, min_authority, pem_files, self._ping_timeout)
+        return Route(
+            node, address, generation, min_authority, pem_files, self._ping_timeout, self.history_id
+        )
 
     def _fetch_generation(self, route: Route) -> int | None:
         key_pair = _get_key_pair(self._directory, self._role)

@@ -79,6 +79,19 @@ class InvalidProofError(InvalidResponseError):
     """A proof does not lead to the state root."""
 
 
+def is_other_history(error: BaseException | None) -> bool:
+    return isinstance(error, ApiError) and error.kind == "other_history"
+
+
+def report_other_history(expected: str, actual: str) -> ApiError:
+    message = (
+        f"the client follows history {expected}, but its cluster.toml has history {actual}: a "
+        "recovery or restore separates them, and may have given up blocks. Compare your stored "
+        'blocks with the cluster\'s, and open a new client (see "Histories" in docs/api.md)'
+    )
+    return ApiError("other_history", message, False, {"expected": expected, "actual": actual})
+
+
 def convert_rpc_error(node: str, error: grpc.RpcError) -> KiroaError:
     """Converts the failure of a call to `node`."""
     trailers: Any = error.trailing_metadata()

@@ -20,6 +20,7 @@ from kiroa._errors import (
     ClusterTimeoutError,
     ConfigurationError,
     KiroaError,
+    is_other_history,
 )
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
@@ -56,8 +57,6 @@ class Leader:
     stub: CoordinatorStub
     control_stub: CoordinatorStub
     """For calls that must not wait behind a block."""
-    move_counts: str
-    """The moves of sole replicas that the coordinator is known to have loaded."""
 
 
 @dataclass(frozen=True)
@@ -120,9 +119,8 @@ class LeaderTracker:
         self._acknowledged_height = 0
 
     def _is_outdated(self, leader: Leader) -> bool:
-        """Returns whether `leader` may be revoked, or may lack a move that the directory has."""
-        has_new_move = leader.move_counts != self._cluster.format_move_counts()
-        return has_new_move or self._cluster.is_revoked(leader.route)
+        """Returns whether `leader` may be revoked, or may have missed a recovery."""
+        return self._cluster.has_other_history() or self._cluster.is_revoked(leader.route)
 
     def _follow_directory(self) -> None:
         """Watches added coordinators, and forgets a leader whose channel was replaced."""
@@ -240,12 +238,8 @@ class LeaderTracker:
     def _poll_node(self, route: Route, stub: CoordinatorStub) -> proto.ClusterStatus | None:
         node, status, started_at = route.node, None, time.monotonic()
         self._silent_since.setdefault(node, started_at)
-        move_counts = self._cluster.format_move_counts()
-        metadata = (("kiroa-move-counts", move_counts),) if move_counts else None
         try:
-            status = stub.GetStatus(
-                proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS, metadata=metadata
-            )
+            status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
             cause: KiroaError = ApiError.from_message(status.problem)
         except grpc.RpcError as error:
             cause = self._cluster.handle_failure(route, error)
@@ -274,15 +268,26 @@ class LeaderTracker:
             ):
                 channel, route = self._channels[node][0].get_channel_with_route()
                 request_stub = CoordinatorStub(channel)
-                self._leader = Leader(
-                    node, status.epoch, route, channel, request_stub, stub, move_counts
-                )
+                self._leader = Leader(node, status.epoch, route, channel, request_stub, stub)
                 self._causes.pop(node, None)
                 self._cancel_calls()
             elif self._leader is None:
                 self._causes[node], self._polled_at[node] = cause, started_at
             self._condition.notify_all()
         return status
+
+    def _raise_final_cause(self, started_at: float) -> None:
+        # An operator may have removed the cause of a poll from before `started_at`.
+        causes = {
+            node: cause
+            for node, cause in self._causes.items()
+            if not cause.is_retryable and self._polled_at[node] >= started_at
+        }
+        for node, cause in causes.items():
+            # A coordinator of another history may be the only one that has missed a recovery.
+            nodes = self._cluster.list_coordinators()
+            if not is_other_history(cause) or all(is_other_history(causes.get(it)) for it in nodes):
+                raise self._causes.pop(node)
 
     def find_leader(self, deadline: float) -> Leader:
         """Returns the known leader, or waits for a coordinator to become active."""
@@ -292,15 +297,13 @@ class LeaderTracker:
         with self._condition:
             while True:
                 self._cluster.lifetime.check_open()
+                self._cluster.check_history()
                 if time.monotonic() > deadline:
                     raise self._create_timeout_error(deadline - self._timeout)
                 self._follow_directory()
                 if self._leader:
                     return self._leader
-                for node, cause in self._causes.items():
-                    # An operator may have removed the cause of an earlier poll.
-                    if not cause.is_retryable and self._polled_at[node] >= started_at:
-                        raise self._causes.pop(node)
+                self._raise_final_cause(started_at)
                 self._waiter_count += 1
                 if self._waiter_count == 1:
                     self._condition.notify_all()
@@ -333,10 +336,12 @@ class LeaderTracker:
                 self._successor_waiter_count -= 1
             return has_successor()
 
-    def _create_timeout_error(self, started_at: float) -> ClusterTimeoutError:
-        messages = list(map(str, self._causes.values()))
-        if self._refusal and self._refusal[0] >= started_at:
-            messages.insert(0, str(self._refusal[1]))
+    def _create_timeout_error(self, started_at: float) -> KiroaError:
+        answers = [cause for cause in self._causes.values() if isinstance(cause, ApiError)]
+        refusals = [self._refusal[1]] if self._refusal and self._refusal[0] >= started_at else []
+        if answers and not self._leader and all(map(is_other_history, [*answers, *refusals])):
+            return answers[0]
+        messages = map(str, [*refusals, *self._causes.values()])
         causes = "; ".join(dict.fromkeys(messages)) or "the coordinator did not respond"
         return ClusterTimeoutError(
             f"no answer from the cluster within {self._timeout} s; last cause: {causes}"

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use kiroa_api::proto::{ChangesFragment, GetChangesRequest, GetChangesResponse, PartitionChanges};
+use kiroa_types::NodeId;
 use prost::Message;
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ const TIMEOUT_SHARE: f64 = 1.0 / 3.0;
 pub(super) struct Download {
     max_bytes: u64,
     /// Replaces `max_bytes` for each replica whose call has failed, because its link may be slower.
-    replica_max_bytes: BTreeMap<u16, u64>,
+    replica_max_bytes: BTreeMap<NodeId, u64>,
     /// The fragments that have arrived of the block with `digest`.
     prefix: BytesMut,
     digest: Bytes,
@@ -27,7 +28,7 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub(super) fn create_request(&self, replica: u16, start_height: u64) -> GetChangesRequest {
+    pub(super) fn create_request(&self, replica: NodeId, start_height: u64) -> GetChangesRequest {
         GetChangesRequest {
             start_height,
             max_bytes: MIN_RESPONSE_BYTES.max(
@@ -37,7 +38,6 @@ impl Download {
                     .unwrap_or(&self.max_bytes),
             ),
             fragment_offset: self.prefix.len() as u64,
-            checked_version: None,
         }
     }
 
@@ -47,7 +47,7 @@ impl Download {
     }
 
     /// Resets every limit after a failed call to `replica`, because the client's own link may be slow.
-    pub(super) fn reset_size(&mut self, replica: u16) {
+    pub(super) fn reset_size(&mut self, replica: NodeId) {
         self.max_bytes = 0;
         self.replica_max_bytes.values_mut().for_each(|it| *it = 0);
         self.replica_max_bytes.insert(replica, 0);
@@ -57,7 +57,7 @@ impl Download {
     /// if further fragments are needed.
     pub(super) fn accept_response(
         &mut self,
-        replica: u16,
+        replica: NodeId,
         response: GetChangesResponse,
         duration: Duration,
         timeout: Duration,
@@ -106,10 +106,14 @@ mod tests {
             ..Default::default()
         };
         let mut download = Download::default();
+        let replicas = [0, 1, 2].map(|replica| NodeId::State {
+            partition: 0,
+            replica,
+        });
         let list_limits =
-            |it: &Download| [0, 1, 2].map(|replica| it.create_request(replica, 1).max_bytes);
-        download.reset_size(1);
-        for (replica, seconds) in [(0, 1), (1, 2)] {
+            |it: &Download| replicas.map(|replica| it.create_request(replica, 1).max_bytes);
+        download.reset_size(replicas[1]);
+        for (replica, seconds) in [(replicas[0], 1), (replicas[1], 2)] {
             let [duration, timeout] = [seconds, 24].map(Duration::from_secs);
             download
                 .accept_response(replica, response.clone(), duration, timeout)
@@ -117,7 +121,7 @@ mod tests {
         }
         let byte_count = response.encoded_len() as u64;
         assert_eq!(list_limits(&download), [8, 4, 8].map(|it| it * byte_count));
-        download.reset_size(2);
+        download.reset_size(replicas[2]);
         assert_eq!(list_limits(&download), [MIN_RESPONSE_BYTES; 3]);
     }
 
@@ -141,7 +145,15 @@ mod tests {
             };
             assert_eq!(download.append_fragment(fragment).unwrap(), expected_block);
             assert_eq!(
-                download.create_request(0, 1).fragment_offset,
+                download
+                    .create_request(
+                        NodeId::State {
+                            partition: 0,
+                            replica: 0
+                        },
+                        1
+                    )
+                    .fragment_offset,
                 expected_offset
             );
         }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use kiroa_types::NodeId;
 use tokio::time::Instant;
 
 /// A subscriber that lags by at most this many blocks keeps its replica.
@@ -13,7 +14,7 @@ const LIFETIME_STEP: Duration = Duration::from_secs(5);
 const MAX_LIFETIME: Duration = Duration::from_secs(60);
 
 struct Measurement {
-    replica: u16,
+    replica: NodeId,
     wait_time: Duration,
     block_count: u32,
 }
@@ -22,8 +23,8 @@ struct Measurement {
 pub(super) struct ReplicaSelection {
     measurement: Option<Measurement>,
     /// Each replica's wait time for one block, and when that value expires.
-    block_times: BTreeMap<u16, (Duration, Instant)>,
-    lifetimes: BTreeMap<u16, Duration>,
+    block_times: BTreeMap<NodeId, (Duration, Instant)>,
+    lifetimes: BTreeMap<NodeId, Duration>,
 }
 
 impl ReplicaSelection {
@@ -31,7 +32,7 @@ impl ReplicaSelection {
     /// ones are committed. Returns whether that completes a measurement.
     pub(super) fn record_answer(
         &mut self,
-        replica: u16,
+        replica: NodeId,
         wait_time: Duration,
         block_count: u32,
         lag: u64,
@@ -57,17 +58,17 @@ impl ReplicaSelection {
         true
     }
 
-    pub(super) fn set_block_time(&mut self, replica: u16, block_time: Duration) {
+    pub(super) fn set_block_time(&mut self, replica: NodeId, block_time: Duration) {
         let lifetime = self.lifetimes.entry(replica).or_default();
         *lifetime = MAX_LIFETIME.min(*lifetime + LIFETIME_STEP);
         self.block_times
             .insert(replica, (block_time, Instant::now() + *lifetime));
     }
 
-    /// Returns a replica without a recent measurement, or else the fastest.
-    pub(super) fn select_replica(&self, replica_count: u16) -> Option<u16> {
+    /// Returns one of `replicas` without a recent measurement, or else the fastest.
+    pub(super) fn select_replica(&self, replicas: &[NodeId]) -> Option<NodeId> {
         let now = Instant::now();
-        (0..replica_count).min_by_key(|replica| {
+        replicas.iter().copied().min_by_key(|replica| {
             (self.block_times.get(replica)).filter(|(_, expires_at)| now < *expires_at)
         })
     }
@@ -80,13 +81,18 @@ mod tests {
     #[test]
     fn lagging_subscriber_measures_each_replica_and_selects_the_fastest() {
         let mut selection = ReplicaSelection::default();
-        for (replica, seconds, block_count) in [(0, 2, 1), (1, 3, 10), (2, 1, 1)] {
-            assert_eq!(selection.select_replica(3), Some(replica));
+        let replicas = [1, 4, 5].map(|replica| NodeId::State {
+            partition: 0,
+            replica,
+        });
+        for (index, seconds, block_count) in [(0, 2, 1), (1, 3, 10), (2, 1, 1)] {
+            let replica = replicas[index];
+            assert_eq!(selection.select_replica(&replicas), Some(replica));
             let wait_time = Duration::from_secs(seconds);
             assert!(!selection.record_answer(replica, wait_time, block_count, 0));
             assert!(!selection.record_answer(replica, Duration::from_secs(1), block_count, 100));
             assert!(selection.record_answer(replica, wait_time, block_count, 100));
         }
-        assert_eq!(selection.select_replica(3), Some(1));
+        assert_eq!(selection.select_replica(&replicas), Some(replicas[1]));
     }
 }

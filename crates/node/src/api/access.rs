@@ -11,10 +11,12 @@ use axum::{
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use kiroa_api::{check_history_header, encode_status};
 use kiroa_config::ClientRole;
 use kiroa_transport::{
     Admission, ConnectionBudget, ConnectionUse, cap_connection_limit, scale_connection_limit,
 };
+use kiroa_types::HistoryId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
@@ -135,13 +137,14 @@ struct Admissions {
 /// One connection's share of the budgets.
 pub(super) struct ConnectionAccess {
     client: Arc<ClientAccess>,
+    history_id: HistoryId,
     admissions: Mutex<Admissions>,
     /// Notified when the connection must close.
     pub(super) eviction: Arc<Notify>,
 }
 
 impl ConnectionAccess {
-    pub(super) fn new(client: Arc<ClientAccess>) -> Arc<Self> {
+    pub(super) fn new(client: Arc<ClientAccess>, history_id: HistoryId) -> Arc<Self> {
         let eviction = Arc::<Notify>::default();
         let admissions = Admissions {
             unused: (client.unused).admit_connection(client.name.clone(), eviction.clone()),
@@ -149,6 +152,7 @@ impl ConnectionAccess {
         };
         Arc::new(Self {
             client,
+            history_id,
             admissions: admissions.into(),
             eviction,
         })
@@ -166,8 +170,11 @@ impl ConnectionAccess {
         Ok(admissions.used[index].insert(admission.into()).begin_use())
     }
 
-    fn admit_request(&self, path: &str) -> Result<impl Send + Sync + use<>, Status> {
+    fn admit_request(&self, request: &Request) -> Result<impl Send + Sync + use<>, Status> {
+        let path = request.uri().path();
         self.client.authorize_path(path)?;
+        // This also fences a stream, because a node closes its connections to change its history.
+        check_history_header(request.headers(), self.history_id).map_err(encode_status)?;
         let index = usize::from(path == METRICS_PATH);
         let limits = &self.client.limits[index];
         let connection_use = self.begin_use(index)?;
@@ -210,7 +217,7 @@ pub(super) async fn guard_request(
     next: Next,
 ) -> Response {
     let path = request.uri().path();
-    let permits = match access.admit_request(path) {
+    let permits = match access.admit_request(&request) {
         Ok(permits) => permits,
         Err(status) => return refuse_request(path, status),
     };

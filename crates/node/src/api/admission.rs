@@ -26,10 +26,6 @@ const MIN_QUERY_KEYS: usize = 32;
 const RESPONSE_BYTES_PER_KEY: usize = (1 << 30) / MAX_PENDING_KEYS;
 /// Bound on one client's calls that wait for a commit.
 const MAX_LONG_POLLS: usize = 2048;
-/// Bound on one role's requests of [`Service::run_lookup`] in the machine.
-const MAX_RUNNING_LOOKUPS: usize = 8;
-/// A slower lookup gets `Busy`, before a feed takes the silence of this node for its failure.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Takes `count` of the `limit` permits of `semaphore`, or fails at once with `Busy`.
 pub(super) fn take_permits(
@@ -66,7 +62,6 @@ pub(super) struct QueryLimits {
     /// One permit, shared by the clients of a role.
     inspection: Arc<Semaphore>,
     /// Shared by the clients of a role.
-    lookups: Arc<Semaphore>,
     pending_keys: Arc<Semaphore>,
     long_polls: Arc<Semaphore>,
 }
@@ -77,7 +72,6 @@ impl QueryLimits {
             timeout,
             running_keys: Semaphore::new(MAX_RUNNING_KEYS).into(),
             inspection: Semaphore::new(1).into(),
-            lookups: Semaphore::new(MAX_RUNNING_LOOKUPS).into(),
             pending_keys: Semaphore::new(MAX_PENDING_KEYS).into(),
             long_polls: Semaphore::new(MAX_LONG_POLLS).into(),
         }
@@ -88,7 +82,6 @@ impl QueryLimits {
         Self {
             running_keys: self.running_keys.clone(),
             inspection: self.inspection.clone(),
-            lookups: self.lookups.clone(),
             ..Self::new(self.timeout)
         }
     }
@@ -194,18 +187,6 @@ impl<M: Machine> Service<M> {
     pub(super) async fn run_inspection(&self, request: M::Request) -> Result<M::Response, Status> {
         let response = self.inspect_driver(|driver| driver.send_request(request, None));
         response.await?.await.map_err(report_stop)
-    }
-
-    /// Runs a request that reads at most one header, without waiting for the turn of a query.
-    pub(super) async fn run_lookup(&self, request: M::Request) -> Result<M::Response, Status> {
-        let lookup = async {
-            let permit = self.limits.lookups.clone().acquire_owned().await;
-            let permit = permit.map_err(report_stop)?;
-            let response = self.call_driver(|driver| driver.send_request(request, Some(permit)));
-            response.await?.await.map_err(report_stop)
-        };
-        (timeout_at(Instant::now() + LOOKUP_TIMEOUT, lookup).await)
-            .map_err(|_| report_busy(MAX_RUNNING_LOOKUPS, "header lookups"))?
     }
 
     pub(super) async fn collect_metrics(&self) -> Result<Metrics, Status> {

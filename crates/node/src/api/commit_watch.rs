@@ -26,8 +26,8 @@ impl Default for CommitWatch {
 }
 
 impl CommitWatch {
-    /// Returns a receiver that has seen a committed height of at least `height`.
-    async fn wait_for_height(&self, height: u64) -> Result<watch::Receiver<Progress>, ApiError> {
+    /// Waits until `height` is committed.
+    async fn wait_for_height(&self, height: u64) -> Result<(), ApiError> {
         let mut progress = self.progress.subscribe();
         // An error from before the subscription is outdated.
         let mut committed_height = progress.borrow_and_update().clone().ok();
@@ -36,16 +36,7 @@ impl CommitWatch {
             progress.changed().await.map_err(|_| ApiError::NotActive)?;
             committed_height = Some(progress.borrow_and_update().clone()?);
         }
-        Ok(progress)
-    }
-
-    /// Replaces the height that `receiver` has seen with `committed_height`, unless it has changed.
-    fn lower_height(&self, receiver: &watch::Receiver<Progress>, committed_height: u64) {
-        self.progress.send_modify(|progress| {
-            if matches!(receiver.has_changed(), Ok(false)) {
-                *progress = Ok(committed_height);
-            }
-        });
+        Ok(())
     }
 }
 
@@ -93,25 +84,17 @@ impl Service<Coordinator> {
         is_continuation: bool,
     ) -> Result<Result<Response, ApiError>, Status> {
         let _permit = self.limits.admit_long_poll()?;
-        loop {
-            let wait = self.commits.wait_for_height(height);
-            let Ok(result) = tokio::time::timeout(self.limits.timeout, wait).await else {
-                return Ok(Err(ApiError::Timeout));
-            };
-            let receiver = result.map_err(encode_status)?;
-            let request = Request::GetResult {
-                height,
-                is_waiting: false,
-                is_every_replica_required,
-                is_continuation,
-            };
-            match self.run_admitted_query(request, 0).await? {
-                // A recovery has given up the published height.
-                Err(ApiError::NotCommitted {
-                    committed_height, ..
-                }) => self.commits.lower_height(&receiver, committed_height),
-                answer => return Ok(answer),
-            }
-        }
+        let wait = self.commits.wait_for_height(height);
+        let Ok(result) = tokio::time::timeout(self.limits.timeout, wait).await else {
+            return Ok(Err(ApiError::Timeout));
+        };
+        result.map_err(encode_status)?;
+        let request = Request::GetResult {
+            height,
+            is_waiting: false,
+            is_every_replica_required,
+            is_continuation,
+        };
+        self.run_admitted_query(request, 0).await
     }
 }

@@ -17,7 +17,7 @@ use kiroa_api::{
 };
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::api::{self, ApiError, BlockResult};
-use kiroa_types::{StateVersion, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::limits::MAX_LIVE_SESSIONS;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming, server::NamedService, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
@@ -93,26 +93,6 @@ pub(super) fn convert_answer<T: TryFrom<api::Response, Error = ApiError>>(
     answer: Answer,
 ) -> Result<T, Status> {
     answer.and_then(T::try_from).map_err(encode_status)
-}
-
-/// Ends `results` with [`ApiError::UnknownVersion`] at the first one that is no child of the
-/// previous one, as after a recovery that gave that up.
-fn check_lineages(results: ResultStream) -> ResultStream {
-    let start = (results, None::<StateVersion>);
-    let checked = stream::try_unfold(start, async |(mut results, parent)| {
-        let Some(result) = results.next().await.transpose()? else {
-            return Ok(None);
-        };
-        let BlockResult { header, .. } = result.clone().try_into().map_err(encode_status)?;
-        match parent.filter(|it| it.derive_child(&header.block_hash) != header.version) {
-            Some(version) => Err(encode_status(ApiError::UnknownVersion {
-                version,
-                has_final_rival: true,
-            })),
-            None => Ok(Some((result, (results, Some(header.version))))),
-        }
-    });
-    checked.boxed()
 }
 
 fn convert_request(
@@ -259,14 +239,13 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
             let result = service.wait_for_result(height, is_continuation).await?;
             Ok(Some((result, (service, height.saturating_add(1), true))))
         });
-        Ok(check_lineages(results.boxed()).into())
+        Ok(results.boxed().into())
     }
 
     async fn get_status(
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::ClusterStatus>, Status> {
-        super::moves::check_move_counts(&self.driver.resources.transport, request.metadata())?;
         convert_answer(self.run_inspection(convert_request(request)?).await?).map(Response::new)
     }
 
@@ -375,47 +354,5 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         request: Request<proto::AbandonRequest>,
     ) -> Result<Response<proto::AbandonResponse>, Status> {
         convert_answer(self.run_command(convert_request(request)?, 0).await?).map(Response::new)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kiroa_types::{Hash, Header};
-
-    use super::*;
-
-    fn create_child(parent: StateVersion, seed: &[u8]) -> Header {
-        let block_hash = Hash::digest(seed);
-        Header {
-            version: parent.derive_child(&block_hash),
-            block_hash,
-            ..Header::from_genesis_root(block_hash)
-        }
-    }
-
-    #[tokio::test]
-    async fn result_stream_ends_at_the_first_result_of_another_chain() {
-        let first = create_child(StateVersion::default(), b"first");
-        let [second, rival] = [b"block", b"rival"].map(|seed| create_child(first.version, seed));
-        let third = create_child(rival.version, b"third");
-        let headers = [first, second, third, create_child(third.version, b"fourth")];
-        let results = headers.map(|header| {
-            Ok(BlockResult {
-                header,
-                receipts: None,
-            }
-            .into())
-        });
-        let checked: Vec<_> = check_lineages(stream::iter(results).boxed())
-            .collect()
-            .await;
-        let [Ok(_), Ok(_), Err(status)] = &checked[..] else {
-            panic!("expected two results and an error, found {checked:?}");
-        };
-        let expected = encode_status(ApiError::UnknownVersion {
-            version: second.version,
-            has_final_rival: true,
-        });
-        assert_eq!(status.to_string(), expected.to_string());
     }
 }

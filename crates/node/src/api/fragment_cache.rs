@@ -14,13 +14,6 @@ use prost::Message;
 const MAX_CACHED_BYTES: usize = 128 << 20;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(30);
 
-/// A replica's committed block at one height changes only with its log epoch.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct BlockKey {
-    pub(super) log_epoch: u64,
-    pub(super) height: u64,
-}
-
 pub(super) struct EncodedBlock {
     bytes: Vec<u8>,
     digest: Hash,
@@ -41,32 +34,32 @@ impl EncodedBlock {
 
 #[derive(Default)]
 pub(super) struct FragmentCache {
-    /// The newest entry is the first.
-    entries: Mutex<VecDeque<(BlockKey, Arc<EncodedBlock>)>>,
+    /// By height, which identifies a committed block within a history. The newest entry is the first.
+    entries: Mutex<VecDeque<(u64, Arc<EncodedBlock>)>>,
 }
 
 impl FragmentCache {
-    pub(super) fn find_block(&self, key: BlockKey) -> Option<Arc<EncodedBlock>> {
+    pub(super) fn find_block(&self, height: u64) -> Option<Arc<EncodedBlock>> {
         let entries = self.entries.lock();
-        Some(entries.iter().find(|entry| entry.0 == key)?.1.clone())
+        Some(entries.iter().find(|entry| entry.0 == height)?.1.clone())
     }
 
     /// Encodes `changes`, and keeps the result for at most [`ENTRY_LIFETIME`].
     pub(super) fn insert_block(
         self: &Arc<Self>,
-        key: BlockKey,
+        height: u64,
         changes: &PartitionChanges,
     ) -> Arc<EncodedBlock> {
         let bytes = changes.encode_to_vec();
         let digest = Hash::digest(&bytes);
         let block = Arc::new(EncodedBlock { bytes, digest });
         let (mut entries, mut byte_count) = (self.entries.lock(), 0);
-        entries.retain(|entry| entry.0 != key);
+        entries.retain(|entry| entry.0 != height);
         entries.retain(|entry| {
             byte_count += entry.1.bytes.len();
             byte_count <= MAX_CACHED_BYTES
         });
-        entries.push_front((key, block.clone()));
+        entries.push_front((height, block.clone()));
         drop(entries);
         let (cache, expired_block) = (self.clone(), Arc::downgrade(&block));
         tokio::spawn(async move {
@@ -82,18 +75,17 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn block_is_kept_for_its_log_epoch_until_its_eviction_or_expiry() {
+    async fn block_is_kept_until_its_eviction_or_expiry() {
         let cache = Arc::<FragmentCache>::default();
-        let keys =
-            [(1, 1), (1, 2), (2, 2)].map(|(log_epoch, height)| BlockKey { log_epoch, height });
-        let list_hits = || keys.map(|key| cache.find_block(key).is_some());
-        for (key, byte_count, expected_hits) in [
-            (keys[0], MAX_CACHED_BYTES, [true, false, false]),
-            (keys[1], 1, [false, true, false]),
-            (keys[2], 1, [false, true, true]),
+        let heights = [1, 2, 3];
+        let list_hits = || heights.map(|height| cache.find_block(height).is_some());
+        for (height, byte_count, expected_hits) in [
+            (heights[0], MAX_CACHED_BYTES, [true, false, false]),
+            (heights[1], 1, [false, true, false]),
+            (heights[2], 1, [false, true, true]),
         ] {
             let (result, records) = (None, vec![0; byte_count].into());
-            cache.insert_block(key, &PartitionChanges { result, records });
+            cache.insert_block(height, &PartitionChanges { result, records });
             assert_eq!(list_hits(), expected_hits);
         }
         tokio::time::sleep(ENTRY_LIFETIME * 2).await;

@@ -80,29 +80,6 @@ impl Sequencer {
 }
 
 impl Service<Coordinator> {
-    /// Discards the progress if the committed height has fallen, because a recovery has given it up.
-    async fn check_progress(&self) -> Result<(), Status> {
-        let progress = &self.driver.resources.sequencer.0;
-        let known_height = progress.borrow().committed_height;
-        let answer = self.driver.send_request(Request::GetStatus, None).await;
-        let committed_height = match answer.map_err(report_stop)? {
-            Ok(Response::Status(status)) if status.is_active => status.committed.version.height,
-            Ok(Response::Status(status)) => {
-                return Err(encode_status(status.problem.unwrap_or(ApiError::NotActive)));
-            }
-            _ => return Err(encode_status(ApiError::NotActive)),
-        };
-        progress.send_modify(|progress| {
-            if committed_height < known_height && progress.committed_height == known_height {
-                *progress = Progress {
-                    committed_height,
-                    ..Progress::default()
-                };
-            }
-        });
-        Ok(())
-    }
-
     /// Returns whether the block is due, and false if its predecessor is lost.
     async fn wait_for_turn(
         &self,
@@ -128,6 +105,9 @@ impl Service<Coordinator> {
                         return Err(encode_status(refusal));
                     }
                 }
+                Ok(Response::Status(status)) => {
+                    return Err(encode_status(status.problem.unwrap_or(ApiError::NotActive)));
+                }
                 _ => return Err(encode_status(ApiError::NotActive)),
             }
         }
@@ -147,7 +127,6 @@ impl Service<Coordinator> {
                 "block {height} has `is_interleaved` but no `parent_lineage`, so it could follow a rival of its parent"
             ))));
         }
-        self.check_progress().await?;
         let turn = self.wait_for_turn((height, byte_count), acknowledged_height);
         let is_due = (timeout(PREDECESSOR_TIMEOUT, turn).await)
             .map_err(|_| encode_status(ApiError::Timeout))??;

@@ -17,7 +17,7 @@ use kiroa_protocol::Frame;
 use kiroa_transport::{
     ApiConnection, ConnectionBudget, Handler, ServerStream, scale_connection_limit,
 };
-use kiroa_types::NodeId;
+use kiroa_types::{HistoryId, NodeId};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify};
 use tonic::{Status, service::Routes};
@@ -68,6 +68,8 @@ struct ConnectionLimits {
 
 /// The parameters of an [`ApiServer`].
 pub(crate) struct ApiOptions {
+    /// A request that names another history is refused.
+    pub(crate) history_id: HistoryId,
     /// Serves admin connections, so that receiving a large block delays no peer's frame.
     pub(crate) admin_runtime: Handle,
     /// Serves query connections, at a low priority.
@@ -81,6 +83,7 @@ pub(crate) struct ApiOptions {
 /// What the clients of one role share.
 struct RoleServer<M: Role> {
     role: ClientRole,
+    history_id: HistoryId,
     runtime: Handle,
     service: Service<M>,
     max_request_bytes: usize,
@@ -119,7 +122,7 @@ impl<M: Role> RoleServer<M> {
         let (router, client) = (self.clients.lock().entry(name.clone()))
             .or_insert_with(create_client)
             .clone();
-        let (access, limits) = (ConnectionAccess::new(client), self.limits);
+        let (access, limits) = (ConnectionAccess::new(client, self.history_id), self.limits);
         let pool = self.buffer_pool.clone();
         self.runtime.spawn(async move {
             let eviction = access.eviction.clone();
@@ -160,6 +163,7 @@ impl<M: Role> ApiServer<M> {
             (options.is_fault_control_enabled).then(|| driver.resources.transport.clone());
         let build_server = |role, runtime, max_request_bytes, limits| RoleServer {
             role,
+            history_id: options.history_id,
             runtime,
             service: service.derive_role(),
             max_request_bytes,

@@ -71,10 +71,7 @@ impl State for Service<Replica> {
         &self,
         request: Request<proto::GetChangesRequest>,
     ) -> Result<Response<proto::GetChangesResponse>, Status> {
-        match request.get_ref().start_height {
-            u64::MAX => self.describe_log(request.into_inner()).await,
-            _ => self.read_changes(request.into_inner()).await,
-        }
+        self.read_changes(request.into_inner()).await
     }
 
     async fn get_disk_evidence(

@@ -274,7 +274,9 @@ impl Checker {
             ),
             // No scenario sets a halt height.
             ApiError::Halted { .. } => ("error.halted", false),
-            ApiError::Divergence { .. } => return Err(violation!("P4", "{error}")),
+            ApiError::Divergence { .. } | ApiError::OtherHistory { .. } => {
+                return Err(violation!("P4", "{error}"));
+            }
         };
         require!(
             is_justified,

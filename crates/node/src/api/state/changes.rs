@@ -7,14 +7,14 @@ use kiroa_api::{
     proto::{self, GetChangesRequest, GetChangesResponse},
 };
 use kiroa_protocol::api::{ApiError, BlockResult};
-use kiroa_state_service::{DiskEvidence, Replica, ReplicaRequest, ReplicaResponse};
+use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
 use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
-use kiroa_types::{StateVersion, limits::MAX_QUERY_KEYS};
+use kiroa_types::limits::MAX_QUERY_KEYS;
 use prost::Message;
 use tonic::{Response, Status};
 
 use super::{Service, convert_refusal, report_mismatch};
-use crate::api::fragment_cache::{BlockKey, FragmentCache};
+use crate::api::fragment_cache::FragmentCache;
 
 /// Converts the logged blocks from `start_height` on, up to the first that lacks full changes.
 fn convert_changes(
@@ -62,8 +62,7 @@ fn limit_response(
     };
     let (offset, max_bytes) = (request.fragment_offset as usize, get_max_bytes(request));
     if offset > 0 || first_block.encoded_len() > max_bytes {
-        let (log_epoch, height) = (response.log_epoch, request.start_height);
-        let block = cache.insert_block(BlockKey { log_epoch, height }, first_block);
+        let block = cache.insert_block(request.start_height, first_block);
         response.fragment = Some(block.copy_fragment(offset, max_bytes));
         response.blocks.clear();
     }
@@ -75,37 +74,13 @@ fn limit_response(
 }
 
 impl Service<Replica> {
-    /// It must be read before the log, so that its epoch is not that of a later one.
-    async fn read_evidence(&self) -> Result<DiskEvidence, Status> {
-        let response = self.run_inspection(ReplicaRequest::GetEvidence).await?;
-        match response.map_err(convert_refusal)? {
-            ReplicaResponse::Evidence(evidence) => Ok(evidence),
+    /// Fails unless the replica may answer with data.
+    async fn read_committed_height(&self) -> Result<u64, Status> {
+        let response = self.run_admitted_query(ReplicaRequest::GetRoot { height: None }, 0);
+        match response.await?.map_err(convert_refusal)? {
+            ReplicaResponse::Root(committed) => Ok(committed.header.version.height),
             _ => Err(report_mismatch()),
         }
-    }
-
-    pub(super) async fn describe_log(
-        &self,
-        request: GetChangesRequest,
-    ) -> Result<Response<GetChangesResponse>, Status> {
-        let checked_version = match request.checked_version {
-            Some(version) => version.try_into().map_err(encode_status)?,
-            None => StateVersion {
-                height: u64::MAX,
-                ..StateVersion::default()
-            },
-        };
-        let evidence = self.read_evidence().await?;
-        let response = self.run_lookup(ReplicaRequest::FindVersion(checked_version));
-        let ReplicaResponse::Version(version) = response.await?.map_err(convert_refusal)? else {
-            return Err(report_mismatch());
-        };
-        Ok(Response::new(GetChangesResponse {
-            log_epoch: evidence.log_epoch,
-            committed_height: evidence.committed_height,
-            version: Some(version.into()),
-            ..GetChangesResponse::default()
-        }))
     }
 
     pub(super) async fn read_changes(
@@ -118,19 +93,13 @@ impl Service<Replica> {
         });
         // A usual response is about as large as that of the largest query.
         let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;
-        let evidence = self.read_evidence().await?;
-        let (log_epoch, height) = (evidence.log_epoch, request.start_height);
         let mut response = Response::new(GetChangesResponse {
-            log_epoch,
-            committed_height: evidence.committed_height,
+            committed_height: self.read_committed_height().await?,
             ..GetChangesResponse::default()
         });
         // The first fragment always comes from the log, so the replica can refuse the block.
         if request.fragment_offset > 0
-            && height <= evidence.committed_height
-            && let Some(block) = self
-                .fragment_cache
-                .find_block(BlockKey { log_epoch, height })
+            && let Some(block) = self.fragment_cache.find_block(request.start_height)
         {
             let fragment =
                 block.copy_fragment(request.fragment_offset as usize, get_max_bytes(&request));
