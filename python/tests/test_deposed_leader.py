@@ -61,7 +61,7 @@ def test_replay_continues_from_the_height_of_the_successor(start_isolated_leader
     cluster.start_node("coordinator-1")
     list(client.submit_blocks(dense.blocks[1:5]))
     path = tmp_path / "blocks.bin"
-    kiroa.write_block_file(path, dense.blocks[2:6])
+    kiroa.write_block_file(path, dense.blocks[:6])
     # Either coordinator can be the first to answer.
     for _ in range(10):
         output = run_command("replay", "--dir", cluster.directory, "--blocks", path)

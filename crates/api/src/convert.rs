@@ -11,8 +11,8 @@ use kiroa_protocol::{
 };
 use kiroa_trie::{Proof, ProofLeaf};
 use kiroa_types::{
-    Block, BlockContext, Hash, Header, MembershipRecord, NodeId, Run, RunDescriptor, StateVersion,
-    SubtreeRoot, VoterSet,
+    Block, BlockContext, Hash, Header, MembershipRecord, NodeId, RulesDigest, Run, RunDescriptor,
+    RuntimeDescription, StateVersion, SubtreeRoot, VoterSet,
     limits::{MAX_QUERY_KEYS, MAX_SLICES},
 };
 
@@ -121,14 +121,52 @@ define_conversions!(
 );
 
 define_conversions!(
+    RuntimeDescription,
+    proto::RuntimeDescription,
+    |runtime| {
+        let names = runtime.status_names.into_iter();
+        Self {
+            name: runtime.name,
+            rules: runtime.rules.iter_schedule().collect(),
+            status_names: names.map(|(status, name)| (status.into(), name)).collect(),
+        }
+    },
+    |message| {
+        let parse_entry = |(status, name)| u8::try_from(status).map(|status| (status, name));
+        let names = message.status_names.into_iter().map(parse_entry);
+        Self {
+            name: message.name,
+            rules: Vec::from_iter(message.rules).into(),
+            status_names: names.collect::<Result<_, _>>().map_err(describe_invalid)?,
+        }
+    }
+);
+
+define_conversions!(
+    RulesDigest,
+    proto::RulesDigest,
+    |rules| Self {
+        version: rules.version,
+        hash: encode_hash(rules.hash),
+    },
+    |message| Self {
+        version: message.version,
+        hash: parse_hash("hash", &message.hash)?,
+    }
+);
+
+define_conversions!(
     BlockResult,
     proto::BlockResult,
     |result| Self {
         header: Some(result.header.into()),
+        header_hash: encode_hash(result.compute_header_hash()),
+        rules: Some(result.rules.into()),
         receipts: result.receipts,
     },
     |message| Self {
         header: parse_required("header", message.header)?,
+        rules: parse_required("rules", message.rules)?,
         receipts: message.receipts,
     }
 );
@@ -456,6 +494,8 @@ define_conversions!(
         is_active: status.is_active,
         epoch: status.epoch,
         committed: Some(status.committed.into()),
+        header_hash: encode_hash(status.compute_header_hash()),
+        rules: Some(status.rules.into()),
         problem: status.problem.as_ref().map(Into::into),
         usable_shards: status.usable_shards.into_iter().map(Into::into).collect(),
         replicas: status.replicas.into_iter().map(Into::into).collect(),
@@ -466,6 +506,7 @@ define_conversions!(
         is_active: message.is_active,
         epoch: message.epoch,
         committed: parse_required("committed", message.committed)?,
+        rules: parse_required("rules", message.rules)?,
         problem: message.problem.map(TryInto::try_into).transpose()?,
         usable_shards: (message.usable_shards.into_iter().map(parse_shard))
             .collect::<Result<_, _>>()?,

@@ -38,7 +38,12 @@ fn reference_prints_the_dense_vector() {
         "reference --genesis genesis.json --blocks blocks.bin --json --statuses",
     );
     let expected = fs::read_to_string(directory.join("expected.jsonl")).unwrap();
-    assert_eq!(parse_lines(&output.unwrap()), parse_lines(&expected)[1..]);
+    let mut lines = parse_lines(&output.unwrap());
+    // The vector has no header hashes; python/tests/test_header_hash.py derives them from it.
+    for line in &mut lines {
+        line.as_object_mut().unwrap().remove("header_hash").unwrap();
+    }
+    assert_eq!(lines, parse_lines(&expected)[1..]);
 }
 
 #[test]

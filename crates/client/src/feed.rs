@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, future::try_join_all, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::BlockResult;
-use kiroa_types::{Hash, Header, Key, StateVersion};
+use kiroa_types::{Hash, Header, Key, RulesDigest, StateVersion};
 
 /// A committed block with the records that it changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +21,15 @@ pub struct BlockChanges {
     pub receipts: Bytes,
     /// The changed keys, ascending, with their new values; an empty value is a deletion.
     pub records: Vec<(Key, Bytes)>,
+    /// The rules of the chain up to this block.
+    pub rules: RulesDigest,
+}
+
+impl BlockChanges {
+    /// Returns the hash that covers the header and the rules.
+    pub fn compute_header_hash(&self) -> Hash {
+        self.header.compute_hash(&self.rules)
+    }
 }
 
 fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<()> {
@@ -63,6 +72,7 @@ fn join_partitions(
         return Err(reject("have receipts that do not match receipts_root"));
     }
     Ok(BlockChanges {
+        rules: results[0].rules,
         header,
         receipts,
         records,
@@ -139,6 +149,7 @@ mod tests {
         let create_part = |header, receipts: &'static [u8], record_bytes| proto::PartitionChanges {
             result: Some(
                 BlockResult {
+                    rules: RulesDigest::default(),
                     header,
                     receipts: Some(receipts.into()),
                 }

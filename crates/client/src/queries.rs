@@ -3,7 +3,7 @@
 use futures::{Stream, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult, Record};
-use kiroa_types::{Hash, Header, Key, StateVersion, Value};
+use kiroa_types::{Hash, Header, Key, RuntimeDescription, StateVersion, Value};
 
 use crate::{Client, ClientError, client::Connection, error::parse_response, leader::Leader};
 
@@ -67,6 +67,14 @@ impl Client {
         *source = Some(leader);
         self.acknowledge_height(height);
         Ok(result)
+    }
+
+    /// Returns the name, the rules and the status names of the active coordinator's runtime.
+    pub async fn get_runtime(&self) -> Result<RuntimeDescription, ClientError> {
+        let call = self.call_leader(|mut coordinator| async move {
+            coordinator.get_runtime(proto::GetRuntimeRequest {}).await
+        });
+        parse_response(call.await?)
     }
 
     /// Returns the result of a committed `height`.

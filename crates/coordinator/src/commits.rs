@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kiroa_protocol::{
-    Outcome, RECEIPT_PARTITION, ReplicaStatus, Timestamp,
+    Build, Outcome, RECEIPT_PARTITION, ReplicaStatus, Timestamp,
     api::{ApiError, BlockResult},
 };
 use kiroa_types::{
@@ -111,9 +111,9 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub(crate) fn new(base: Header) -> Self {
+    pub(crate) fn new(base: Header, build: Build) -> Self {
         Self {
-            history: History::new(base),
+            history: History::new(base, build),
             receipts: BTreeMap::new(),
             receipt_requests: ReceiptRequests::default(),
             divergence: None,
@@ -238,7 +238,7 @@ impl Commits {
             receipts_root,
         };
         let receipts = Some(receipts.clone());
-        Some((BlockResult { header, receipts }, roots))
+        Some((self.history.create_result(header, receipts), roots))
     }
 
     /// Commits `session` if it follows the watermark and is durable on a majority of every

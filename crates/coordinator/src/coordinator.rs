@@ -111,7 +111,7 @@ impl Coordinator {
             reconciler: Reconciler::default(),
             heartbeats: Heartbeats::new(incarnation),
             next_shard_heartbeat: Timestamp::ZERO,
-            commits: Commits::new(base),
+            commits: Commits::new(base, build.clone()),
             stored_commit: None,
             rules_fence: RulesFence::new(build.rules.clone()),
             health: Health::new(build, topology.shard_count),

@@ -2,33 +2,54 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use kiroa_protocol::{
-    RECENT_HEADER_COUNT,
+    Build, RECENT_HEADER_COUNT,
     api::{ApiError, BlockResult},
 };
 use kiroa_types::{Header, SubtreeRoot};
 
 /// Consecutive committed results that end at the watermark; never empty.
 pub(crate) struct History {
+    /// This coordinator's build, whose rules are those of every result.
+    build: Build,
     results: VecDeque<BlockResult>,
     /// The roots of all partitions by height, where they are known to fold to the header's root.
     partition_roots: BTreeMap<u64, Vec<SubtreeRoot>>,
 }
 
 impl History {
-    pub(crate) fn new(base: Header) -> Self {
-        Self {
-            results: [BlockResult {
-                header: base,
-                receipts: None,
-            }]
-            .into(),
+    pub(crate) fn new(base: Header, build: Build) -> Self {
+        let mut history = Self {
+            build,
+            results: VecDeque::new(),
             partition_roots: BTreeMap::new(),
+        };
+        history.restart_from(base);
+        history
+    }
+
+    /// Replaces the history with `header`.
+    pub(crate) fn restart_from(&mut self, header: Header) {
+        self.results = [self.create_result(header, None)].into();
+        self.partition_roots.clear();
+    }
+
+    pub(crate) fn create_result(&self, header: Header, receipts: Option<Bytes>) -> BlockResult {
+        let rules = self.build.compute_rules_digest(header.version.height);
+        BlockResult {
+            header,
+            receipts,
+            rules,
         }
     }
 
+    pub(crate) fn committed_result(&self) -> &BlockResult {
+        &self.results[self.results.len() - 1]
+    }
+
     pub(crate) fn committed(&self) -> &Header {
-        &self.results[self.results.len() - 1].header
+        &self.committed_result().header
     }
 
     pub(crate) fn committed_height(&self) -> u64 {
@@ -108,14 +129,11 @@ impl History {
         };
         let is_longer = last == self.committed() && self.get_result(first.version.height).is_none();
         if is_longer {
-            *self = Self::new(*first);
+            self.restart_from(*first);
         }
         for &header in headers {
             if header.version.height > self.committed_height() {
-                self.push_result(BlockResult {
-                    header,
-                    receipts: None,
-                });
+                self.push_result(self.create_result(header, None));
             }
         }
     }

@@ -112,6 +112,10 @@ impl Runtime for Ledger {
         "kiroa-ledger"
     }
 
+    fn get_status_name(&self, status: u8) -> Option<&str> {
+        Status::from_byte(status).map(Status::as_str)
+    }
+
     fn declare_accesses(
         &self,
         context: &BlockContext,

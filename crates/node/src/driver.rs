@@ -48,6 +48,7 @@ pub(crate) type StopCause = Box<dyn Error + Send + Sync>;
 /// The parts of a node that do not depend on its role.
 pub(crate) struct Resources {
     pub(crate) transport: Arc<Transport>,
+    pub(crate) runtime: Arc<dyn kiroa_types::Runtime>,
     pub(crate) pools: Pools,
     pub(crate) telemetry: Telemetry,
     pub(crate) process: ProcessMetrics,

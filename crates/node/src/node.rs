@@ -234,6 +234,7 @@ impl Node {
         let resources = Resources {
             transport: Transport::new(config, node, credentials, options.faults)
                 .map_err(NodeError::Resource)?,
+            runtime: runtime.clone(),
             pools: Pools::start(node, threads).map_err(NodeError::Resource)?,
             telemetry: Telemetry::new(incarnation),
             process: ProcessMetrics::new(

@@ -8,7 +8,7 @@ pub use block::{
 };
 use bytes::Bytes;
 use kiroa_types::{
-    Hash, Header, HistoryId, Key, MembershipRecord, NodeId, RunCutter, StateVersion,
+    Hash, Header, HistoryId, Key, MembershipRecord, NodeId, RulesDigest, RunCutter, StateVersion,
     limits::MAX_SLICES,
 };
 use serde::{Deserialize, Serialize};
@@ -176,6 +176,15 @@ pub struct BlockResult {
     pub header: Header,
     /// One status byte for each transaction; `None` once the height leaves the receipt window.
     pub receipts: Option<Bytes>,
+    /// The rules of the chain up to this block.
+    pub rules: RulesDigest,
+}
+
+impl BlockResult {
+    /// Returns the hash that covers the header and the rules.
+    pub fn compute_header_hash(&self) -> Hash {
+        self.header.compute_hash(&self.rules)
+    }
 }
 
 /// A key's value with its inclusion or exclusion proof.
@@ -198,6 +207,8 @@ pub struct ClusterStatus {
     pub epoch: u64,
     /// The last committed header that it knows.
     pub committed: Header,
+    /// The rules of the chain up to `committed`.
+    pub rules: RulesDigest,
     /// Why it cannot take blocks or pending ones make no progress; `None` if it can.
     pub problem: Option<ApiError>,
     /// The shards that receive work.
@@ -211,6 +222,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Returns the header hash of `committed`.
+    pub fn compute_header_hash(&self) -> Hash {
+        self.committed.compute_hash(&self.rules)
+    }
+
     /// Returns whether a client may send blocks to this coordinator. `problem` does not count: a
     /// stalled block can depend on its resubmission, and a halted cluster still returns results.
     pub fn is_accepting_submissions(&self) -> bool {

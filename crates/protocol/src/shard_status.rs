@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiroa_types::{BuildId, NodeId, Rules, Runtime};
+use kiroa_types::{BuildId, NodeId, Rules, RulesDigest, Runtime};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Timestamp};
@@ -13,6 +13,8 @@ use crate::{Message, Timestamp};
 pub struct Build {
     /// Identifies the executable.
     pub id: BuildId,
+    /// The runtime's name.
+    pub runtime: String,
     /// The runtime's rules version for each height.
     pub rules: Rules,
     /// Whether its blocks can form chains.
@@ -24,9 +26,15 @@ impl Build {
     pub fn new(id: BuildId, runtime: &dyn Runtime) -> Self {
         Self {
             id,
+            runtime: runtime.name().to_owned(),
             rules: runtime.get_rules(),
             has_compact_records: runtime.get_compact_form().is_some(),
         }
+    }
+
+    /// Returns the digest of its rules up to `height`.
+    pub fn compute_rules_digest(&self, height: u64) -> RulesDigest {
+        self.rules.compute_digest(&self.runtime, height)
     }
 }
 

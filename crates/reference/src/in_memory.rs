@@ -67,6 +67,13 @@ impl Reference {
         &self.header
     }
 
+    /// Returns the header hash of the last block, or of genesis.
+    pub fn compute_header_hash(&self) -> Hash {
+        let (runtime, height) = (&self.runtime, self.header.version.height);
+        self.header
+            .compute_hash(&runtime.get_rules().compute_digest(runtime.name(), height))
+    }
+
     /// Returns the current value of `key`.
     pub fn get_value(&self, key: &Key) -> Value {
         self.tree.get_values(&[*key])[0]

@@ -50,7 +50,7 @@ pub use rules::{ParseRulesError, Rules, RulesDigest, RulesMismatch};
 pub use run::{ParsedRun, Run, RunDescriptor, compose_batch_digests};
 pub use runtime::{
     Access, AccessMode, AccessSets, CompactRuntime, GenesisSource, RecordSink, Runtime,
-    STATUS_UNDECLARED_ACCESS, SlotState, TransactionState,
+    RuntimeDescription, STATUS_UNDECLARED_ACCESS, SlotState, TransactionState,
 };
 pub use value::Value;
 pub use varint::{append_varint, take_varint};

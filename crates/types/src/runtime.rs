@@ -19,6 +19,12 @@ pub trait Runtime: Send + Sync + 'static {
         Rules::default()
     }
 
+    /// Returns the name of a failure `status` from 1 to 254, such as `insufficient_funds`. Clients
+    /// show the number of a status without a name.
+    fn get_status_name(&self, _status: u8) -> Option<&str> {
+        None
+    }
+
     /// Appends one access set to `sets` for each of `transactions`, in order.
     fn declare_accesses(
         &self,
@@ -51,6 +57,41 @@ pub trait Runtime: Send + Sync + 'static {
     /// transactions take more than about a microsecond should keep the default.
     fn get_compact_form(&self) -> Option<&dyn CompactRuntime> {
         None
+    }
+}
+
+/// What a client can learn about a [`Runtime`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RuntimeDescription {
+    /// See [`Runtime::name`].
+    pub name: String,
+    /// See [`Runtime::get_rules`].
+    pub rules: Rules,
+    /// The name of each status that has one.
+    pub status_names: BTreeMap<u8, String>,
+}
+
+impl RuntimeDescription {
+    /// Describes `runtime`.
+    pub fn new(runtime: &dyn Runtime) -> Self {
+        let find_name = |status| match status {
+            0 => Some("success"),
+            STATUS_UNDECLARED_ACCESS => Some("undeclared_access"),
+            _ => runtime.get_status_name(status),
+        };
+        let names =
+            (0..=u8::MAX).filter_map(|status| Some((status, find_name(status)?.to_owned())));
+        Self {
+            name: runtime.name().to_owned(),
+            rules: runtime.get_rules(),
+            status_names: names.collect(),
+        }
+    }
+
+    /// Returns the name of `status`, or else its number.
+    pub fn format_status(&self, status: u8) -> String {
+        let name = self.status_names.get(&status).cloned();
+        name.unwrap_or_else(|| status.to_string())
     }
 }
 

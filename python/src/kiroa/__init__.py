@@ -33,7 +33,7 @@ from kiroa._records import (
     derive_frozen_key,
     derive_nonce_key,
 )
-from kiroa._responses import BlockResult, ClusterStatus, Header, RecordSet
+from kiroa._responses import BlockResult, ClusterStatus, Header, RecordSet, RulesDigest
 from kiroa._transaction import (
     Burn,
     Mint,
@@ -71,6 +71,7 @@ __all__ = [
     "Output",
     "Record",
     "RecordSet",
+    "RulesDigest",
     "SetFrozen",
     "SigningKey",
     "Status",

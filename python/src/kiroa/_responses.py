@@ -1,5 +1,6 @@
 """The answers of a cluster, converted from protobuf and checked."""
 
+import struct
 from dataclasses import dataclass, field
 
 from kiroa._block import Block
@@ -13,6 +14,16 @@ _STATUSES = list(map(Status, range(256)))
 
 
 @dataclass(frozen=True, slots=True)
+class RulesDigest:
+    """Identifies the rules under which a chain has reached one height."""
+
+    version: int
+    """The rules version of the block at that height; 0 for genesis."""
+    hash: bytes
+    """Covers the runtime's name and the rules version of every block up to that height."""
+
+
+@dataclass(frozen=True, slots=True)
 class Header:
     """The result of one block. `block_hash` and `receipts_root` are zero for genesis."""
 
@@ -21,6 +32,17 @@ class Header:
     block_hash: bytes
     state_root: bytes
     receipts_root: bytes
+    rules: RulesDigest | None = field(default=None, compare=False)
+    """Set in the header of every result, status and feed block."""
+
+    def compute_hash(self) -> bytes:
+        """Returns the header hash of docs/ledger.md. Raises `ValueError` if `rules` is `None`."""
+        if self.rules is None:
+            raise ValueError(f"the header of height {self.height} has no rules; use get_result")
+        timestamp_ms = 0
+        prefix = struct.pack("<QQI", self.height, timestamp_ms, self.rules.version)
+        roots = self.lineage + self.block_hash + self.state_root + self.receipts_root
+        return compute_digest(b"kiroa/header/v1" + prefix + self.rules.hash + roots)
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,19 +82,21 @@ class ClusterStatus:
     """Such as {"state-0-0": "voting"}."""
 
 
-def _parse_header(message: proto.Header, expected_height: int | None) -> Header:
+def _parse_header(
+    message: proto.Header, expected_height: int | None, rules: proto.RulesDigest | None = None
+) -> Header:
     height = message.version.height
     if expected_height not in (None, height):
         raise InvalidResponseError(f"expected height {expected_height}, found height {height}")
     digests = message.version.lineage, message.block_hash, message.state_root, message.receipts_root
-    if set(map(len, digests)) != {32}:
+    if set(map(len, digests)) != {32} or (rules is not None and len(rules.hash) != 32):
         raise InvalidResponseError(f"a digest in the header of height {height} is not 32 bytes")
-    return Header(height, *digests)
+    return Header(height, *digests, None if rules is None else RulesDigest(rules.version, rules.hash))
 
 
 def parse_result(message: proto.BlockResult, height: int) -> BlockResult:
     """Checks that `message` is the result of `height` with matching receipts."""
-    header = _parse_header(message.header, height)
+    header = _parse_header(message.header, height, message.rules)
     receipts = message.receipts if message.HasField("receipts") else None
     if height > 0 and receipts is not None and compute_digest(receipts) != header.receipts_root:
         raise InvalidResponseError(f"the receipts of height {height} do not match receipts_root")
@@ -107,7 +131,7 @@ def parse_status(coordinator: str, message: proto.ClusterStatus) -> ClusterStatu
     return ClusterStatus(
         coordinator=coordinator,
         epoch=message.epoch,
-        committed=_parse_header(message.committed, None),
+        committed=_parse_header(message.committed, None, message.rules),
         problem=ApiError.from_message(message.problem) if message.HasField("problem") else None,
         usable_shards=list(message.usable_shards),
         replica_standings={

@@ -10,7 +10,6 @@ use std::{
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use kiroa_client::{ApiError, Client, ClientError, ClientOptions};
-use kiroa_ledger::Status;
 
 /// Print the index and status of each transaction of a committed block.
 #[derive(Debug, clap::Args)]
@@ -44,12 +43,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     }
     let receipts = receipts
         .with_context(|| format!("the receipts of height {height} are no longer retained"))?;
+    let runtime = client.get_runtime().await?;
     let mut output = BufWriter::new(io::stdout());
     for (index, &byte) in receipts.iter().enumerate() {
-        match Status::from_byte(byte) {
-            Some(status) => writeln!(output, "{index}  {}", status.as_str())?,
-            None => writeln!(output, "{index}  {byte}")?,
-        }
+        writeln!(output, "{index}  {}", runtime.format_status(byte))?;
     }
     Ok(output.flush()?)
 }

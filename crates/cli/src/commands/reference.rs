@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use kiroa_harness::{BlockLine, convert_to_ms, create_progress_bar};
 use kiroa_ledger::{Genesis, Ledger};
-use kiroa_reference::{AccessedKeys, Reference, hash_subtree};
-use kiroa_types::{Block, Hash, Partitioning, SubtreeRoot};
+use kiroa_reference::{AccessedKeys, Reference, compute_genesis_root_in_passes, hash_subtree};
+use kiroa_types::{Block, Hash, Header, Partitioning, Runtime, SubtreeRoot};
 use serde::Serialize;
 
 use super::submit::open_blocks;
@@ -64,6 +64,7 @@ fn parse_partitioning(text: &str) -> Result<Partitioning> {
 struct OutputLine<'a> {
     #[serde(flatten)]
     block: BlockLine,
+    header_hash: Hash,
     latency_ms: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     statuses: Option<&'a [u8]>,
@@ -88,13 +89,18 @@ impl Arguments {
 
     fn print_block(
         &self,
-        block: BlockLine,
+        header: &Header,
         statuses: &[u8],
         partition_roots: &[SubtreeRoot],
         latency: Duration,
     ) -> Result<()> {
+        let block = BlockLine::from(header);
+        let rules = Ledger
+            .get_rules()
+            .compute_digest(Ledger.name(), block.height);
         let line = OutputLine {
             block,
+            header_hash: header.compute_hash(&rules),
             latency_ms: convert_to_ms(latency),
             statuses: self.statuses.then_some(statuses),
             partition_roots: self
@@ -134,9 +140,8 @@ impl Arguments {
             let roots = self.partitions.map_or(Vec::new(), |partitioning| {
                 reference.get_partition_roots(partitioning)
             });
-            progress.suspend(|| {
-                self.print_block((&result.header).into(), &result.statuses, &roots, latency)
-            })?;
+            progress
+                .suspend(|| self.print_block(&result.header, &result.statuses, &roots, latency))?;
             progress.inc(block.as_bytes().len() as u64);
         }
         // The process exit frees millions of tree nodes faster than their destructors do.
@@ -183,20 +188,28 @@ impl Arguments {
             .map_or_else(|| parse_partitioning("1"), Ok)?;
         let report_progress =
             |pass, pass_count| progress.set_message(format!("root, pass {pass}/{pass_count}"));
+        // The header hash covers the lineage, which begins with this root.
+        progress.set_message("genesis root");
+        let genesis_root =
+            compute_genesis_root_in_passes(genesis, self.pass_keys.unwrap_or(u64::MAX));
+        let mut version = Header::from_genesis_root(genesis_root).version;
         for block in blocks {
             let (block, started_at) = (block?, Instant::now());
             progress.set_message("executing blocks");
             let (height, statuses) = (block.context().height, reference.execute_block(&block)?);
+            let block_hash = block.compute_hash();
+            version = version.derive_child(&block_hash);
             if height == last_height || self.heights.contains(&height) {
                 let (state_root, roots) = reference.compute_roots(partitioning, &report_progress);
-                let line = BlockLine {
-                    height,
-                    block_hash: block.compute_hash(),
+                let header = Header {
+                    version,
+                    block_hash,
                     state_root,
                     receipts_root: Hash::digest(&statuses),
                 };
-                progress
-                    .suspend(|| self.print_block(line, &statuses, &roots, started_at.elapsed()))?;
+                progress.suspend(|| {
+                    self.print_block(&header, &statuses, &roots, started_at.elapsed())
+                })?;
             }
             progress.inc(1);
         }

@@ -1,6 +1,7 @@
 //! `kiroa replay`.
 
 mod files;
+mod target;
 
 use std::{
     io::{self, Write},
@@ -11,17 +12,21 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use kiroa_client::{ChainSubmission, Client};
+use kiroa_client::{BlockResult, ChainSubmission, Client};
 use kiroa_harness::{
     BlockLine, BlockRecord, LoadArguments, ShareArguments, create_progress_bar, drive_load,
     read_ahead, run_blocking, run_interruptible,
 };
 use kiroa_types::{Hash, StateVersion};
+use serde::Serialize;
 use tokio::time::Instant;
 
-use self::files::{
-    Source, check_new_blocks, check_overlaps, derive_skipped_version, derive_version,
-    find_block_hash, inspect_files,
+use self::{
+    files::{
+        Source, check_new_blocks, check_whole_chain, derive_skipped_version, derive_version,
+        find_block_hash, inspect_files,
+    },
+    target::TargetArguments,
 };
 
 /// Bring a cluster up to date from block files, as fast as it commits.
@@ -34,14 +39,12 @@ pub(crate) struct Arguments {
     /// The cluster directory or a client bundle.
     #[arg(long)]
     dir: PathBuf,
-    /// The block files, in any order. Without --trusted-lineage, each must share every block from
-    /// height 1, or one with transactions, with the cluster or an earlier file.
+    /// The block files, in any order. Without --header or --trusted-lineage, one of them must hold
+    /// the whole chain from height 1.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
     blocks: Vec<PathBuf>,
-    /// Replay up to the block with this lineage, which `kiroa status` prints for a cluster that you
-    /// trust. Nothing is submitted unless the files lead to it.
-    #[arg(long, value_name = "HEX")]
-    trusted_lineage: Option<Hash>,
+    #[command(flatten)]
+    target: TargetArguments,
     /// Print the last result as JSON.
     #[arg(long)]
     json: bool,
@@ -50,6 +53,15 @@ pub(crate) struct Arguments {
     timeout: Duration,
     #[command(flatten)]
     share: ShareArguments,
+}
+
+#[derive(Serialize)]
+struct OutputLine {
+    #[serde(flatten)]
+    block: BlockLine,
+    header_hash: Hash,
+    /// Whether `header_hash` was compared with a trusted one.
+    is_verified: bool,
 }
 
 /// Fails unless the blocks of `source` up to `committed_height` are the committed ones. Equal blocks
@@ -83,7 +95,7 @@ async fn check_skipped_blocks(
 }
 
 /// Fails unless the files continue the chain of the cluster, which is at `committed`. Returns them
-/// with the heights to submit.
+/// with the heights to submit, whose end is the replay's last height even if there are none.
 async fn check_chain(
     client: &Client,
     sources: Vec<Source>,
@@ -97,8 +109,10 @@ async fn check_chain(
     run_blocking(move || {
         check_new_blocks(&sources, base.version.height, committed.height)?;
         let Some(trusted) = trusted_lineage else {
-            check_overlaps(&sources, &base, committed)?;
-            return Ok((sources, committed.height + 1..=u64::MAX));
+            check_whole_chain(&sources, &base, committed)?;
+            let last_height = sources.iter().map(|source| source.last_height).max();
+            let last_height = last_height.unwrap_or(committed.height);
+            return Ok((sources, committed.height + 1..=last_height));
         };
         let StateVersion { height, lineage } = derive_version(&sources, committed, Some(trusted))?;
         ensure!(
@@ -154,17 +168,15 @@ fn read_new_blocks(
 async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let share = arguments.share;
     share.check_index()?;
+    let target = arguments.target.read_target()?;
     let sources = run_blocking(move || inspect_files(&arguments.blocks)).await?;
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let committed = client.get_committed_header().await?;
-    let (sources, heights) = check_chain(
-        &client,
-        sources,
-        committed.version,
-        arguments.trusted_lineage,
-    )
-    .await?;
+    target.check_rules(&client).await?;
+    let (sources, heights) =
+        check_chain(&client, sources, committed.version, target.lineage).await?;
+    let last_height = *heights.end();
     let style = ProgressStyle::with_template("{msg:22} {wide_bar} {bytes}/{total_bytes} {eta:>4}")?;
     let byte_count = sources.iter().map(|source| source.byte_count).sum();
     let progress = create_progress_bar("skipping blocks", byte_count).with_style(style);
@@ -173,25 +185,54 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
         let range = (committed.version, heights);
         read_new_blocks(&sources, range, share, &reader_progress, send_block)
     });
-    let (started_at, mut header, mut block_count, mut transaction_count) =
-        (Instant::now(), committed, 0, 0);
+    let (started_at, mut height, mut block_count, mut transaction_count) =
+        (Instant::now(), committed.version.height, 0, 0);
     let record_commit = |record: BlockRecord| {
         progress.set_message(format!("height {}", record.get_height()));
-        header = record.commit.result.header;
+        height = record.get_height();
         block_count += 1;
         transaction_count += record.transaction_count;
         Ok(())
     };
     let result = drive_load(&client, blocks, load, record_commit).await;
     progress.finish_and_clear();
-    let (line, seconds) = (BlockLine::from(&header), started_at.elapsed().as_secs_f64());
-    result.with_context(|| format!("the replay stopped after height {}", line.height))?;
+    let seconds = started_at.elapsed().as_secs_f64();
+    result.with_context(|| format!("the replay stopped after height {height}"))?;
     let rate = transaction_count as f64 / seconds;
     eprintln!("submitted {block_count} blocks in {seconds:.1} s, {rate:.0} transactions/s");
-    let text = match arguments.json {
-        true => serde_json::to_string(&line)?,
-        false => format!("height {}  state root {}", line.height, line.state_root),
+    let Some(trusted_hash) = target.header_hash else {
+        return print_result(&client.get_result(height).await?, false, arguments.json);
     };
+    // Another feeder may have the last block.
+    let result = client.wait_for_result(last_height).await?;
+    let header_hash = result.compute_header_hash();
+    ensure!(
+        header_hash == trusted_hash,
+        "height {last_height} has the header hash {header_hash} (state root {}, rules version {}), but the trusted header hash is {trusted_hash}: either that hash is of another height, or this cluster's state is not the trusted chain's and must not be used",
+        result.header.state_root,
+        result.rules.version
+    );
+    print_result(&result, true, arguments.json)
+}
+
+fn print_result(result: &BlockResult, is_verified: bool, is_json: bool) -> Result<()> {
+    let (block, header_hash) = (
+        BlockLine::from(&result.header),
+        result.compute_header_hash(),
+    );
+    let verdict = match is_verified {
+        true => "verified against the trusted header hash",
+        false => "the roots are unchecked; --header or --trusted-header-hash checks them",
+    };
+    let text = match is_json {
+        true => serde_json::to_string(&OutputLine {
+            block,
+            header_hash,
+            is_verified,
+        })?,
+        false => format!("height {}  state root {}", block.height, block.state_root),
+    };
+    eprintln!("header hash {header_hash}: {verdict}");
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 

@@ -13,6 +13,8 @@ mod trusted;
 use anyhow::Result;
 use kiroa_harness::create_progress_bar;
 
+pub(super) use self::summary::Summary;
+
 /// Export the state to a file, or create a cluster from one
 ///
 /// A snapshot does not depend on the number of partitions. It serves as a backup, to start a new

@@ -85,6 +85,9 @@ fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -
         "lineage": status.committed.version.lineage,
         "block_hash": status.committed.block_hash,
         "receipts_root": status.committed.receipts_root,
+        "rules_version": status.rules.version,
+        "rules_hash": status.rules.hash,
+        "header_hash": status.compute_header_hash(),
         "is_ready": problem.is_none(),
         "problem": problem.map(|problem| json!({"kind": problem.kind, "message": problem.message})),
         "coordinator": coordinator.to_string(),
@@ -126,6 +129,7 @@ fn write_text(
         "receipts root     {}",
         status.committed.receipts_root
     )?;
+    writeln!(output, "header hash       {}", status.compute_header_hash())?;
     writeln!(output, "{coordinator:18}{activity}, epoch {}", status.epoch)?;
     writeln!(
         output,
@@ -247,6 +251,7 @@ mod tests {
         let status = ClusterStatus {
             is_active: true,
             epoch: 1,
+            rules: Default::default(),
             committed: Header::from_genesis_root(Hash::ZERO),
             problem: None,
             usable_shards: Vec::new(),

@@ -13,7 +13,7 @@ use kiroa_harness::{
     BlockLine, BlockRecord, LoadArguments, convert_to_ms, create_progress_bar, drive_load,
     read_ahead,
 };
-use kiroa_types::BlockReader;
+use kiroa_types::{BlockReader, Hash};
 use serde::Serialize;
 
 /// Submit the blocks of a file, and print one line for each once it is committed.
@@ -44,6 +44,7 @@ pub(crate) struct Arguments {
 struct OutputLine {
     #[serde(flatten)]
     block: BlockLine,
+    header_hash: Hash,
     latency_ms: f64,
 }
 
@@ -68,7 +69,11 @@ fn format_line(record: &BlockRecord, is_json: bool) -> Result<String> {
     let block = BlockLine::from(&record.commit.result.header);
     let latency_ms = convert_to_ms(record.get_latency());
     Ok(match is_json {
-        true => serde_json::to_string(&OutputLine { block, latency_ms })?,
+        true => serde_json::to_string(&OutputLine {
+            block,
+            header_hash: record.commit.result.compute_header_hash(),
+            latency_ms,
+        })?,
         false => {
             let failures = record.commit.result.receipts.as_ref().map(|receipts| {
                 let failure_count = receipts.iter().filter(|&&status| status != 0).count();

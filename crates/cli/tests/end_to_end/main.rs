@@ -11,6 +11,7 @@ mod fixture;
 mod operations;
 mod process;
 mod recovery;
+mod rules;
 mod snapshot;
 mod speculation;
 mod uploads;

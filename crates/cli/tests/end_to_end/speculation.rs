@@ -40,6 +40,7 @@ impl Proposal {
             state,
             expected: BlockResult {
                 header: result.header,
+                rules: kiroa_types::Rules::default().compute_digest("kiroa-ledger", context.height),
                 receipts: Some(result.statuses.into()),
             },
         }

@@ -12,7 +12,7 @@ use std::{
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{ApiError, Client, ClientOptions, Commit, SubmitOptions};
 use kiroa_protocol::api::{BlockContent, ManifestRun};
-use kiroa_types::{Block, BlockContext, BlockReader, NodeId, RunCutter};
+use kiroa_types::{Block, BlockContext, BlockReader, Hash, Header, NodeId, RunCutter};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -222,7 +222,15 @@ fn feeder_does_not_follow_a_rival_of_an_earlier_block() {
     }
 }
 
-fn create_replay(fixture: &Fixture, arguments: &str, files: &[&[u8]]) -> Command {
+/// Returns the flag with the lineage of all blocks of the vector.
+fn format_lineage_flag(vector: &Vector, genesis_root: Hash) -> String {
+    let genesis = Header::from_genesis_root(genesis_root).version;
+    let hashes = vector.blocks.iter().map(Block::compute_hash);
+    let version = hashes.fold(genesis, |parent, hash| parent.derive_child(&hash));
+    format!("--trusted-lineage {}", version.lineage)
+}
+
+pub(crate) fn create_replay(fixture: &Fixture, arguments: &str, files: &[&[u8]]) -> Command {
     let mut command = fixture.create_command(&format!("replay --json {arguments} --blocks"));
     let directory = TempDir::new_in(&fixture.directory).unwrap().keep();
     for (index, content) in files.iter().enumerate() {
@@ -239,8 +247,10 @@ fn replay_from_two_processes_skips_committed_blocks_and_joins_overlapping_files(
     fixture.submit_prefix(2);
     let [late, early, empty] =
         [4..9, 0..6, 0..0].map(|range| encode_block_file(&fixture.vector.blocks[range]));
+    let flag = format_lineage_flag(&fixture.vector, fixture.cluster.config.base.state_root);
     let run_replay = |arguments: &str| {
-        let mut replay = create_replay(&fixture, arguments, &[&late, &empty, &early]);
+        let arguments = format!("{flag} {arguments}");
+        let mut replay = create_replay(&fixture, &arguments, &[&late, &empty, &early]);
         parse_lines(&run_successfully(&mut replay)).remove(0)
     };
     std::thread::scope(|scope| {
@@ -350,8 +360,32 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
         fixture.assert_height(3);
     }
     let files = [&blocks[..2], &blocks[1..]].map(encode_block_file);
-    run_successfully(&mut create_replay(&fixture, "", &[&files[0], &files[1]]));
+    let flag = format_lineage_flag(&fixture.vector, fixture.cluster.config.base.state_root);
+    run_successfully(&mut create_replay(&fixture, &flag, &[&files[0], &files[1]]));
     fixture.assert_height(blocks.len());
+}
+
+/// The cluster has another block 1. The file begins with block 2, which is equal and has transactions.
+#[test]
+fn replay_refuses_a_file_that_forks_below_its_overlap() {
+    let blocks = Vector::load("dense").blocks;
+    let committed = [remove_transactions(&blocks[0]), blocks[1].clone()];
+    assert!(committed[1].transaction_count() > 0);
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let [own, late, whole] = [&committed[..], &blocks[1..], &blocks[..]].map(encode_block_file);
+    run_successfully(&mut fixture.create_submit(&own));
+    let imported = start_imported_cluster(&committed);
+    for (fixture, files) in [
+        (&fixture, &[&late[..]][..]),
+        (&fixture, &[&own, &late]),
+        (&imported, &[&whole]),
+    ] {
+        assert_refused(
+            &mut create_replay(fixture, "", files),
+            "may belong to another chain",
+        );
+        assert_eq!(fixture.get_status()["committed_height"], 2);
+    }
 }
 
 /// Block 3 is empty. The second file starts with it or after it, so no block shows its chain.
@@ -449,7 +483,9 @@ fn replay_compares_the_files_with_each_other_below_the_snapshot() {
         "different chains",
     );
     fixture.assert_height(4);
-    run_successfully(&mut create_replay(&fixture, "", &[&early, &late]));
+    let genesis_root = fixture.vector.expected[0]["state_root"].as_str().unwrap();
+    let flag = format_lineage_flag(&fixture.vector, genesis_root.parse().unwrap());
+    run_successfully(&mut create_replay(&fixture, &flag, &[&early, &late]));
     fixture.assert_height(blocks.len());
 }
 

@@ -45,6 +45,7 @@ impl Coordinator {
             .then(|| self.replicas.config_revision());
         ClusterStatus {
             is_active: self.election.is_active(),
+            rules: self.commits.history().committed_result().rules,
             epoch: self.election.epoch(),
             committed: *self.commits.history().committed(),
             problem: self

@@ -31,6 +31,7 @@ fn measure_return(health: &mut Health, start: Timestamp, latency: Duration) -> O
 
 fn report_build(health: &mut Health, id: u16, build: u64, rules: Rules) {
     let build = Build {
+        runtime: String::new(),
         id: BuildId(build),
         rules,
         has_compact_records: false,
@@ -140,6 +141,7 @@ fn suspected_shards_work_if_no_other_remains() {
 #[test]
 fn p1_block_runs_on_one_build_that_has_its_rules() {
     let build = Build {
+        runtime: String::new(),
         id: BuildId(2),
         rules: Rules::default().with_version(3, 2),
         has_compact_records: false,

@@ -90,7 +90,7 @@ impl Fixture {
             epoch: EPOCH,
             replicas,
             health: &mut self.health,
-            commits: &mut Commits::new(create_genesis()),
+            commits: &mut Commits::new(create_genesis(), Default::default()),
             heartbeats: &mut Heartbeats::new(1),
             outbox: &mut Outbox::default(),
         };
@@ -242,7 +242,7 @@ impl Fixture {
             epoch: EPOCH,
             replicas: &create_replicas(Default::default()),
             health: &mut self.health,
-            commits: &mut Commits::new(create_genesis()),
+            commits: &mut Commits::new(create_genesis(), Default::default()),
             heartbeats: &mut Heartbeats::new(1),
             outbox: &mut Outbox::default(),
         };

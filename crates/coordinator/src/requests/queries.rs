@@ -8,7 +8,7 @@ use std::{
 use kiroa_protocol::{
     Backoff, HeartbeatId, JobClass, Message, Query, QueryAnswer, RECEIPT_PARTITION, ReadRefusal,
     Timestamp,
-    api::{ApiError, BlockResult, Response},
+    api::{ApiError, Response},
 };
 use kiroa_types::{Header, Key, KeyList, NodeId};
 
@@ -379,8 +379,9 @@ fn finish_query(query: PendingQuery, context: &mut RequestContext<'_>) -> (Optio
     let convert_result =
         |height, expectation: Expectation| match query.answers.get(&RECEIPT_PARTITION).cloned() {
             Some(QueryAnswer::Result { header, receipts }) if header.version.height == height => {
-                (expectation.check_header(&header))
-                    .map(|()| Response::Result(BlockResult { header, receipts }))
+                (expectation.check_header(&header)).map(|()| {
+                    Response::Result(context.commits.history().create_result(header, receipts))
+                })
             }
             _ => Err(ApiError::Timeout),
         };

@@ -44,7 +44,7 @@ impl Components {
     fn new() -> Self {
         Self {
             health: Health::new(Build::default(), 1),
-            commits: Commits::new(create_genesis()),
+            commits: Commits::new(create_genesis(), Default::default()),
             pipeline: Pipeline::new(CoordinatorOptions::default(), 1),
             heartbeats: Heartbeats::new(1),
             outbox: Outbox::default(),

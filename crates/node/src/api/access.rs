@@ -31,6 +31,7 @@ pub(super) const METRICS_PATH: &str = "/metrics";
 /// The paths, or path prefixes ending in a separator, that query credentials permit.
 const QUERY_PATHS: &[&str] = &[
     "/kiroa.v1.Coordinator/GetStatus",
+    "/kiroa.v1.Coordinator/GetRuntime",
     "/kiroa.v1.Coordinator/GetResult",
     "/kiroa.v1.Coordinator/StreamResults",
     "/kiroa.v1.Coordinator/GetRecords",

@@ -17,7 +17,7 @@ use kiroa_api::{
 };
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::api::{self, ApiError, BlockResult};
-use kiroa_types::limits::MAX_LIVE_SESSIONS;
+use kiroa_types::{RuntimeDescription, limits::MAX_LIVE_SESSIONS};
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming, server::NamedService, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
@@ -247,6 +247,14 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::ClusterStatus>, Status> {
         convert_answer(self.run_inspection(convert_request(request)?).await?).map(Response::new)
+    }
+
+    async fn get_runtime(
+        &self,
+        _: Request<proto::GetRuntimeRequest>,
+    ) -> Result<Response<proto::RuntimeDescription>, Status> {
+        let description = RuntimeDescription::new(&*self.driver.resources.runtime);
+        Ok(Response::new(description.into()))
     }
 
     async fn get_result(

@@ -5,7 +5,6 @@ use std::{
     collections::BTreeMap,
     fs::File,
     io::BufReader,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -122,49 +121,40 @@ pub(super) fn check_new_blocks(
     Ok(())
 }
 
-/// Returns whether a block of `source` at one of `heights` has a transaction.
-fn has_transaction(source: &Source, heights: RangeInclusive<u64>) -> Result<bool> {
-    let is_found = Cell::new(false);
-    let inspect_block = |block: Block, _| {
-        is_found.set(block.transaction_count() > 0);
-        Ok(())
-    };
-    source.visit_blocks(|it| !is_found.get() && heights.contains(&it), inspect_block)?;
-    Ok(is_found.get())
-}
-
-/// Returns whether the blocks of `source` lead from the genesis to `base`. An imported cluster knows
-/// the genesis root only if no block up to `base` has changed it.
+/// Returns whether `source` has every block from height 1, and these lead to `base`. An imported
+/// cluster knows the genesis root only if no block up to `base` has changed the state.
 fn has_base_ancestors(source: &Source, base: &Header) -> Result<bool> {
     let genesis = Header::from_genesis_root(base.state_root).version;
     Ok(source.first_height <= 1
         && derive_skipped_version(source, genesis, base.version.height)? == base.version)
 }
 
-/// Fails if a file adds blocks to a chain with which it shares neither every block nor one with a
-/// transaction at or above `base`. A block does not name its parent, and the same empty block
-/// occurs in unrelated chains.
-pub(super) fn check_overlaps(
+/// Fails if `sources` add blocks, unless one file holds the whole resulting chain. A block does not
+/// name its parent, so any later file may have other ancestors, whatever blocks it shares with the
+/// rest. `sources` must have passed the comparisons with the cluster and with each other.
+pub(super) fn check_whole_chain(
     sources: &[Source],
     base: &Header,
     committed: StateVersion,
 ) -> Result<()> {
-    let mut last_height = committed.height;
-    for source in sources {
-        if source.last_height > last_height
-            && !has_transaction(source, base.version.height..=last_height)?
-            && !has_base_ancestors(source, base)?
-        {
-            let StateVersion { height, lineage } = derive_version(sources, committed, None)?;
-            bail!(
-                "{} may belong to another chain: it starts at height {}, and shares no block with transactions with the cluster or an earlier file, which end at height {last_height}. Use a file that does, or pass --trusted-lineage with the lineage that `kiroa status` prints for a cluster that you trust. These files give the lineage {lineage} at height {height}",
-                source.path.display(),
-                source.first_height,
-            );
-        }
-        last_height = last_height.max(source.last_height);
+    let Some(last) = sources.iter().rev().max_by_key(|source| source.last_height) else {
+        return Ok(());
+    };
+    if last.last_height <= committed.height || has_base_ancestors(last, base)? {
+        return Ok(());
     }
-    Ok(())
+    let reason = match last.first_height {
+        0 | 1 => format!(
+            "the cluster has no header below its snapshot of height {}",
+            base.version.height
+        ),
+        height => format!("it starts at height {height}, and blocks do not name their parent"),
+    };
+    let StateVersion { height, lineage } = derive_version(sources, committed, None)?;
+    bail!(
+        "{} may belong to another chain: {reason}. Pass --header with the output of `kiroa status --json` for a cluster that you trust, or --trusted-lineage. These files give the lineage {lineage} at height {height}",
+        last.path.display(),
+    )
 }
 
 /// Returns the version that the blocks above `committed` lead to: the one with `final_lineage`, or

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kiroa_config::{Cluster, ClusterSpec};
 use kiroa_ledger::{ChainConfig, Ledger, RecordId};
 use kiroa_storage::{BASE_SNAPSHOT_NAME, FileDisk, Progress, Snapshot};
@@ -132,6 +132,14 @@ impl Arguments {
         spec.check_preconditions(&self.directory)?;
         snapshot.verify(&trusted_header, report_progress)?;
         spec.runtime = (summary.runtime.take()).map_or_else(|| infer_runtime(&snapshot), Ok)?;
+        // The nodes of another runtime compare the rules at their first start.
+        if let Some(rules) = snapshot
+            .get_rules()
+            .filter(|_| spec.runtime == Ledger.name())
+        {
+            let result = Ledger.get_rules().check_against(rules, summary.height);
+            result.context("import the snapshot with a program that has the chain's rules")?;
+        }
         self.create_cluster(&spec, &snapshot, report_progress)?;
         summary.runtime = Some(spec.runtime);
         Ok(summary)

@@ -1,18 +1,32 @@
 //! What the snapshot commands print, which is also the content of a header file.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    path::Path,
+};
 
+use anyhow::{Context, Result};
+use kiroa_harness::read_text;
 use kiroa_storage::Snapshot;
-use kiroa_types::{Hash, Header, StateVersion};
+use kiroa_types::{Hash, Header, RulesDigest, StateVersion};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Summary {
+pub(crate) struct Summary {
+    /// The alias makes the output of `kiroa status --json` a header file.
+    #[serde(alias = "committed_height")]
     pub(super) height: u64,
     pub(super) lineage: Hash,
     pub(super) state_root: Hash,
     pub(super) block_hash: Hash,
     pub(super) receipts_root: Hash,
+    /// This field and the next three are `None` for a snapshot that records no rules.
+    rules_version: Option<u32>,
+    rules_hash: Option<Hash>,
+    /// A reader computes it from the other fields.
+    #[serde(skip_deserializing)]
+    header_hash: Option<Hash>,
+    rules: Option<String>,
     pub(super) runtime: Option<String>,
     #[serde(default)]
     pub(super) record_count: u64,
@@ -22,21 +36,40 @@ pub(super) struct Summary {
 }
 
 impl Summary {
+    pub(crate) fn read_header_file(path: &Path) -> Result<Self> {
+        serde_json::from_str(&read_text(path)?)
+            .with_context(|| format!("{} is not a header file", path.display()))
+    }
+
+    pub(crate) fn get_rules_digest(&self) -> Option<RulesDigest> {
+        Some(RulesDigest {
+            version: self.rules_version?,
+            hash: self.rules_hash?,
+        })
+    }
+
     pub(super) fn from_snapshot(snapshot: &Snapshot) -> Self {
         let header = snapshot.get_header();
+        let named_rules = snapshot.get_rules().zip(snapshot.get_runtime());
+        let digest = named_rules
+            .map(|(rules, runtime)| rules.compute_digest(runtime, header.version.height));
         Self {
             height: header.version.height,
             lineage: header.version.lineage,
             state_root: header.state_root,
             block_hash: header.block_hash,
             receipts_root: header.receipts_root,
+            rules_version: digest.map(|digest| digest.version),
+            rules_hash: digest.map(|digest| digest.hash),
+            header_hash: digest.map(|digest| header.compute_hash(&digest)),
+            rules: snapshot.get_rules().map(ToString::to_string),
             runtime: snapshot.get_runtime().map(str::to_owned),
             record_count: snapshot.count_records(),
             missing_partitions: snapshot.list_missing_partitions(),
         }
     }
 
-    pub(super) fn to_header(&self) -> Header {
+    pub(crate) fn to_header(&self) -> Header {
         Header {
             version: StateVersion {
                 height: self.height,
@@ -67,6 +100,10 @@ impl Summary {
             "runtime        {}",
             self.runtime.as_deref().unwrap_or("not recorded")
         )?;
+        if let Some((rules, header_hash)) = self.rules.as_ref().zip(self.header_hash) {
+            writeln!(output, "rules          {rules}")?;
+            writeln!(output, "header hash    {header_hash}")?;
+        }
         writeln!(output, "records        {}", self.record_count)?;
         if !self.missing_partitions.is_empty() {
             writeln!(

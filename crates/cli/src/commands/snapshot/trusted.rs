@@ -2,27 +2,30 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
-use kiroa_harness::read_text;
+use anyhow::{Context, Result, ensure};
+use kiroa_ledger::Ledger;
 use kiroa_storage::{Progress, Snapshot};
-use kiroa_types::{Hash, Header, StateVersion};
+use kiroa_types::{Hash, Header, Runtime, StateVersion};
 
 use super::summary::Summary;
 
 /// Check a snapshot against a trusted header
 ///
-/// Give --header, or all five values, which `kiroa snapshot export` and `kiroa status` print.
+/// Give --trusted-header-hash, --header, or all five values, which `kiroa snapshot export` and `kiroa status` print.
 #[derive(Debug, clap::Args)]
 pub(super) struct TrustedSnapshot {
     /// The snapshot file, or the directory of an export with --split
     #[arg(long)]
     file: PathBuf,
+    /// The header hash of the snapshot's height, from a source that you trust, such as consensus
+    #[arg(long, value_name = "HEX")]
+    trusted_header_hash: Option<Hash>,
     /// A header file from an export that you trust
     #[arg(
         long,
         value_name = "FILE",
         conflicts_with = "HeaderArguments",
-        required_unless_present = "HeaderArguments"
+        required_unless_present_any = ["HeaderArguments", "trusted_header_hash"]
     )]
     header: Option<PathBuf>,
     #[command(flatten)]
@@ -63,36 +66,71 @@ pub(super) struct OpenedSnapshot {
     pub(super) summary: Summary,
 }
 
-impl TrustedSnapshot {
-    /// Returns the trusted header, and the runtime that a header file names.
-    fn read_header(&self) -> Result<(Header, Option<String>)> {
-        match (&self.header, &self.values) {
-            (Some(path), _) => {
-                let summary: Summary = serde_json::from_str(&read_text(path)?)
-                    .with_context(|| format!("{} is not a header file", path.display()))?;
-                Ok((summary.to_header(), summary.runtime))
-            }
-            (None, Some(values)) => {
-                let header = Header {
-                    version: StateVersion {
-                        height: values.height,
-                        lineage: values.lineage,
-                    },
-                    block_hash: values.block_hash,
-                    state_root: values.state_root,
-                    receipts_root: values.receipts_root,
-                };
-                Ok((header, None))
-            }
-            (None, None) => bail!("--header or the five header values are required"),
+impl HeaderArguments {
+    fn to_header(&self) -> Header {
+        Header {
+            version: StateVersion {
+                height: self.height,
+                lineage: self.lineage,
+            },
+            block_hash: self.block_hash,
+            state_root: self.state_root,
+            receipts_root: self.receipts_root,
         }
+    }
+}
+
+impl TrustedSnapshot {
+    /// Checks the rules and the header hash of `snapshot` against the trusted ones.
+    fn check_rules(
+        &self,
+        snapshot: &Snapshot,
+        runtime: &str,
+        header_file: Option<&Summary>,
+    ) -> Result<()> {
+        let header = snapshot.get_header();
+        let height = header.version.height;
+        // The trusted hashes cover the rules, so a wrong assumption fails the comparison.
+        let rules = snapshot.get_rules().cloned().unwrap_or_default();
+        let digest = rules.compute_digest(runtime, height);
+        let description = match snapshot.get_rules() {
+            Some(_) => format!("height {height}, rules {rules} of {runtime}"),
+            None => {
+                format!("height {height}; it records no rules, so {rules} of {runtime} is assumed")
+            }
+        };
+        if let Some(trusted) = self.trusted_header_hash {
+            let found = header.compute_hash(&digest);
+            ensure!(
+                found == trusted,
+                "the snapshot ({description}) has header hash {found}, but the trusted header hash is {trusted}"
+            );
+        }
+        // The verification names a differing field of the header.
+        let header_file = header_file.filter(|file| file.to_header() == header);
+        if let Some(trusted) = header_file.and_then(Summary::get_rules_digest) {
+            ensure!(
+                digest == trusted,
+                "the snapshot ({description}) has rules version {} and rules hash {}, but the header file has {} and {}",
+                digest.version,
+                digest.hash,
+                trusted.version,
+                trusted.hash
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn open_snapshot(&self) -> Result<OpenedSnapshot> {
-        let (trusted_header, header_runtime) = self.read_header()?;
+        let header_file = self
+            .header
+            .as_deref()
+            .map(Summary::read_header_file)
+            .transpose()?;
         let snapshot = Snapshot::open(&self.file)?;
         let mut summary = Summary::from_snapshot(&snapshot);
-        for expected in [&header_runtime, &self.runtime].into_iter().flatten() {
+        let header_runtime = header_file.iter().flat_map(|file| &file.runtime);
+        for expected in header_runtime.chain(&self.runtime) {
             let found = summary.runtime.get_or_insert_with(|| expected.clone());
             ensure!(
                 found == expected,
@@ -105,6 +143,13 @@ impl TrustedSnapshot {
             self.file.display(),
             summary.missing_partitions
         );
+        let runtime = summary.runtime.as_deref().unwrap_or(Ledger.name());
+        self.check_rules(&snapshot, runtime, header_file.as_ref())?;
+        let trusted_header = header_file
+            .map(|file| file.to_header())
+            .or(self.values.as_ref().map(HeaderArguments::to_header))
+            .or(self.trusted_header_hash.map(|_| snapshot.get_header()))
+            .context("--trusted-header-hash, --header or the five header values are required")?;
         Ok(OpenedSnapshot {
             snapshot,
             trusted_header,

@@ -47,7 +47,7 @@ fn run_with_context(watermarks: [Option<u64>; 3], test: impl FnOnce(&mut Request
         problem: None,
         replicas: &replicas,
         health: &Health::new(Build::default(), 1),
-        commits: &mut Commits::new(create_header(1000)),
+        commits: &mut Commits::new(create_header(1000), Default::default()),
         pipeline: &mut Pipeline::new(CoordinatorOptions::default(), 1),
         heartbeats: &mut Heartbeats::new(1),
         outbox: &mut Outbox::default(),

@@ -9,7 +9,7 @@ use kiroa_api::{
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
 use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
-use kiroa_types::limits::MAX_QUERY_KEYS;
+use kiroa_types::{Runtime, limits::MAX_QUERY_KEYS};
 use prost::Message;
 use tonic::{Response, Status};
 
@@ -18,13 +18,16 @@ use crate::api::fragment_cache::FragmentCache;
 
 /// Converts the logged blocks from `start_height` on, up to the first that lacks full changes.
 fn convert_changes(
+    runtime: &dyn Runtime,
     start_height: u64,
     retained_height: u64,
     blocks: &[(BlockRecord, CommittedHeader)],
 ) -> Result<Vec<proto::PartitionChanges>, ApiError> {
+    let rules = runtime.get_rules();
     let convert_block = |(record, committed): &(BlockRecord, CommittedHeader)| {
         let result = BlockResult {
             header: committed.header,
+            rules: rules.compute_digest(runtime.name(), committed.get_height()),
             receipts: Some(record.receipts.clone()).filter(|receipts| !receipts.is_empty()),
         };
         Some(proto::PartitionChanges {
@@ -122,7 +125,12 @@ impl Service<Replica> {
             .map(|(record, _)| record.write_set.len())
             .sum();
         let permit = self.limits.admit_response(permit, byte_count)?;
-        let changes = convert_changes(request.start_height, retained_height, &blocks);
+        let changes = convert_changes(
+            &*self.driver.resources.runtime,
+            request.start_height,
+            retained_height,
+            &blocks,
+        );
         response.get_mut().blocks = changes.map_err(encode_status)?;
         limit_response(response.get_mut(), &request, &self.fragment_cache);
         response.extensions_mut().insert(permit);
