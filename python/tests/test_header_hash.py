@@ -27,7 +27,7 @@ def compute_expected_hashes(vector) -> list[str]:
 
 def test_every_interface_gives_the_specified_header_hash(start_cluster, dense):
     expected = compute_expected_hashes(dense)
-    cluster = start_cluster("--shards 1 --partitions 2 --set storage.is_feed_enabled=true")
+    cluster = start_cluster("--set storage.is_feed_enabled=true")
     client = cluster.open_client()
     assert client.get_status().committed.compute_hash().hex() == expected[0]
     arguments = ["--json", "--blocks", dense.directory / "blocks.bin"]

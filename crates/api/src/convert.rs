@@ -12,7 +12,7 @@ use kiroa_protocol::{
 use kiroa_trie::{Proof, ProofLeaf};
 use kiroa_types::{
     Block, BlockContext, Hash, Header, MembershipRecord, NodeId, RulesDigest, Run, RunDescriptor,
-    RuntimeDescription, StateVersion, SubtreeRoot, VoterSet,
+    Runtime, RuntimeDescription, StateVersion, SubtreeRoot, VoterSet,
     limits::{MAX_QUERY_KEYS, MAX_SLICES},
 };
 
@@ -163,6 +163,7 @@ define_conversions!(
         header_hash: encode_hash(result.compute_header_hash()),
         rules: Some(result.rules.into()),
         receipts: result.receipts,
+        status_names: Vec::new(),
     },
     |message| Self {
         header: parse_required("header", message.header)?,
@@ -170,6 +171,27 @@ define_conversions!(
         receipts: message.receipts,
     }
 );
+
+impl proto::BlockResult {
+    /// Adds the names that `runtime` gives the failure statuses of the receipts.
+    #[must_use]
+    pub fn with_status_names(mut self, runtime: &dyn Runtime) -> Self {
+        let mut is_present = [false; 256];
+        for &status in self.receipts() {
+            is_present[usize::from(status)] = true;
+        }
+        let name_status = |status: u8| {
+            let name = RuntimeDescription::find_status_name(runtime, status)?.to_owned();
+            Some(proto::StatusName {
+                status: status.into(),
+                name,
+            })
+        };
+        let statuses = (1..=u8::MAX).filter(|&status| is_present[usize::from(status)]);
+        self.status_names = statuses.filter_map(name_status).collect();
+        self
+    }
+}
 
 define_conversions!(
     BatchReference,

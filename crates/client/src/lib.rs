@@ -20,6 +20,7 @@
 //! ```
 
 mod causes;
+mod check;
 mod client;
 mod connection;
 mod directory;
@@ -35,6 +36,7 @@ mod speculation;
 mod submitter;
 mod task;
 
+pub use check::{CheckOptions, CheckReport, TransactionCheck};
 pub use client::{Client, ClientOptions};
 pub use error::ClientError;
 pub use feed::BlockChanges;

@@ -10,7 +10,7 @@ use crate::{
 
 const CONFIG_SLOT: usize = 0;
 const FEE_RECIPIENT_SLOT: usize = 1;
-const NONCE_SLOT: usize = 2;
+pub(crate) const NONCE_SLOT: usize = 2;
 const SENDER_FROZEN_SLOT: usize = 3;
 const SENDER_BALANCE_SLOT: usize = 4;
 /// Present only with a fee payer. The operation's slots follow the payer's balance slot.

@@ -5,12 +5,12 @@ use std::iter::Once;
 use kiroa_ed25519::SignedMessage;
 use kiroa_types::{
     AccessMode, AccessSets, BlockContext, CompactRuntime, Hash, HashInput, Key, Runtime, SlotState,
-    TransactionState, hash_many,
+    TransactionState, Value, hash_many,
 };
 
 use crate::{
     Operation, RecordId, Status, Transaction, TransactionBody,
-    execution::execute_instruction,
+    execution::{NONCE_SLOT, execute_instruction},
     instruction::{Instruction, convert_body, decode_record, decode_single_transfer},
     list_signatures,
     reference_verification::verify_with_zebra,
@@ -169,6 +169,11 @@ impl Runtime for Ledger {
         };
         let instruction = convert_body(&body, context.height, is_verified);
         encode_status(execute_instruction(instruction, state.as_slots()))
+    }
+
+    fn get_expected_nonce(&self, _: &[u8], values: &[Value]) -> Option<u64> {
+        // A malformed transaction has no slots.
+        values.get(NONCE_SLOT)?.to_counter()
     }
 
     fn get_compact_form(&self) -> Option<&dyn CompactRuntime> {

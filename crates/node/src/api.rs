@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod body_limits;
+mod check;
 mod commit_watch;
 mod coordinator;
 mod diagnostics;

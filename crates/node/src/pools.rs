@@ -112,6 +112,11 @@ impl ThreadOptions {
                 NodeId::Coordinator(_) => 0,
                 _ => self.critical_nice,
             },
+            // A coordinator's only bulk work is a client's check, which must yield to a local shard.
+            bulk_nice: match node {
+                NodeId::Coordinator(_) => self.background_nice,
+                _ => self.bulk_nice,
+            },
             shard_index: siblings
                 .iter()
                 .position(|&&other| is_host_shared && other == node),

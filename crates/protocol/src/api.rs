@@ -9,7 +9,7 @@ pub use block::{
 use bytes::Bytes;
 use kiroa_types::{
     Hash, Header, HistoryId, Key, MembershipRecord, NodeId, RulesDigest, RunCutter, StateVersion,
-    limits::MAX_SLICES,
+    ValueList, limits::MAX_SLICES,
 };
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,14 @@ pub enum Request {
         /// then confirmed its epoch since the stream began, so any recent confirmation suffices.
         is_continuation: bool,
     },
+    /// Reads values without proofs. Answered by [`Response::Values`]; without keys at once, and
+    /// without a confirmation that this coordinator still leads.
+    ReadValues {
+        /// At most `MAX_CHECK_KEYS` keys, ascending.
+        keys: Vec<Key>,
+        /// That of a live block or proposal, or a recent committed one; `None` selects the latest.
+        version: Option<StateVersion>,
+    },
     /// Answered by [`Response::Records`].
     GetRecords {
         /// At most `MAX_QUERY_KEYS` keys.
@@ -121,6 +129,13 @@ pub enum Response {
     Accepted,
     /// The coordinator's view of the cluster.
     Status(ClusterStatus),
+    /// Values without proofs.
+    Values {
+        /// The version that was read.
+        version: StateVersion,
+        /// Their concatenation is in request order.
+        values: Vec<ValueList>,
+    },
     /// Records at a committed version.
     Records {
         /// The header whose `state_root` the proofs lead to.

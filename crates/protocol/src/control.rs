@@ -412,9 +412,16 @@ pub struct Outcome {
     pub receipts_root: Hash,
 }
 
-/// A question about committed data.
+/// A question about committed data, or about the values of a staged version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
+    /// Values at a retained or staged version, which may be that of a proposal.
+    Values {
+        /// The version.
+        version: StateVersion,
+        /// Keys of the partition.
+        keys: KeyList,
+    },
     /// Values and proofs at a version that the coordinator knows to be committed.
     Records {
         /// The version.
@@ -451,6 +458,8 @@ pub struct AncestorReport {
 /// The answer to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QueryAnswer {
+    /// Answers [`Query::Values`], in request order.
+    Values(ValueList),
     /// Answers [`Query::Records`].
     Records {
         /// The partition's root at the version.

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use kiroa_protocol::{AncestorReport, HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
 use kiroa_storage::{CommittedHeader, LogTail, TailBlock, TransferPiece, TransferRequest};
 use kiroa_trie::{Store, StoreError};
-use kiroa_types::{KeyList, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
+use kiroa_types::{
+    KeyList, NodeId, StateVersion,
+    limits::{MAX_CHECK_KEYS, MAX_QUERY_KEYS},
+};
 
 use crate::{
     error::{convert_storage_error, convert_store_error},
@@ -164,6 +167,20 @@ fn find_recent_version(state: &LoadedState, version: StateVersion) -> Option<Sta
 
 fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer>, ReadRefusal> {
     match query {
+        Query::Values { keys, .. } if keys.len() > MAX_CHECK_KEYS => Err(ReadRefusal::Overloaded),
+        Query::Values { version, keys } => {
+            let chain = state.chain();
+            let is_held =
+                version.height <= chain.get_watermark().height || chain.contains_version(version);
+            if !is_held || chain.is_unconfirmed(version) {
+                return Err(ReadRefusal::NotCaughtUp);
+            }
+            let store = chain.store().clone();
+            Ok(Box::new(move || {
+                let values = store.read(version, keys.as_keys());
+                values.map(QueryAnswer::Values).map_err(convert_store_error)
+            }))
+        }
         Query::Records { keys, .. } if keys.len() > MAX_QUERY_KEYS => Err(ReadRefusal::Overloaded),
         // A query may overtake the heartbeat that announces its version's commit. A durable
         // version is final, so a speculative one is never exposed.

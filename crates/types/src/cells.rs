@@ -279,6 +279,12 @@ impl CellTransaction<'_> {
         cell.credit = cell.credit.wrapping_add(amount);
     }
 
+    pub(crate) fn keep_changes(&mut self) {
+        if let Some(undo_log) = &mut self.undo_log {
+            undo_log.clear();
+        }
+    }
+
     #[cold]
     pub(crate) fn revert_changes(&mut self) {
         for SavedCell {

@@ -26,3 +26,7 @@ pub const MAX_PROPOSALS: usize = 16;
 pub const MAX_QUERY_KEYS: usize = 1024;
 /// Maximum bytes of the uncommitted final blocks, and separately of the proposals.
 pub const MAX_LIVE_BYTES: usize = 512 << 20;
+/// Maximum number of transactions in one `CheckTransactions` call.
+pub const MAX_CHECK_TRANSACTIONS: usize = 1024;
+/// Maximum number of distinct keys that they declare.
+pub const MAX_CHECK_KEYS: usize = 8192;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::{BlockContext, Cells, Key, Partitioning, Rules, Value, cells::CellTransaction};
 
 /// Status of a transaction that used a key or mode it did not declare, or wrote an oversized
-/// value. Such a transaction changes nothing.
+/// value. Such a transaction changes nothing, except before [`TransactionState::keep_changes`].
 pub const STATUS_UNDECLARED_ACCESS: u8 = 255;
 
 /// Deterministic transaction logic. No method may panic, whatever the transaction bytes.
@@ -52,6 +52,12 @@ pub trait Runtime: Send + Sync + 'static {
         state: &mut TransactionState<'_>,
     ) -> u8;
 
+    /// Returns the nonce that `transaction` must have, given the `values` of its slots before it
+    /// executes. Only `CheckTransactions` calls it.
+    fn get_expected_nonce(&self, _transaction: &[u8], _values: &[Value]) -> Option<u64> {
+        None
+    }
+
     /// Returns the compact form of the rules, which lets a block start before its parent has
     /// finished. One shard then executes all conflicting transactions, so a runtime whose
     /// transactions take more than about a microsecond should keep the default.
@@ -74,17 +80,22 @@ pub struct RuntimeDescription {
 impl RuntimeDescription {
     /// Describes `runtime`.
     pub fn new(runtime: &dyn Runtime) -> Self {
-        let find_name = |status| match status {
-            0 => Some("success"),
-            STATUS_UNDECLARED_ACCESS => Some("undeclared_access"),
-            _ => runtime.get_status_name(status),
-        };
+        let find_name = |status| Self::find_status_name(runtime, status);
         let names =
             (0..=u8::MAX).filter_map(|status| Some((status, find_name(status)?.to_owned())));
         Self {
             name: runtime.name().to_owned(),
             rules: runtime.get_rules(),
             status_names: names.collect(),
+        }
+    }
+
+    /// Returns the name that the executor or `runtime` gives `status`.
+    pub fn find_status_name(runtime: &dyn Runtime, status: u8) -> Option<&str> {
+        match status {
+            0 => Some("success"),
+            STATUS_UNDECLARED_ACCESS => Some("undeclared_access"),
+            _ => runtime.get_status_name(status),
         }
     }
 
@@ -223,6 +234,14 @@ impl<'a> TransactionState<'a> {
     ) -> u8 {
         let status = runtime.execute_transaction(context, transaction, is_verified, &mut self);
         self.0.finish_transaction(status)
+    }
+
+    /// Exempts the changes so far, such as the fee and the nonce, from the revert after a later
+    /// undeclared access. It has no effect after such an access.
+    pub fn keep_changes(&mut self) {
+        if !self.0.is_violated {
+            self.0.cells.keep_changes();
+        }
     }
 
     /// Returns the slot that permits `mode` on `key`. If there is none, any use of the result
@@ -436,6 +455,23 @@ mod tests {
         });
         state.add_credit(0, 100);
         (state.finish_transaction(8), cells.get_credit(0))
+    }
+
+    #[test]
+    fn violation_reverts_only_the_changes_after_the_last_keep_that_precedes_it() {
+        let accesses = [Access {
+            key: Key::ZERO,
+            mode: AccessMode::Write,
+        }];
+        let mut cells = Cells::from_iter([Value::ABSENT]);
+        let mut state = TransactionState::new(&accesses, &[0], &mut cells);
+        state.add_credit(0, 1);
+        state.keep_changes();
+        state.write_value(0, b"reverted");
+        state.read_value(1);
+        state.keep_changes();
+        assert_eq!(state.0.finish_transaction(0), STATUS_UNDECLARED_ACCESS);
+        assert_eq!(cells.resolve_counter(0), Some(1));
     }
 
     #[test]

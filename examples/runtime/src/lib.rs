@@ -5,5 +5,8 @@ mod store;
 mod workload;
 
 pub use cluster::LocalCluster;
-pub use store::{KeyValueStore, STATUS_MALFORMED, STATUS_UNVERIFIED, build_genesis, derive_key};
+pub use store::{
+    KeyValueStore, STATUS_MALFORMED, STATUS_UNVERIFIED, STATUS_WRONG_NONCE, build_genesis,
+    derive_key,
+};
 pub use workload::{build_block, generate_transactions};

@@ -8,8 +8,8 @@ use std::{
 
 use kiroa_config::build_topology;
 use kiroa_example_runtime::{
-    KeyValueStore, LocalCluster, STATUS_MALFORMED, STATUS_UNVERIFIED, build_block, build_genesis,
-    derive_key, generate_transactions,
+    KeyValueStore, LocalCluster, STATUS_MALFORMED, STATUS_UNVERIFIED, STATUS_WRONG_NONCE,
+    build_block, build_genesis, derive_key, generate_transactions,
 };
 use kiroa_reference::Reference;
 use kiroa_types::{NodeId, STATUS_UNDECLARED_ACCESS};
@@ -94,6 +94,52 @@ async fn undeclared_access_reverts_only_its_transaction_on_every_layout() {
         let (_, records) = cluster.client.get_records(&keys, None).await.unwrap();
         let values: Vec<_> = records.iter().map(|record| &record.value[..]).collect();
         assert_eq!(values, [&b"unchanged"[..], b"hello", &success_count]);
+    }
+}
+
+#[tokio::test]
+async fn undeclared_access_keeps_the_fee_and_nonce_and_statuses_have_the_runtimes_names() {
+    let create_transaction = |nonce| format!("paid alice {nonce} copy pointer wrong-hint greeting");
+    // Each transaction is followed by its replay.
+    let transactions =
+        Vec::from_iter((0..TRANSACTION_COUNT as u64).map(|index| create_transaction(index / 2)));
+    let paid_count = TRANSACTION_COUNT as u64 / 2;
+    let keys = ["nonce/alice", "fees/alice", "greeting", "transaction-count"].map(derive_key);
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        let client = &cluster.client;
+        let result = client
+            .commit_block(build_block(1, &transactions).unwrap())
+            .await
+            .unwrap();
+        let expected = [STATUS_UNDECLARED_ACCESS, STATUS_WRONG_NONCE].repeat(TRANSACTION_COUNT / 2);
+        assert_eq!(result.receipts.unwrap(), expected, "layout {layout:?}");
+        let (_, records) = client.get_records(&keys, None).await.unwrap();
+        let values: Vec<_> = records.iter().map(|record| &record.value[..]).collect();
+        assert_eq!(
+            values,
+            [
+                &paid_count.to_le_bytes()[..],
+                &(5 * paid_count).to_le_bytes(),
+                b"hello",
+                b""
+            ]
+        );
+
+        let runtime = client.get_runtime().await.unwrap();
+        assert_eq!(
+            [3, 4, 255].map(|status| runtime.format_status(status)),
+            ["wrong_nonce", "4", "undeclared_access"]
+        );
+        let report = client
+            .check_transactions(&transactions[..1], Default::default())
+            .await
+            .unwrap();
+        assert_eq!(
+            report.results[0].status_name.as_deref(),
+            Some("wrong_nonce")
+        );
+        assert_eq!(report.results[0].expected_nonce, Some(paid_count));
     }
 }
 

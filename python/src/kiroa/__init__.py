@@ -7,6 +7,7 @@ import os
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 
 from kiroa._block import Block, encode_batch, read_block_file, write_block_file
+from kiroa._check import CheckReport, TransactionCheck
 from kiroa._client import Client
 from kiroa._encoding import parse_address
 from kiroa._errors import (
@@ -57,6 +58,7 @@ __all__ = [
     "Burn",
     "CallError",
     "ChainConfig",
+    "CheckReport",
     "Client",
     "ClusterStatus",
     "ClusterTimeoutError",
@@ -77,6 +79,7 @@ __all__ = [
     "Status",
     "Sweep",
     "Transaction",
+    "TransactionCheck",
     "Transfer",
     "decode_asset",
     "decode_config",

@@ -13,6 +13,7 @@ import grpc
 from kiroa import _records
 from kiroa._block import Block
 from kiroa._channel import ReloadingChannel
+from kiroa._check import CheckReport, parse_check_report
 from kiroa._cluster import ClusterDirectory, Role
 from kiroa._encoding import check_bytes32, compute_digest
 from kiroa._errors import ApiError, ClusterTimeoutError, InvalidResponseError
@@ -369,6 +370,37 @@ class Client:
         verify_records(header.state_root, records)
         self.acknowledge_height(header.height)
         return record_set
+
+    def check_transactions(
+        self,
+        transactions: Iterable[bytes],
+        *,
+        parent: Header | None = None,
+        fee_recipient: bytes = bytes(32),
+        is_independent: bool = False,
+    ) -> CheckReport:
+        """Returns the outcomes that `transactions` would have as the block after `parent`.
+
+        `parent` is a proposal or a recent committed block; the default is the latest. With
+        `is_independent`, none sees the changes of the earlier ones. The call changes nothing, needs
+        only query credentials, and takes up to 1,024 transactions and 256 KiB.
+        """
+        request = proto.CheckTransactionsRequest(
+            transactions=transactions,
+            fee_recipient=check_bytes32("fee_recipient", fee_recipient),
+            is_independent=is_independent,
+        )
+        if parent:
+            request.parent.height, request.parent.lineage = parent.height, parent.lineage
+        min_height = 0 if parent else self.acknowledged_height
+
+        def find_problem(response: proto.CheckTransactionsResponse) -> ApiError | None:
+            return _report_deposed_coordinator() if response.parent.height < min_height else None
+
+        _, response = self._tracker.call_leader(
+            lambda stub: stub.CheckTransactions.future(request), find_problem
+        )
+        return parse_check_report(response, len(request.transactions))
 
     def _get_value(self, key: bytes, height: int | None) -> bytes:
         return self.get_records([key], height=height).records[0].value

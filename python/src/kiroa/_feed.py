@@ -310,7 +310,7 @@ def _join_partitions(
     if parent and compute_digest(parent.lineage + header.block_hash) != header.lineage:
         raise InvalidResponseError(f"height {height} does not follow the previous block")
     records = dict(record for part in parts for record in _iter_records(part.records))
-    return BlockChanges(header, result.receipts, records)
+    return BlockChanges(header, result.receipts, records, status_names=result.status_names)
 
 
 def stream_changes(

@@ -7,7 +7,7 @@ from kiroa._block import Block
 from kiroa._encoding import compute_digest
 from kiroa._errors import ApiError, InvalidResponseError
 from kiroa._proof import Leaf, Record
-from kiroa._transaction import Status
+from kiroa._transaction import Status, create_status
 from kiroa.v1 import kiroa_pb2 as proto
 
 _STATUSES = list(map(Status, range(256)))
@@ -52,12 +52,19 @@ class BlockResult:
     header: Header
     receipts: bytes | None = field(repr=False)
     """One status byte for each transaction; `None` once the cluster no longer retains them."""
+    status_names: dict[int, str] | None = field(
+        default=None, repr=False, compare=False, kw_only=True
+    )
+    """The runtime's names of the failure statuses in `receipts`; `None` selects the ledger's."""
 
     def list_statuses(self) -> list[Status]:
         """Returns the status of each transaction. Raises `LookupError` without receipts."""
         if self.receipts is None:
             raise LookupError(f"the receipts of height {self.header.height} are not retained")
-        return [_STATUSES[byte] for byte in self.receipts]
+        names, statuses = self.status_names, _STATUSES
+        if names is not None:
+            statuses = [create_status(value, names.get(value, "")) for value in range(256)]
+        return [statuses[byte] for byte in self.receipts]
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,7 +98,9 @@ def _parse_header(
     digests = message.version.lineage, message.block_hash, message.state_root, message.receipts_root
     if set(map(len, digests)) != {32} or (rules is not None and len(rules.hash) != 32):
         raise InvalidResponseError(f"a digest in the header of height {height} is not 32 bytes")
-    return Header(height, *digests, None if rules is None else RulesDigest(rules.version, rules.hash))
+    return Header(
+        height, *digests, None if rules is None else RulesDigest(rules.version, rules.hash)
+    )
 
 
 def parse_result(message: proto.BlockResult, height: int) -> BlockResult:
@@ -100,7 +109,8 @@ def parse_result(message: proto.BlockResult, height: int) -> BlockResult:
     receipts = message.receipts if message.HasField("receipts") else None
     if height > 0 and receipts is not None and compute_digest(receipts) != header.receipts_root:
         raise InvalidResponseError(f"the receipts of height {height} do not match receipts_root")
-    return BlockResult(header, receipts)
+    names = {entry.status: entry.name for entry in message.status_names}
+    return BlockResult(header, receipts, status_names=names)
 
 
 def parse_block_result(message: proto.BlockResult, block: Block) -> BlockResult:

@@ -4,6 +4,7 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import lru_cache
 from typing import ClassVar, NamedTuple, Self
 
 from kiroa._encoding import MAX_U64, check_bytes32, compute_digest, encode_integer
@@ -37,9 +38,22 @@ class Status(IntEnum):
         """Names the other status bytes, which a custom runtime can return, as in `CUSTOM_12`."""
         if not isinstance(value, int) or value not in range(256):
             return None
+        return cls._create_custom(value, f"CUSTOM_{value}")
+
+    @classmethod
+    def _create_custom(cls, value: int, name: str) -> Self:
         status = int.__new__(cls, value)
-        status._name_, status._value_ = f"CUSTOM_{value}", value
+        status._name_, status._value_ = name, value
         return status
+
+
+@lru_cache(maxsize=1024)
+def create_status(value: int, name: str) -> Status:
+    """Returns the status `value` under the `name` that its runtime gives it, which may be empty."""
+    name = "SUCCESS" if value == 0 else name.upper() or f"CUSTOM_{value}"
+    if Status.__members__.get(name) == value:
+        return Status(value)
+    return Status._create_custom(value, name)
 
 
 class Output(NamedTuple):

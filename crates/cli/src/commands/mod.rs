@@ -3,6 +3,7 @@
 mod agreement;
 mod bench;
 mod chaos;
+mod check;
 mod cluster;
 mod credentials;
 mod demo;
@@ -43,6 +44,7 @@ pub(crate) enum Command {
     Receipts(receipts::Arguments),
     Key(key::Arguments),
     Pay(pay::Arguments),
+    Check(check::Arguments),
     Pack(pack::Arguments),
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
@@ -95,6 +97,7 @@ impl Command {
             Self::Receipts(arguments) => receipts::run(arguments),
             Self::Key(arguments) => key::run(arguments),
             Self::Pay(arguments) => pay::run(arguments),
+            Self::Check(arguments) => check::run(arguments),
             Self::Pack(arguments) => pack::run(arguments),
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),

@@ -31,25 +31,28 @@ pub(crate) struct Arguments {
     force: bool,
 }
 
-fn parse_transaction(text: &str) -> Result<Vec<u8>> {
+fn parse_transaction(text: &str, is_well_formed: fn(&[u8]) -> bool) -> Result<Vec<u8>> {
     let digits = (text.strip_prefix("0x").or(text.strip_prefix("0X"))).unwrap_or(text);
     let bytes = hex::decode(digits).context("expected one transaction in hex")?;
     ensure!(
-        Transaction::parse(&bytes).is_some(),
+        is_well_formed(&bytes),
         "these {} bytes are not a well-formed transaction",
         bytes.len()
     );
     Ok(bytes)
 }
 
-fn read_transactions(path: &Path) -> Result<Vec<Vec<u8>>> {
+pub(super) fn read_transactions(
+    path: &Path,
+    is_well_formed: fn(&[u8]) -> bool,
+) -> Result<Vec<Vec<u8>>> {
     let text = read_text(path)?;
     let lines = text.lines().filter_map(|line| line.split('#').next());
     (1..)
         .zip(lines.map(str::trim))
         .filter(|(_, line)| !line.is_empty())
         .map(|(line_number, line)| {
-            parse_transaction(line)
+            parse_transaction(line, is_well_formed)
                 .with_context(|| format!("{}, line {line_number}", path.display()))
         })
         .collect()
@@ -58,7 +61,8 @@ fn read_transactions(path: &Path) -> Result<Vec<Vec<u8>>> {
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut transactions = Vec::new();
     for path in &arguments.transactions {
-        let file_transactions = read_transactions(path)?;
+        let file_transactions =
+            read_transactions(path, |bytes| Transaction::parse(bytes).is_some())?;
         // A failed `kiroa pay > FILE` leaves an empty file, and a submitted block is final.
         ensure!(
             !file_transactions.is_empty(),

@@ -4,6 +4,7 @@ mod agreement;
 mod bad_input;
 mod bench;
 mod chaos;
+mod check;
 mod client;
 mod failures;
 mod feed;

@@ -11,7 +11,10 @@ use kiroa_protocol::{
     Message, Outbox, RequestId, Timestamp,
     api::{ApiError, BlockResult, Request, Response, RunSource},
 };
-use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, limits::MAX_QUERY_KEYS};
+use kiroa_types::{
+    Hash, Header, Key, NodeId, StateVersion,
+    limits::{MAX_CHECK_KEYS, MAX_QUERY_KEYS},
+};
 
 pub(crate) use self::queries::{Assembled, Queries};
 use self::{
@@ -94,6 +97,8 @@ enum Condition {
     Executed(StateVersion),
     /// The query with this sequence is answered.
     Query(u64),
+    /// The query with this sequence is answered, or its version is dropped.
+    ValuesQuery(u64, StateVersion),
     /// The query with this sequence has found the header at which the keys then are queried.
     HeaderQuery(u64, Vec<Key>),
     /// A round that starts at `sequence` confirms that this coordinator was not deposed. Without
@@ -111,7 +116,9 @@ impl Condition {
     /// Returns the query that must be cancelled if this condition is replaced or dropped.
     fn get_query_sequence(&self) -> Option<u64> {
         match *self {
-            Self::Query(sequence) | Self::HeaderQuery(sequence, _) => Some(sequence),
+            Self::Query(sequence)
+            | Self::ValuesQuery(sequence, _)
+            | Self::HeaderQuery(sequence, _) => Some(sequence),
             _ => None,
         }
     }
@@ -235,7 +242,7 @@ impl Requests {
     ) {
         let is_query = matches!(
             request,
-            Request::GetResult { .. } | Request::GetRecords { .. }
+            Request::GetResult { .. } | Request::GetRecords { .. } | Request::ReadValues { .. }
         );
         let (timeout, stream) = match request {
             Request::GetPlacement { .. } => (HEARTBEAT_INTERVAL, None),
@@ -354,6 +361,9 @@ impl Requests {
                     expectation,
                 })
             }
+            Request::ReadValues { keys, version } => {
+                self.start_values_query(&keys, version, context)
+            }
             Request::GetRecords { keys, height } => self.start_records_query(keys, height, context),
             Request::GetStatus
             | Request::TakeOver { .. }
@@ -362,6 +372,30 @@ impl Requests {
                 unreachable!("any role answers these at once")
             }
         }
+    }
+
+    fn start_values_query(
+        &mut self,
+        keys: &[Key],
+        version: Option<StateVersion>,
+        context: &mut RequestContext<'_>,
+    ) -> Result<Condition, ApiError> {
+        if keys.len() > MAX_CHECK_KEYS {
+            return Err(ApiError::InvalidRequest(format!(
+                "the transactions declare {} keys, above the limit of {MAX_CHECK_KEYS}",
+                keys.len()
+            )));
+        }
+        let version = version.unwrap_or(context.commits.history().committed().version);
+        check_readable(version, context)?;
+        if keys.is_empty() {
+            let values = Vec::new();
+            return Ok(Condition::Answered(
+                Ok(Response::Values { version, values }).into(),
+            ));
+        }
+        let sequence = self.queries.query_values(keys, version, context);
+        Ok(Condition::ValuesQuery(sequence, version))
     }
 
     fn start_records_query(
@@ -464,13 +498,20 @@ impl Requests {
                     answer => answer.map(|(answer, _)| answer),
                 }
             }
-            Condition::Query(sequence) => match self.queries.take_answer(sequence, context) {
-                Some((answer, true)) => {
-                    waiter.condition = Condition::confirm_answer(answer, context);
-                    None
+            Condition::ValuesQuery(_, version)
+                if let Err(error) = check_readable(version, context) =>
+            {
+                Some(Err(error))
+            }
+            Condition::Query(sequence) | Condition::ValuesQuery(sequence, _) => {
+                match self.queries.take_answer(sequence, context) {
+                    Some((answer, true)) => {
+                        waiter.condition = Condition::confirm_answer(answer, context);
+                        None
+                    }
+                    answer => answer.map(|(answer, _)| answer),
                 }
-                answer => answer.map(|(answer, _)| answer),
-            },
+            }
             Condition::Confirmed {
                 sequence,
                 ref answer,
@@ -521,6 +562,20 @@ impl Requests {
                 None
             }
         }
+    }
+}
+
+/// Fails unless `version` is that of a live session or of a recent committed block.
+fn check_readable(version: StateVersion, context: &RequestContext<'_>) -> Result<(), ApiError> {
+    let (history, height) = (context.commits.history(), version.height);
+    match history.get_result(height) {
+        Some(result) if result.header.version == version => Ok(()),
+        None if height < history.committed_height() => Err(ApiError::NotRetained { height }),
+        None if context.pipeline.sessions().find_session(version).is_some() => Ok(()),
+        _ => Err(ApiError::UnknownVersion {
+            version,
+            has_final_rival: height <= context.pipeline.get_final_tip(context.commits).height,
+        }),
     }
 }
 

@@ -10,7 +10,7 @@ use kiroa_protocol::{
     Timestamp,
     api::{ApiError, Response},
 };
-use kiroa_types::{Header, Key, KeyList, NodeId};
+use kiroa_types::{Header, Key, KeyList, NodeId, StateVersion, ValueList};
 
 use super::{Answer, Expectation, RequestContext, records::assemble_records};
 use crate::{
@@ -24,6 +24,10 @@ use crate::{
 const SILENT_REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
 
 enum Purpose {
+    Values {
+        version: StateVersion,
+        key_count: usize,
+    },
     Result {
         height: u64,
         expectation: Expectation,
@@ -116,6 +120,7 @@ impl PendingQuery {
             Purpose::Records {
                 is_latest: true, ..
             } => return Some(ApiError::Timeout),
+            Purpose::Values { version, .. } => version.height,
             Purpose::Records { header, .. } => header.version.height,
             Purpose::Result { height, .. } | Purpose::Header { height } => height,
         };
@@ -268,6 +273,28 @@ impl Queries {
         self.start_query(Purpose::Header { height }, questions.into(), context)
     }
 
+    /// Asks the partitions of the ascending `keys` for their values.
+    pub(super) fn query_values(
+        &mut self,
+        keys: &[Key],
+        version: StateVersion,
+        context: &mut RequestContext<'_>,
+    ) -> u64 {
+        debug_assert!(keys.is_sorted(), "the keys of a partition are adjacent");
+        let partitioning = context.replicas.partitioning();
+        let find_partition = |key: &Key| partitioning.find_partition(key);
+        let create_question = |chunk: &[Key]| {
+            let keys = KeyList::from_keys(chunk);
+            (find_partition(&chunk[0]), Query::Values { version, keys })
+        };
+        let chunks = keys.chunk_by(|first, second| find_partition(first) == find_partition(second));
+        let purpose = Purpose::Values {
+            version,
+            key_count: keys.len(),
+        };
+        self.start_query(purpose, chunks.map(create_question).collect(), context)
+    }
+
     /// Asks every partition, because a proof includes the roots of all of them.
     pub(super) fn query_records(
         &mut self,
@@ -312,7 +339,7 @@ impl Queries {
                     Query::Result { height } | Query::Header { height } => {
                         (replica.status()).is_some_and(|it| get_durable_height(it) >= height)
                     }
-                    Query::Records { .. } | Query::Ancestor(_) => true,
+                    Query::Values { .. } | Query::Records { .. } | Query::Ancestor(_) => true,
                 };
                 let usable = (replicas.iter().filter(has_height))
                     .filter(|it| it.is_usable(now, epoch) && is_candidate(it.node()));
@@ -386,6 +413,17 @@ fn finish_query(query: PendingQuery, context: &mut RequestContext<'_>) -> (Optio
             _ => Err(ApiError::Timeout),
         };
     match query.purpose {
+        Purpose::Values { version, key_count } => {
+            let values = Vec::from_iter(query.answers.into_values().filter_map(
+                |answer| match answer {
+                    QueryAnswer::Values(values) => Some(values),
+                    _ => None,
+                },
+            ));
+            let is_complete = values.iter().map(ValueList::len).sum::<usize>() == key_count;
+            let answer = is_complete.then_some(Response::Values { version, values });
+            (Some(answer.ok_or(ApiError::Timeout)), true)
+        }
         Purpose::Result {
             height,
             expectation,

@@ -35,6 +35,7 @@ const QUERY_PATHS: &[&str] = &[
     "/kiroa.v1.Coordinator/GetResult",
     "/kiroa.v1.Coordinator/StreamResults",
     "/kiroa.v1.Coordinator/GetRecords",
+    "/kiroa.v1.Coordinator/CheckTransactions",
     "/kiroa.v1.State/GetSubtreeRoot",
     "/kiroa.v1.State/GetChanges",
     "/kiroa.v1.Diagnostics/GetDiagnostics",

@@ -5,10 +5,10 @@
 use std::{sync::Arc, time::Duration};
 
 use kiroa_api::encode_status;
-use kiroa_protocol::{Machine, Metrics, api::ApiError};
+use kiroa_protocol::{JobClass, Machine, Metrics, api::ApiError};
 use kiroa_types::limits::MAX_QUERY_KEYS;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::{Instant, timeout_at},
 };
 use tonic::Status;
@@ -167,6 +167,26 @@ impl<M: Machine> Service<M> {
             response.await?.await.map_err(report_stop)
         };
         self.limits.run_in_turn(key_count, run_request).await
+    }
+
+    /// As [`Self::run_admitted_query`], for a computation. A coordinator's bulk threads have no
+    /// other work, and yield the processor to all that a block needs.
+    pub(super) async fn run_admitted_job<T: Send + 'static>(
+        &self,
+        key_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let run_job = |permit| async move {
+            let (sender, receiver) = oneshot::channel();
+            let task = move || {
+                let _permit = permit;
+                drop(sender.send(job()));
+            };
+            let pools = &self.driver.resources.pools;
+            pools.submit_task(JobClass::Bulk { height: 0 }, Box::new(task));
+            receiver.await.map_err(report_stop)
+        };
+        self.limits.run_in_turn(key_count, run_job).await
     }
 
     /// Runs `inspect`, which returns at once, after the role's earlier inspections. It is never

@@ -184,7 +184,12 @@ impl Service<Coordinator> {
             first_commit.start_write(version);
         }
         first_commit.wait_for_write().await;
-        result
+        result.with_status_names(&*self.driver.resources.runtime)
+    }
+
+    fn convert_result(&self, answer: Answer) -> Result<proto::BlockResult, Status> {
+        let result: proto::BlockResult = convert_answer(answer)?;
+        Ok(result.with_status_names(&*self.driver.resources.runtime))
     }
 
     async fn wait_for_result(
@@ -195,7 +200,7 @@ impl Service<Coordinator> {
         loop {
             match self.poll_result(height, false, is_continuation).await? {
                 Err(ApiError::Timeout) => {}
-                answer => return convert_answer(answer),
+                answer => return self.convert_result(answer),
             }
         }
     }
@@ -275,7 +280,7 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
             }
             false => self.run_query(convert_request(request)?).await?,
         };
-        convert_answer(answer).map(Response::new)
+        self.convert_result(answer).map(Response::new)
     }
 
     async fn get_records(
@@ -288,6 +293,13 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         let mut response = Response::new(convert_answer(answer.await?)?);
         response.extensions_mut().insert(permit);
         Ok(response)
+    }
+
+    async fn check_transactions(
+        &self,
+        request: Request<proto::CheckTransactionsRequest>,
+    ) -> Result<Response<proto::CheckTransactionsResponse>, Status> {
+        self.run_check(request.into_inner()).await
     }
 
     async fn speculate(
@@ -312,7 +324,8 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
             block,
             parent_lineage,
         };
-        convert_answer(self.run_command(request, byte_count).await?).map(Response::new)
+        self.convert_result(self.run_command(request, byte_count).await?)
+            .map(Response::new)
     }
 
     async fn finalize(

@@ -37,6 +37,7 @@ impl QueryRefusals {
                 let height = match query {
                     Query::Records { version, .. } | Query::Ancestor(version) => version.height,
                     Query::Result { height } | Query::Header { height } => *height,
+                    Query::Values { version, .. } => version.height,
                 };
                 self.query_heights
                     .insert((id.incarnation, id.sequence), height);

@@ -31,7 +31,7 @@ fn convert_changes(
             receipts: Some(record.receipts.clone()).filter(|receipts| !receipts.is_empty()),
         };
         Some(proto::PartitionChanges {
-            result: Some(result.into()),
+            result: Some(proto::BlockResult::from(result).with_status_names(runtime)),
             records: kiroa_trie::extract_changes(&record.write_set).ok()?.into(),
         })
     };
