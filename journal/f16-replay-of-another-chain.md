@@ -40,8 +40,8 @@
 Let the cluster have B1, X2 and the file X2, A3, where X2 has transactions. The file of the chain A1, X2, A3 has the same
 bytes as that of the chain B1, X2, A3, which must be accepted. Every block is valid on every state, so both chains exist.
 The command's only inputs are the file and the cluster, so it gives both the same verdict. The same holds for a file that forks
-above the committed height. Only `--trusted-lineage` adds the missing fact, and
-`test_replay_refuses_a_file_that_forks_below_its_overlap` is expected to fail.
+above the committed height. Only `--trusted-lineage` adds the missing fact, so
+[an overlap no longer counts as evidence](header-hash.md#what-a-replay-can-prove).
 
 | considered | why it is no fix |
 |---|---|

@@ -2,9 +2,7 @@
 
 import re
 import shutil
-import subprocess
 
-import kiroa
 import pytest
 from support import REPOSITORY, Cluster, Vector, run_command
 
@@ -31,13 +29,3 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
     for height in range(1, 5):
         paths = ["--dir", cluster.directory, "--file", tmp_path / f"{height}.snapshot"]
         run_command("snapshot", "export", *paths, "--height", height)
-
-
-def test_replay_refuses_a_file_that_forks_below_its_overlap(create_cluster, vector, tmp_path):
-    cluster = create_cluster("--shards 1 --partitions 1")
-    cluster.start_all_nodes()
-    for block in [kiroa.Block(1, bytes(32), []), vector.blocks[1]]:
-        cluster.open_client().submit_block(block)
-    kiroa.write_block_file(tmp_path / "blocks.bin", vector.blocks[1:])
-    with pytest.raises(subprocess.CalledProcessError):
-        run_command("replay", "--dir", cluster.directory, "--blocks", tmp_path / "blocks.bin")
