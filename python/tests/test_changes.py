@@ -107,6 +107,20 @@ def test_client_refuses_a_revoked_authority_that_its_file_still_has(start_cluste
                 call()
 
 
+def test_client_refuses_the_key_that_another_copy_of_the_directory_issued(start_cluster):
+    cluster = start_cluster()
+    directory = cluster.copy_client_directory("client")
+    apply_change(cluster, "credentials", "rotate", "coordinator-0")
+    run_command("credentials", "--dir", directory, "rotate", "coordinator-0")
+    with kiroa.Client(directory, timeout=3) as client:
+        results = client.stream_results(0)
+        next(results)
+        run_command("credentials", "--dir", directory, "revoke", "--previous", "coordinator-0")
+        for call in (partial(next, results), client.get_config):
+            with pytest.raises(kiroa.ClusterTimeoutError):
+                call()
+
+
 def test_client_refuses_a_file_whose_revocation_is_damaged(start_cluster, tmp_path):
     directory = start_cluster().copy_client_directory("client")
     for step in ("add indexer --role query", "revoke shard-0"):

@@ -71,6 +71,8 @@ class _Revision:
     """That of each holder's latest certificate."""
     min_generations: dict[str, int]
     """Certificates below the highest value of any loaded revision are revoked."""
+    valid_keys: dict[tuple[str, int], int]
+    """The fingerprint of the only valid key of a holder's generation."""
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     """The authorities, the private key and the certificate."""
 
@@ -112,8 +114,9 @@ def _verify_checksum(text: str, config: dict[str, Any]) -> None:
     values = [str(config.get("revision", 0))]
     for name, record in sorted(config.get("credentials", {}).items()):
         generations = f"{record['generation']} {record['min_generation']}"
+        keys = "".join(f" {key}={record[key]}" for key in ("key", "min_key") if key in record)
         values.append(
-            f"{name} {record.get('role', '')} {generations} {record.get('move_count', 0)}"
+            f"{name} {record.get('role', '')} {generations} {record.get('move_count', 0)}{keys}"
         )
     expected = _CHECKSUM_PREFIX + compute_digest("\n".join(values).encode()).hex()[:16]
     for line in text.splitlines():
@@ -145,7 +148,10 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             raise ValueError("it has no coordinator")
         number = int(config.get("revision", 0))
         generations, min_generations = {}, dict(loaded.min_generations if loaded else {})
+        valid_keys = dict(loaded.valid_keys if loaded else {})
         for name, record in config.get("credentials", {}).items():
+            if "min_key" in record:
+                valid_keys.setdefault((name, int(record["min_generation"])), int(record["min_key"]))
             generations[name] = int(record["generation"])
             min_generations[name] = max(int(record["min_generation"]), min_generations.get(name, 0))
         authorities, key_pem, certificate_pem = _read_pem_files(directory, role, loaded)
@@ -163,6 +169,7 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             _list_target_replicas(config),
             generations,
             min_generations,
+            valid_keys,
             pem_files,
         )
     except ssl.SSLError as error:
@@ -183,10 +190,17 @@ class Route:
     address: tuple[str, int]
     generation: int
     """The only generation of the node's certificate that is accepted; 0 accepts any."""
+    key: int | None
+    """The fingerprint of the only key that is accepted."""
     min_authority_generation: int
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     ping_timeout: float
     history_id: str
+
+    @property
+    def is_restricted(self) -> bool:
+        """Whether the route accepts only one generation."""
+        return self.generation > 0 or self.key is not None
 
     def open_channel(self) -> grpc.Channel:
         """Returns a new channel that accepts only the certificate of the node."""
@@ -194,7 +208,7 @@ class Route:
         target = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         server_name = (
             "grpc.ssl_target_name_override",
-            format_server_name(self.node, self.generation),
+            format_server_name(self.node, self.generation, self.key),
         )
         credentials = grpc.ssl_channel_credentials(*self.pem_files)
         # Which of these options applies to keepalives depends on the version of gRPC.
@@ -268,14 +282,22 @@ class ClusterDirectory:
         if node not in revision.addresses:
             raise ConfigurationError(f"cluster.toml has no node {node!r}")
         generation = revision.min_generations.get(node, 0)
-        if generation:
+        if generation or (node, 0) in revision.valid_keys:
             presented = self._presented.get_generation(node) or 0
             latest = max(revision.generations.get(node, 0), generation)
             generation = presented if presented >= generation else latest
         min_authority = revision.min_generations.get(_AUTHORITY_NAME, 0)
         address, pem_files = revision.addresses[node], revision.pem_files
+        key = revision.valid_keys.get((node, generation))
         return Route(
-            node, address, generation, min_authority, pem_files, self._ping_timeout, self.history_id
+            node,
+            address,
+            generation,
+            key,
+            min_authority,
+            pem_files,
+            self._ping_timeout,
+            self.history_id,
         )
 
     def _fetch_generation(self, route: Route) -> int | None:
@@ -284,7 +306,7 @@ class ClusterDirectory:
 
     def probe_route(self, node: str) -> None:
         """Waits for the generation that `node` presents, if its route depends on it."""
-        if (route := self.find_route(node)).generation:
+        if (route := self.find_route(node)).is_restricted:
             self._presented.record_generation(node, self._fetch_generation(route))
 
     def start_probe(self, node: str) -> None:
@@ -295,11 +317,15 @@ class ClusterDirectory:
 
     def has_later_generation(self, route: Route) -> bool:
         """Returns whether the node has been issued a certificate that `route` does not accept."""
-        return 0 < route.generation < self._get_revision().generations.get(route.node, 0)
+        latest = self._get_revision().generations.get(route.node, 0)
+        return route.is_restricted and route.generation < latest
 
     def is_revoked(self, route: Route) -> bool:
         """Returns whether a channel of `route` may have accepted a certificate that is revoked."""
-        min_generations = self._get_revision().min_generations
+        revision = self._get_revision()
+        if route.key != revision.valid_keys.get((route.node, route.generation)):
+            return True
+        min_generations = revision.min_generations
         is_authority_revoked = route.min_authority_generation < min_generations.get(
             _AUTHORITY_NAME, 0
         )
@@ -316,7 +342,7 @@ class ClusterDirectory:
             )
         min_generation = self._get_revision().min_generations.get(node, 0)
         is_unavailable = isinstance(cause, CallError) and cause.code == grpc.StatusCode.UNAVAILABLE
-        if min_generation and is_unavailable:
+        if (min_generation or route.is_restricted) and is_unavailable:
             self.start_probe(node)
             generation = self._presented.get_generation(node)
             if generation is not None and generation < min_generation:

@@ -2,6 +2,7 @@
 
 gRPC checks only a server name, and every certificate has the name `GENERATION.NAME.holder.kiroa`.
 A channel to a node with a revoked generation therefore asks for one valid generation by name.
+If only one key of that generation is valid, it asks for the name `FINGERPRINT.key.kiroa`.
 """
 
 import re
@@ -18,8 +19,10 @@ _PROBE_TIMEOUT_SECONDS = 3.0
 _PROBE_INTERVAL_SECONDS = 0.25
 
 
-def format_server_name(node: str, generation: int) -> str:
+def format_server_name(node: str, generation: int, key: int | None = None) -> str:
     """Generation 0 gives a name that every certificate of `node` has."""
+    if key is not None:
+        return f"{key}.key.kiroa"
     return f"{generation}.{node}{_HOLDER_SUFFIX}" if generation else f"{node}.node.kiroa"
 
 
