@@ -128,8 +128,8 @@ groups:
       - alert: KiroaDiskSpaceLow
         expr: |
           min by (cluster, node) (
-            kiroa_disk_free_bytes{role="state"} < 0.1 * kiroa_disk_size_bytes
-              or predict_linear(kiroa_disk_free_bytes{role="state"}[1h], 6 * 3600) < 0
+            kiroa_disk_free_bytes{role=~"state|spare"} < 0.1 * kiroa_disk_size_bytes
+              or predict_linear(kiroa_disk_free_bytes{role=~"state|spare"}[1h], 6 * 3600) < 0
                 and kiroa_disk_free_bytes offset 1h
           )
         for: 5m
@@ -147,6 +147,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has not loaded the latest nodes and credentials."
+
+      - alert: KiroaReplicaChangeIncomplete
+        expr: max by (cluster) (kiroa_config_incomplete_replica_change) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A change of the replicas has not been completed for an hour.
+
+      - alert: KiroaOtherHistory
+        expr: max by (cluster, node) (kiroa_transport_mismatched_connections) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} and a peer have different histories."
 
       - alert: KiroaJobBacklog
         expr: max by (cluster, node, class) (kiroa_queued_jobs) > 16

@@ -383,3 +383,23 @@ tests:
           - exp_labels: {severity: warning, node: state-0-0}
             exp_annotations: {summary: "state-0-0 has or had a damaged file."}
       - {alertname: KiroaDamagedFiles, eval_time: 3m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - series: kiroa_config_incomplete_replica_change{cluster="a", node="state-0-0"}
+        values: 1x70
+      - series: kiroa_transport_mismatched_connections{cluster="a", node="shard-0"}
+        values: 4x5 0x5
+    alert_rule_test:
+      - {alertname: KiroaReplicaChangeIncomplete, eval_time: 50m, exp_alerts: []}
+      - alertname: KiroaReplicaChangeIncomplete
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a}
+            exp_annotations: {summary: A change of the replicas has not been completed for an hour.}
+      - alertname: KiroaOtherHistory
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: shard-0}
+            exp_annotations: {summary: shard-0 and a peer have different histories.}
+      - {alertname: KiroaOtherHistory, eval_time: 8m, exp_alerts: []}

@@ -78,6 +78,7 @@ pub(crate) struct ProcessMetrics {
     versions: Vec<(&'static str, String)>,
     revision: AtomicU64,
     config_digest: AtomicU64,
+    has_incomplete_replica_change: AtomicBool,
     /// The settings that the node started with.
     tuning: String,
     has_reload_failure: AtomicBool,
@@ -96,6 +97,7 @@ impl ProcessMetrics {
             versions,
             revision: revision.into(),
             config_digest: 0.into(),
+            has_incomplete_replica_change: false.into(),
             tuning,
             has_reload_failure: false.into(),
         }
@@ -106,7 +108,10 @@ impl ProcessMetrics {
         self.revision.swap(revision, Ordering::Relaxed)
     }
 
-    pub(crate) fn set_config_digest(&self, digest: u64) {
+    /// Records the loaded `config`, and the `digest` of its file.
+    pub(crate) fn set_config(&self, config: &kiroa_config::ClusterConfig, digest: u64) {
+        self.has_incomplete_replica_change
+            .store(config.has_incomplete_replica_change(), Ordering::Relaxed);
         self.config_digest.store(digest, Ordering::Relaxed);
     }
 
@@ -129,8 +134,13 @@ impl ProcessMetrics {
         );
         metrics.add_gauge(
             "config_digest",
-            "A digest of the node names and the credentials in the loaded cluster.toml.",
+            "A digest of the node names, history, targets and credentials in the loaded cluster.toml.",
             self.config_digest.load(Ordering::Relaxed),
+        );
+        metrics.add_gauge(
+            "config_incomplete_replica_change",
+            "1 until the loaded cluster.toml has the revision that completes a change of the replicas.",
+            self.has_incomplete_replica_change.load(Ordering::Relaxed).into(),
         );
         metrics.add_gauge(
             "config_reload_failure",

@@ -62,7 +62,10 @@ impl<M: Machine> Reloader<M> {
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
         driver.resources.process.set_reload_failure(!is_complete);
-        (driver.resources.process).set_config_digest(cluster.config.compute_digest());
+        driver
+            .resources
+            .process
+            .set_config(&cluster.config, cluster.config.compute_digest());
         let (guard, stop) = mpsc::channel();
         thread::Builder::new()
             .name("reload".into())
@@ -153,7 +156,7 @@ impl<M: Machine> Reloader<M> {
         let (result, revision) = (storage.and(result), config.revision);
         if result.is_ok() {
             let process = &driver.resources.process;
-            process.set_config_digest(change.digest);
+            process.set_config(config, change.digest);
             if process.replace_revision(revision) != revision {
                 tracing::info!(revision, "reloaded the cluster directory");
             }

@@ -29,9 +29,15 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         labels["role"] = match node {
             NodeId::Coordinator(_) => "coordinator".into(),
             NodeId::Shard(_) => "shard".into(),
-            NodeId::State { partition, .. } => {
+            NodeId::State { partition, replica } => {
                 labels["partition"] = partition.to_string().into();
-                "state".into()
+                match config.targets[usize::from(*partition)]
+                    .spares
+                    .contains(replica)
+                {
+                    true => "spare".into(),
+                    false => "state".into(),
+                }
             }
         };
         json!({"targets": [address.to_string()], "labels": labels})

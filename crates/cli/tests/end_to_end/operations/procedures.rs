@@ -102,7 +102,7 @@ fn damage_at_a_start_is_reported_until_its_files_are_deleted() {
     });
 }
 
-/// With one replica down, a cleanly restarted one returns by its tokens and is not admitted.
+/// One replica returns while another is down, and the other after its demotion.
 #[test]
 fn restarted_replica_logs_a_line_that_the_upgrade_procedure_names() {
     let section = MANUAL.split_once("\n## Upgrade").unwrap().1;
