@@ -269,6 +269,8 @@ impl Commits {
 
 #[cfg(test)]
 mod tests {
+    use kiroa_types::{MembershipRecord, VoterSet};
+
     use super::*;
     use crate::test_support::{EPOCH, create_replicas, create_report, create_session};
 
@@ -286,6 +288,23 @@ mod tests {
         let is_durable = |builds| meets_requirement(builds, Requirement::Durable);
         assert!(is_durable([&[1], &[1], &[], &[], &[1], &[1]]));
         assert!(!is_durable([&[1], &[1], &[1], &[], &[], &[1]]));
+    }
+
+    #[test]
+    fn p3_commit_needs_both_sets_of_a_joint_record_and_counts_no_learner() {
+        let verdicts = [0, 1, 2].map(|missing_index| {
+            let create_report = |index| (index != missing_index).then(|| create_report(&[1]));
+            let mut replicas = create_replicas(std::array::from_fn(create_report));
+            replicas.partitions_mut()[0].set_record(MembershipRecord {
+                next_set: Some(VoterSet::new([1])),
+                learners: [2].into(),
+                ..MembershipRecord::new(EPOCH, 0, VoterSet::new([0]))
+            });
+            let outcomes =
+                collect_outcomes(&replicas, EPOCH, &create_session(), Requirement::Durable);
+            outcomes.unwrap().is_some()
+        });
+        assert_eq!(verdicts, [false, false, true]);
     }
 
     #[test]

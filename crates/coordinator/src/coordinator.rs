@@ -3,6 +3,8 @@
 mod description;
 mod refusals;
 mod rounds;
+#[cfg(test)]
+mod scenarios;
 
 use std::{collections::VecDeque, time::Duration};
 

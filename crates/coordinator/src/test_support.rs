@@ -99,7 +99,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
 pub(crate) fn create_replicas(reports: [Option<VersionReport>; 6]) -> Replicas {
     let mut replicas = Replicas::new(create_topology());
     for (node, report) in create_topology().list_state_nodes().zip(reports) {
-        replicas.record_status(node, create_status(report), 1);
+        replicas.record_status(node, create_status(report), 0);
     }
     replicas
 }

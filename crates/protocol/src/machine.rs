@@ -165,6 +165,14 @@ impl<M: Machine> Outbox<M> {
         self.outputs.push(Output::Send(peer, message.into()));
     }
 
+    /// Returns the messages with their recipients, for a test that runs a machine without links.
+    pub fn into_messages(self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.outputs.into_iter().filter_map(|output| match output {
+            Output::Send(peer, message) => Some((peer, message)),
+            Output::Effect(_) => None,
+        })
+    }
+
     /// Runs `job` and delivers its result as an [`Input::Completion`].
     pub fn run_job(
         &mut self,

@@ -1,0 +1,200 @@
+//! Demotions, promotions and the operator's changes.
+
+use kiroa_protocol::api::Standing;
+
+use super::*;
+
+impl Fixture {
+    fn is_target_reached(&self) -> bool {
+        let partitions = self.coordinator.describe_cluster().partitions;
+        partitions.iter().all(|it| it.is_target_reached)
+    }
+
+    fn get_standing(&self, index: usize) -> Option<Standing> {
+        self.coordinator.describe_cluster().replicas[index].standing
+    }
+
+    fn is_joint(&self) -> bool {
+        self.records.last().unwrap().next_set.is_some()
+    }
+}
+
+#[test]
+fn voter_is_demoted_after_2_seconds_and_promoted_in_the_round_after_its_return() {
+    for is_disk_hung in [false, true] {
+        let mut fixture = start_leader("vvv");
+        fixture.disconnected.extend((!is_disk_hung).then_some(2));
+        fixture.update_replica(2, |it| it.is_log_stalled = is_disk_hung);
+        fixture.run_milliseconds(1900);
+        assert_eq!(fixture.list_voters(), [0, 1, 2]);
+        fixture.run_milliseconds(200);
+        assert_eq!(fixture.list_voters(), [0, 1]);
+        assert!(!fixture.is_target_reached());
+        fixture.disconnected.clear();
+        fixture.start_replicas("..u");
+        fixture.run_milliseconds(60);
+        assert_eq!(fixture.list_voters(), [0, 1, 2]);
+        assert!(fixture.is_target_reached());
+    }
+}
+
+#[test]
+fn isolation_of_the_leader_demotes_no_voter() {
+    let mut fixture = start_leader("vvv");
+    fixture.disconnected = [0, 1, 2].into();
+    fixture.run_milliseconds(5000);
+    fixture.disconnected = [2].into();
+    fixture.run_milliseconds(1000);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+}
+
+/// A demotion would make the partition depend on replica 1.
+#[test]
+fn voter_is_not_demoted_if_a_second_one_has_just_failed() {
+    let mut fixture = start_leader("vvv");
+    for index in [2, 1] {
+        fixture.disconnected.insert(index);
+        fixture.run_milliseconds(1800);
+    }
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+}
+
+#[test]
+fn promoted_replica_is_reported_as_voting_only_once_it_has_the_final_record() {
+    let mut fixture = start_leader("vvv");
+    fixture.update_replica(2, |it| it.is_log_stalled = true);
+    fixture.run_milliseconds(2200);
+    fixture.lagging.insert(2);
+    fixture.update_replica(2, |it| it.is_log_stalled = false);
+    fixture.run_milliseconds(100);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+    assert_eq!(fixture.get_standing(2), Some(Standing::Learner));
+    fixture.lagging.clear();
+    fixture.run_milliseconds(100);
+    assert_eq!(fixture.get_standing(2), Some(Standing::Voting));
+}
+
+#[test]
+fn p3_every_change_of_the_voters_passes_through_a_joint_record() {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".eeeeee");
+    for target in [
+        &[1][..],
+        &[1, 2, 3],
+        &[1, 2, 4],
+        &[1, 2, 4, 5, 6],
+        &[4, 5, 6],
+        &[6],
+    ] {
+        fixture.set_target(target);
+        assert!(!fixture.is_target_reached());
+        fixture.run_milliseconds(500);
+        assert!(fixture.is_target_reached());
+        assert_eq!(
+            fixture.records.last().unwrap().set,
+            VoterSet::new(target.iter().copied())
+        );
+    }
+    for pair in fixture.records.windows(2) {
+        assert_eq!(&pair[1].set, pair[0].list_sets().last().unwrap());
+    }
+    assert_eq!(
+        Vec::from_iter(fixture.statuses.into_keys()),
+        [get_node(0, 6), get_node(1, 6)]
+    );
+}
+
+/// Returns a move of a sole replica whose joint record the replica `lagging_index` does not sync.
+fn start_incomplete_move(lagging_index: u16) -> Fixture {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".e");
+    fixture.set_target(&[1]);
+    while fixture.coordinator.describe_cluster().partitions[0]
+        .record
+        .next_set
+        .is_none()
+    {
+        assert!(
+            fixture.coordinator.now < RESPONSE_WINDOW,
+            "no joint record was issued"
+        );
+        fixture.run_milliseconds(1);
+    }
+    fixture.lagging.insert(lagging_index);
+    fixture.run_milliseconds(5000);
+    fixture
+}
+
+#[test]
+fn p3_final_record_waits_for_both_sets_and_a_successor_issues_it() {
+    for lagging_index in [0, 1] {
+        let mut fixture = start_incomplete_move(lagging_index);
+        assert!(fixture.is_joint());
+        assert_eq!(fixture.statuses.len(), 4);
+        fixture.restart_coordinator();
+        fixture.run_milliseconds(500);
+        assert!(fixture.is_joint() && !fixture.is_active());
+        fixture.lagging.clear();
+        fixture.run_milliseconds(500);
+        assert_eq!(fixture.list_voters(), [1]);
+        assert_eq!(fixture.get_standing(0), Some(Standing::Removed));
+    }
+}
+
+#[test]
+fn p3_record_requires_the_committed_blocks() {
+    let mut fixture = Fixture::new("vv-");
+    let header = Header {
+        version: create_session().derive_version(),
+        ..create_genesis()
+    };
+    (0..2).for_each(|index| fixture.update_replica(index, |it| it.headers = vec![header]));
+    fixture.run_milliseconds(3000);
+    let heights = Vec::from_iter(fixture.records.iter().map(|it| it.required_height));
+    assert_eq!(heights, [0, 1, 1, 1]);
+}
+
+#[test]
+fn leader_with_an_older_revision_reverts_no_change() {
+    let mut fixture = start_leader("vvv");
+    fixture.start_replicas("...ee");
+    let mut previous_members = fixture.members.clone();
+    previous_members
+        .targets
+        .iter_mut()
+        .for_each(|it| it.spares = [3, 4].into());
+    fixture.set_target(&[0, 1, 2, 3, 4]);
+    fixture.run_milliseconds(500);
+    fixture.members = previous_members;
+    fixture.restart_coordinator();
+    fixture.run_milliseconds(5000);
+    assert!(fixture.is_active());
+    assert_eq!(fixture.list_voters(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn decrease_of_the_tolerance_waits_for_the_min_tolerance_of_the_remaining_voter() {
+    let mut fixture = start_leader("vvv");
+    fixture.set_target(&[0]);
+    fixture.run_milliseconds(1000);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+    fixture.update_replica(0, |it| it.min_tolerance = 0);
+    fixture.run_milliseconds(100);
+    assert_eq!(fixture.list_voters(), [0]);
+}
+
+#[test]
+fn learner_gets_outputs_only_once_it_has_a_state() {
+    let mut fixture = start_leader("v");
+    fixture.lagging.insert(1);
+    fixture.set_target(&[1]);
+    for (replicas, learners) in [(".e", vec![]), (".u", vec![1]), (".-", vec![])] {
+        fixture.start_replicas(replicas);
+        fixture.run_milliseconds(1500);
+        let voters = vec![0];
+        assert_eq!(
+            fixture.output_recipients,
+            PartitionReplicas { voters, learners }
+        );
+    }
+}
