@@ -430,7 +430,6 @@ impl Restart {
         let tokens = self.mask_tokens(&tokens);
         let (storage, has_peers) = (storage.cloned(), !self.peers.is_empty());
         let record_stop = move || match storage {
-            Some(storage) if !has_peers => storage.write_inventory(),
             Some(storage) if !tokens.is_empty() => storage.write_shutdown_tokens(tokens),
             _ => Ok(()),
         };

@@ -87,10 +87,7 @@ impl Loader {
                 initial_replica_count: disk.initial_replica_count,
                 rules: disk.rules.clone(),
             },
-            options: kiroa_storage::Options {
-                is_sole_replica: !has_peers,
-                ..options
-            },
+            options,
             has_peers,
             quarantine_count: Arc::default(),
         }

@@ -137,21 +137,9 @@ impl Directory {
         result.map_err(|cause| convert_error("rename", self.format_path(from), cause))
     }
 
-    pub(crate) fn link_file(&self, from: &str, to: &str) -> Result<()> {
-        let result = (self.disk).link_file(&self.qualify_name(from), &self.qualify_name(to));
-        result.map_err(|cause| convert_error("link", self.format_path(from), cause))
-    }
-
-    /// Returns whether `name`, under which `file` was opened, is known to be deleted.
-    pub(crate) fn is_file_deleted(&self, name: &str, file: &NamedFile) -> Result<bool> {
-        let found_id = self.disk.find_file_id(&self.qualify_name(name));
-        Ok(found_id.is_none() && file.file.get_id().is_some() && !self.contains_file(name)?)
-    }
-
-    /// Returns whether `name` is known to refer to a file other than `file`.
-    pub(crate) fn is_file_replaced(&self, name: &str, file: &NamedFile) -> bool {
-        let found_id = self.disk.find_file_id(&self.qualify_name(name));
-        (found_id.zip(file.file.get_id())).is_some_and(|(found, expected)| found != expected)
+    /// Returns whether `file`, which was opened as `name`, has been deleted or replaced.
+    pub(crate) fn is_unlinked(&self, name: &str, file: &NamedFile) -> bool {
+        self.disk.find_file_id(&self.qualify_name(name)) != file.file.get_id()
     }
 
     /// Removes the file `name`, if it exists.

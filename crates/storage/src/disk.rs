@@ -31,12 +31,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Renames `from` to `to` atomically, replacing any file `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
-    /// Creates `to` as a hard link to the file `from`.
-    fn link_file(&self, _from: &str, _to: &str) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    /// Returns [`DiskFile::get_id`] of the file `name` without opening it; `None` if it is unknown.
+    /// Returns [`DiskFile::get_id`] of the file `name` without opening it; `None` if it is missing.
     fn find_file_id(&self, _name: &str) -> Option<(u64, u64)> {
         None
     }
@@ -53,7 +48,7 @@ pub trait DiskFile: Send + Sync {
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
 
-    /// Returns the device and inode numbers; `None` if they are unknown.
+    /// Returns the device and inode numbers; `None` on a disk that has none.
     fn get_id(&self) -> Option<(u64, u64)> {
         None
     }

@@ -12,7 +12,6 @@ mod disk;
 mod error;
 mod headers;
 mod identity;
-mod inventory;
 mod log;
 mod manifest;
 mod migration;
@@ -33,7 +32,6 @@ pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
 pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
 pub use identity::{DIRECTORY_VERSION, Identity};
-pub use inventory::{check_inventory, complete_inventory, remove_outdated_inventory};
 pub use log::{BlockRecord, LogEntry};
 pub use options::Options;
 pub use recovery::{RECOVERED_HEADER_COUNT, REQUIRED_HEADER_COUNT, Recovered, UncommittedBlock};
@@ -43,8 +41,8 @@ pub use snapshot::{
     Selection, Snapshot, SnapshotError, TailBlock, select_header, write_base_snapshot,
 };
 pub use startup::{
-    Opened, count_quarantined_files, has_bootstrap_marker, has_manifest, has_state_source,
-    is_genesis_needed, open, open_without_base, quarantine_damaged_files, write_bootstrap_marker,
+    Opened, count_quarantined_files, has_bootstrap_marker, is_genesis_needed, open,
+    open_without_base, quarantine_damaged_files, write_bootstrap_marker,
 };
 pub use storage::{ScrubCursor, Storage};
 pub use transfer::{

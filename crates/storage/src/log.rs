@@ -6,7 +6,6 @@ mod entry;
 mod extent;
 mod frame;
 mod index;
-mod link;
 mod salvage;
 mod scan;
 mod scrub;
@@ -15,9 +14,6 @@ mod writer;
 pub use entry::{BlockRecord, LogEntry};
 pub(crate) use extent::LogExtent;
 pub(crate) use index::{BlockLocation, LogIndex};
-pub(crate) use link::{
-    SegmentLink, append_repair_advice, check_links, remove_expired_links, remove_ignored_links,
-};
 pub(crate) use salvage::{Salvage, parse_restored_name};
 pub(crate) use scan::{read_logged_headers, scan_log};
 pub(crate) use scrub::{LogCheck, check_sectors, check_spare_sectors};

@@ -1,4 +1,4 @@
-//! Reading the manifests and log entries of directory formats 1 to 3.
+//! Reading directory formats 1 to 3.
 //!
 //! They have a log epoch in place of a membership record. It is decoded as a record without voters,
 //! which [`complete_record`] replaces. See `journal/history-and-record-on-disk.md`.
@@ -8,9 +8,12 @@ use kiroa_types::{BuildId, Hash, MembershipRecord, StateVersion, VoterSet};
 use serde::Deserialize;
 
 use crate::{
-    BlockRecord, LogEntry, checkpoint::Checkpoint, log::LogIndex, manifest::Manifest,
-    storage::Context,
+    BlockRecord, LogEntry, checkpoint::Checkpoint, directory::Directory, error::Result,
+    log::LogIndex, manifest::Manifest, storage::Context,
 };
+
+/// Format 3 gave a log segment a second name, which continues with the position of a synced block.
+const LINK_PREFIX: &str = "link-";
 
 /// A [`Manifest`] of version 1. In version 2 its owner follows.
 #[derive(Deserialize)]
@@ -101,4 +104,27 @@ pub(crate) fn complete_record(index: &mut LogIndex, context: &Context) {
         epoch: record.epoch,
         ..context.initial_record.clone()
     });
+}
+
+/// Returns whether only the moves and clean restarts of earlier formats used the file `name`.
+pub(crate) fn is_obsolete_file(name: &str) -> bool {
+    matches!(name, "inventory" | "move_count" | "shutdown" | "verified")
+        || name.starts_with("released-")
+        || name.starts_with(LINK_PREFIX)
+}
+
+/// Reports damage if a link names a block that the log, which ends at position `end`, lacks.
+pub(crate) fn check_links(directory: &Directory, end: u64) -> Result<()> {
+    let parse_position = |name: &str| {
+        let (position, _) = name.strip_prefix(LINK_PREFIX)?.split_once('-')?;
+        u64::from_str_radix(position, 16).ok()
+    };
+    let names = directory.list_files()?;
+    match names.iter().rfind(|name| parse_position(name) >= Some(end)) {
+        Some(name) => Err(directory.report_damage(format!(
+            "the log ends at position {end}, but {name} records a later block; rename it to the \
+             segment at the end of its name, or move it away to give up the later blocks"
+        ))),
+        None => Ok(()),
+    }
 }

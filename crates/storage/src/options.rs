@@ -39,9 +39,6 @@ pub struct Options {
     /// Trades memory against hashing time: see [`kiroa_trie::Layout::with_records_per_bucket`]. Raise
     /// it where memory is short; the default takes about 67 bytes a key.
     pub records_per_bucket: usize,
-    /// Whether the partition has no other replica to show that the log ends early. The directory
-    /// then records the end of its log. Unlike the other fields, it must not change between runs.
-    pub is_sole_replica: bool,
 }
 
 impl Default for Options {
@@ -61,7 +58,6 @@ impl Default for Options {
             segment_count: None,
             max_segment_bytes: 8 << 20,
             records_per_bucket: kiroa_trie::DEFAULT_RECORDS_PER_BUCKET,
-            is_sole_replica: false,
         }
     }
 }

@@ -11,14 +11,13 @@ use crate::{
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
-    inventory::Inventory,
     log::{self, LogExtent, LogIndex, Salvage, scan_log},
     manifest::Manifest,
     migration,
     replacement::has_replacement,
     sealed::SealedFile,
     shutdown::{ShutdownToken, read_shutdown_tokens},
-    storage::Context,
+    storage::{Appender, Context},
 };
 
 /// Maximum length of [`Recovered::recent_headers`].
@@ -66,13 +65,12 @@ pub struct UncommittedBlock {
 }
 
 /// Recovers the state that the complete `manifest` describes. `loaded_store` saves loading a
-/// checkpoint that was just written. A log below `min_extent` is damage. Nothing is changed until
-/// everything is verified. The manifest is then stored in the current format.
+/// checkpoint that was just written. Nothing is changed until everything is verified.
+/// The manifest is then stored in the current format.
 pub(crate) fn recover(
     context: &Context,
     manifest: Manifest,
     loaded_store: Option<Store>,
-    min_extent: Option<LogExtent>,
 ) -> Result<Recovered> {
     let Context {
         directory, options, ..
@@ -89,10 +87,17 @@ pub(crate) fn recover(
     let first_history_id = context.identity.get_first_history_id();
     let history_id = *index.history_id.get_or_insert(first_history_id);
     context.check_history(history_id)?;
-    if let Some(min_extent) = min_extent {
-        tail.check_extent(directory, min_extent)?;
+    let is_sole_voter = index
+        .record
+        .as_ref()
+        .is_some_and(|record| context.is_sole_voter(record));
+    // Formats 1 and 2 name no owner, and have no extent.
+    if is_sole_voter && manifest.owner.is_some() {
+        if let Some(min_extent) = LogExtent::load_from(directory)? {
+            tail.check_extent(directory, min_extent)?;
+        }
+        migration::check_links(directory, index.end)?;
     }
-    log::check_links(directory, index.end, min_extent.is_some())?;
     let committed = index.get_committed();
     // A logged block above the watermark may be committed too.
     let logged_height = index.get_block_heights().end.saturating_sub(1);
@@ -125,7 +130,7 @@ pub(crate) fn recover(
         )));
     }
     let next_height = committed.get_height().saturating_add(1);
-    let uncommitted = index
+    let uncommitted: Vec<_> = index
         .select_blocks(next_height..u64::MAX, usize::MAX)
         .iter()
         .map(|location| stage_block(context, &store, log::read_block(directory, location)?))
@@ -133,11 +138,8 @@ pub(crate) fn recover(
 
     let shutdown_tokens = read_shutdown_tokens(directory, index.end)?;
     let salvage = Salvage::load_from(directory)?;
-    if directory.contains_file(Inventory::NAME)? {
-        directory.remove_files(|name| name == Inventory::NAME)?;
-    }
-    log::remove_ignored_links(directory, index.end)?;
-    let writer = tail.repair(directory, options, &salvage)?;
+    directory.remove_files(migration::is_obsolete_file)?;
+    let writer = tail.repair(directory, options, &salvage, is_sole_voter)?;
     let (promised_epoch, record) = (index.promised_epoch, index.record.clone());
     let manifest = Manifest {
         record: record.clone(),
@@ -151,7 +153,7 @@ pub(crate) fn recover(
         context.clone(),
         manifest,
         header_file,
-        writer,
+        Appender::new(writer, &uncommitted),
         index,
         required_headers,
         salvage,

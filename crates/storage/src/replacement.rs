@@ -112,11 +112,6 @@ impl Storage {
         let manifest = install_complete_replacement(directory)?;
         let manifest = manifest
             .ok_or_else(|| directory.report_damage("the replacement's manifest is missing"))?;
-        recover(
-            &self.context,
-            manifest,
-            std::sync::Arc::into_inner(store),
-            None,
-        )
+        recover(&self.context, manifest, std::sync::Arc::into_inner(store))
     }
 }

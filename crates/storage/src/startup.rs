@@ -12,12 +12,9 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::{HEADER_FILE_NAME, HeaderFile},
-    inventory::Inventory,
-    log::{
-        LogExtent, LogWriter, Salvage, SegmentLink, append_repair_advice, parse_restored_name,
-        parse_segment_name,
-    },
+    log::{LogExtent, LogWriter, Salvage, parse_restored_name, parse_segment_name},
     manifest::Manifest,
+    migration::is_obsolete_file,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
     replacement::{REPLACEMENT_PREFIX, install_complete_replacement, remove_replacement},
@@ -28,7 +25,7 @@ use crate::{
 
 /// An empty file that permits one load of the base state.
 pub(crate) const MARKER_NAME: &str = "bootstrap";
-pub(crate) const QUARANTINE_PREFIX: &str = "damaged.";
+const QUARANTINE_PREFIX: &str = "damaged.";
 /// No log shares the disk during a bootstrap, so its writes are large.
 const BOOTSTRAP_STEP_BYTES: usize = 64 << 20;
 
@@ -45,15 +42,14 @@ pub(crate) fn is_data_file(name: &str) -> bool {
     name == HEADER_FILE_NAME
         || name == ShutdownRecord::NAME
         || name == Salvage::NAME
-        || name == Inventory::NAME
         || name == LogExtent::NAME
         || CHECKPOINT_FILE_NAMES.contains(&name)
         || parse_segment_name(name).is_some()
         || parse_restored_name(name).is_some()
-        || SegmentLink::parse_name(name).is_some()
+        || is_obsolete_file(name)
 }
 
-pub(crate) fn is_state_file(name: &str) -> bool {
+fn is_state_file(name: &str) -> bool {
     name == Manifest::NAME || is_data_file(name)
 }
 
@@ -102,7 +98,7 @@ fn claim_directory(directory: &Directory, identity: &Identity) -> Result<()> {
 
 /// Makes durable what a start may rely on. A copy of the directory leaves every file unsynced, and
 /// a killed process its renames.
-pub(crate) fn sync_stored_files(directory: &Directory) -> Result<()> {
+fn sync_stored_files(directory: &Directory) -> Result<()> {
     for name in directory.list_files()? {
         let own_name = name.strip_prefix(REPLACEMENT_PREFIX).unwrap_or(&name);
         if own_name == Identity::NAME || is_state_file(own_name) {
@@ -145,16 +141,6 @@ pub fn has_bootstrap_marker(disk: Arc<dyn Disk>) -> Result<bool> {
 pub fn is_genesis_needed(path: &Path) -> bool {
     let has_file = |name| path.join(name).exists();
     has_file(MARKER_NAME) && !has_file(Manifest::NAME) && !has_file(BASE_SNAPSHOT_NAME)
-}
-
-/// Returns whether the directory `path` has a manifest.
-pub fn has_manifest(path: &Path) -> bool {
-    path.join(Manifest::NAME).exists()
-}
-
-/// Returns whether the directory `path` has a manifest, or may load the base state.
-pub fn has_state_source(path: &Path) -> bool {
-    has_manifest(path) || path.join(MARKER_NAME).exists()
 }
 
 /// Returns the number of files that [`quarantine_damaged_files`] has left in the directory `path`;
@@ -216,15 +202,6 @@ pub fn open(
         None => (Manifest::default(), None),
     };
     let is_owner_missing = manifest.owner.is_none();
-    // A manifest without an owner is from an earlier release, which updates neither file.
-    let mut min_extent = None;
-    if manifest.is_complete && !is_owner_missing {
-        Inventory::check_last_segment(directory, manifest.log_start)
-            .map_err(|error| append_repair_advice(directory, error))?;
-        if options.is_sole_replica {
-            min_extent = LogExtent::load_from(directory)?;
-        }
-    }
     if !manifest.is_complete {
         // Recovery checks a complete state. The rest of a transfer comes from a peer with `rules`.
         let header_height = manifest
@@ -234,9 +211,8 @@ pub fn open(
         context.check_rules(manifest.rules.as_ref(), header_height)?;
     }
     let recovered = (manifest.is_complete)
-        .then(|| recover(&context, manifest.clone(), store, min_extent))
+        .then(|| recover(&context, manifest.clone(), store))
         .transpose()
-        .map_err(|error| append_repair_advice(directory, error))
         .map_err(|error| match is_owner_missing {
             true => convert_error(error),
             false => error,
@@ -350,7 +326,10 @@ fn write_base_state(
         checkpoint.append_segments(&file, &segments, usize::MAX)?;
     }
     HeaderFile::new(directory, base.get_height()).write_headers(&[base])?;
-    LogWriter::create(directory, options)?;
+    let mut writer = LogWriter::create(directory, options)?;
+    if context.is_sole_voter(&context.initial_record) {
+        writer.write_extent()?;
+    }
     let manifest = Manifest {
         is_complete: true,
         checkpoint,

@@ -1,7 +1,8 @@
 //! The handle of a replica that has state.
 
+mod append;
 mod export;
-mod move_count;
+mod repair;
 mod salvage;
 mod scrub;
 
@@ -19,19 +20,18 @@ use kiroa_trie::Store;
 use kiroa_types::{HistoryId, MembershipRecord, Rules};
 use parking_lot::{Mutex, RwLock};
 
-use move_count::MoveCountFile;
+pub(crate) use append::Appender;
 use scrub::KnownDamage;
 pub use scrub::ScrubCursor;
 
 use crate::{
-    BlockRecord, CheckpointProgress, CommittedHeader, Disk, Identity, LogEntry, MAX_HEADER_RANGE,
-    Options, REQUIRED_HEADER_COUNT, ReplicaConfig, StorageError, TransferPiece,
+    BlockRecord, CheckpointProgress, CommittedHeader, Disk, Identity, MAX_HEADER_RANGE, Options,
+    REQUIRED_HEADER_COUNT, ReplicaConfig, StorageError, TransferPiece,
     checkpoint::{Checkpoint, export_segments},
     directory::Directory,
     error::Result,
     headers::HeaderFile,
-    inventory::Inventory,
-    log::{self, LogIndex, LogWriter, Salvage, Spare, parse_segment_name},
+    log::{self, LogIndex, Salvage, Spare, parse_segment_name},
     manifest::Manifest,
     sealed::SealedFile,
     transfer::FragmentCache,
@@ -64,6 +64,13 @@ impl Context {
             configured_history_id: config.history_id,
             initial_record: config.create_initial_record(),
         }
+    }
+
+    /// Returns whether this replica alone makes a block durable in a set of `record`.
+    pub(crate) fn is_sole_voter(&self, record: &MembershipRecord) -> bool {
+        record
+            .list_sets()
+            .any(|set| set.voters.iter().eq([&self.identity.replica]))
     }
 
     /// Fails unless a state of history `found` may be loaded. A recovery installs a child of the
@@ -109,10 +116,9 @@ pub struct Storage {
     pub(crate) context: Context,
     pub(crate) fragments: FragmentCache,
     header_file: HeaderFile,
-    move_count_file: Option<MoveCountFile>,
     // Locks are taken in this order. `index` and `damage` are never held during I/O.
     checkpoints: Mutex<Checkpoints>,
-    writer: Mutex<LogWriter>,
+    appender: Mutex<Appender>,
     index: RwLock<LogIndex>,
     damage: Mutex<KnownDamage>,
     salvage: Mutex<Arc<Salvage>>,
@@ -151,14 +157,13 @@ impl Storage {
         context: Context,
         manifest: Manifest,
         header_file: HeaderFile,
-        writer: LogWriter,
+        appender: Appender,
         index: LogIndex,
         required_headers: Vec<CommittedHeader>,
         salvage: Salvage,
     ) -> Self {
         let due_position = compute_due_position(&manifest.checkpoint, &context.options);
         Self {
-            move_count_file: MoveCountFile::open(&context.directory),
             context,
             header_file,
             checkpoint_due_position: due_position.into(),
@@ -168,7 +173,7 @@ impl Storage {
                 unfinished: None,
                 required_headers,
             }),
-            writer: writer.into(),
+            appender: appender.into(),
             index: index.into(),
             fragments: FragmentCache::default(),
             damage: Mutex::default(),
@@ -208,40 +213,6 @@ impl Storage {
         self.check_open().err().unwrap_or(error)
     }
 
-    /// Appends `entries` with one write. A crash keeps all or none of them, and keeps them only
-    /// with all earlier ones. With `should_sync`, they and all earlier ones are durable on return.
-    pub fn append(&self, entries: &[LogEntry], should_sync: bool) -> Result<()> {
-        let mut writer = self.writer.lock();
-        self.guard_write(|| {
-            let result = self.index.read().check_entries(entries);
-            result.map_err(StorageError::InvalidEntry)?;
-            let index_entries = writer.write_frame(entries)?;
-            if should_sync {
-                writer.sync_frames()?;
-            }
-            let mut index = self.index.write();
-            index.end = writer.get_end();
-            let mut index_entries = index_entries.into_iter();
-            let result = index_entries.try_for_each(|entry| index.apply_entry(entry));
-            result.map_err(StorageError::InvalidEntry)
-        })
-    }
-
-    /// Durably appends `entries`, and moves the directory to the history `history_id` with `record`.
-    /// A crash keeps all of that or none. The promised epoch stays.
-    pub fn install_history(
-        &self,
-        history_id: HistoryId,
-        entries: &[LogEntry],
-        record: Option<MembershipRecord>,
-    ) -> Result<()> {
-        self.context.check_history(history_id)?;
-        let mut entries = entries.to_vec();
-        entries.push(LogEntry::History(history_id));
-        entries.extend(record.map(LogEntry::Record));
-        self.append(&entries, true)
-    }
-
     /// Returns the history of the last appended entry. Does not block.
     pub fn get_history_id(&self) -> HistoryId {
         let history_id = self.index.read().history_id;
@@ -250,7 +221,7 @@ impl Storage {
 
     /// Overwrites and syncs one byte outside the log, to show that the disk completes writes.
     pub fn probe_disk(&self) -> Result<()> {
-        let _writer = self.writer.lock();
+        let _appender = self.appender.lock();
         self.guard_write(|| {
             let file = self.context.directory.create_file(PROBE_FILE_NAME)?;
             file.write_at(0, &[0])?;
@@ -348,7 +319,7 @@ impl Storage {
     /// Returns whether the caller should run [`Self::step_checkpoint`]. It stays true until the
     /// checkpoint is complete. Does not block.
     pub fn is_checkpoint_due(&self) -> bool {
-        self.index.read().end >= self.checkpoint_due_position.load(SeqCst)
+        self.is_repairing() || self.index.read().end >= self.checkpoint_due_position.load(SeqCst)
     }
 
     /// Returns the number of checkpoints completed since genesis or the last transfer. Does not block.
@@ -369,6 +340,7 @@ impl Storage {
     pub fn step_checkpoint(&self, store: &Store) -> Result<CheckpointProgress> {
         let checkpoints = &mut *self.checkpoints.lock();
         self.guard_write(|| {
+            let repair_start = self.begin_repair(checkpoints)?;
             let checkpoint = checkpoints.unfinished.get_or_insert_with(|| Checkpoint {
                 is_second_file: !checkpoints.manifest.checkpoint.is_second_file,
                 log_position: self.index.read().end,
@@ -384,9 +356,13 @@ impl Storage {
             checkpoints.manifest = self.complete_checkpoint(
                 checkpoint.clone(),
                 checkpoints.manifest.log_start,
+                repair_start,
                 &mut checkpoints.required_headers,
             )?;
             checkpoints.unfinished = None;
+            if let Some(log_start) = repair_start {
+                self.end_repair(checkpoints, log_start)?;
+            }
             Ok(CheckpointProgress::Completed)
         })
     }
@@ -412,6 +388,11 @@ impl Storage {
         })?;
         let file = directory.create_file(checkpoint.get_file_name())?;
         let initial_bytes = checkpoint.count_bytes();
+        if file.get_length()? < initial_bytes {
+            // The next write would hide the missing segments behind a hole.
+            self.request_repair(file.report_damage("the file was deleted or truncated"));
+            return Ok(CheckpointProgress::Advanced { written_bytes: 0 });
+        }
         checkpoint.append_segments(&file, &segments, options.checkpoint_sync_bytes)?;
         Ok(CheckpointProgress::Advanced {
             written_bytes: checkpoint.count_bytes() - initial_bytes,
@@ -423,21 +404,21 @@ impl Storage {
         &self,
         checkpoint: Checkpoint,
         log_start: u64,
+        repair_start: Option<u64>,
     ) -> Result<(Manifest, Vec<CommittedHeader>)> {
         let Context {
             directory, options, ..
         } = &self.context;
         let first_recent_segment =
             log::find_first_recent_segment(directory, log_start, options.retained_duration)?;
-        let damaged_position = self.damage.lock().get_log_position();
-        let mut writer = self.writer.lock();
+        let writer = &mut self.appender.lock().writer;
         self.guard_write(|| writer.sync_frames())?;
         let index = self.index.read();
         let (lowest_height, _) = checkpoint.get_height_bounds();
         let log_start = index.find_first_needed_segment(
             lowest_height,
             first_recent_segment,
-            damaged_position,
+            repair_start.unwrap_or(0),
             options,
         );
         let manifest = Manifest {
@@ -463,14 +444,15 @@ impl Storage {
         &self,
         checkpoint: Checkpoint,
         log_start: u64,
+        repair_start: Option<u64>,
         required_headers: &mut Vec<CommittedHeader>,
     ) -> Result<Manifest> {
         let Context {
             directory, options, ..
         } = &self.context;
-        let (manifest, headers) = self.prepare_manifest(checkpoint, log_start)?;
+        let (manifest, headers) = self.prepare_manifest(checkpoint, log_start, repair_start)?;
         self.header_file.write_headers(&headers)?;
-        self.update_salvage(&manifest, log_start)?;
+        self.update_salvage(&manifest, log_start, repair_start.is_some())?;
         // The checkpoint file may be new, and must not be lost while the manifest survives.
         directory.sync_entries()?;
         manifest.write_to(directory)?;
@@ -486,9 +468,12 @@ impl Storage {
         self.checkpoint_due_position.store(due_position, SeqCst);
         self.completed_checkpoint_count
             .store(manifest.completed_count, SeqCst);
-        if self.clear_replaced_damage(&manifest) {
+        if repair_start.is_some() {
             // A damaged segment must not become a spare.
-            self.writer.lock().abandon_segments(manifest.log_start);
+            self.appender
+                .lock()
+                .writer
+                .abandon_segments(manifest.log_start);
             let salvage = self.get_salvage();
             directory.remove_files(|name| {
                 parse_segment_name(name).is_some_and(|position| {
@@ -496,35 +481,19 @@ impl Storage {
                 })
             })?;
         }
-        log::remove_expired_links(directory, manifest.log_start)?;
-        let released = self.writer.lock().release_segments(manifest.log_start);
+        let released = self
+            .appender
+            .lock()
+            .writer
+            .release_segments(manifest.log_start);
         let spares = (released.into_iter())
             .filter_map(|positions| Spare::prepare_file(directory, options, positions).transpose())
             .collect::<Result<_>>()?;
-        let excess_names = self.writer.lock().add_spares(spares);
+        let excess_names = self.appender.lock().writer.add_spares(spares);
         excess_names
             .iter()
             .try_for_each(|name| directory.remove_file(name))?;
         Ok(manifest)
-    }
-
-    /// Waits for the writes in progress, durably lists the files for
-    /// [`check_inventory`](crate::check_inventory), and refuses later writes.
-    pub fn write_inventory(&self) -> Result<()> {
-        let (_checkpoints, mut writer) = (self.checkpoints.lock(), self.writer.lock());
-        let directory = &self.context.directory;
-        self.guard_write(|| {
-            writer.sync_frames()?;
-            writer.check_current_segment()?;
-            writer.restore_file_length()?;
-            // The length of a segment that a repair has begun is unsynced until its first frame.
-            let segment = writer.get_current_segment();
-            (directory.open_file(&log::format_segment_name(segment))?).sync_data()?;
-            Inventory::list_files(directory, segment)?.write_to(directory)
-        })?;
-        self.close_cause
-            .get_or_init(|| "the node is stopping".to_owned());
-        Ok(())
     }
 
     pub(crate) fn get_record(&self) -> Option<MembershipRecord> {
@@ -533,7 +502,7 @@ impl Storage {
 
     /// Waits for the writes in progress, refuses later ones, and returns the promised epoch.
     pub fn close_handle(&self, cause: &str) -> Result<u64> {
-        let _locks = (self.checkpoints.lock(), self.writer.lock());
+        let _locks = (self.checkpoints.lock(), self.appender.lock());
         self.check_open()?;
         self.close_cause.get_or_init(|| cause.to_owned());
         Ok(self.index.read().promised_epoch)

@@ -93,11 +93,6 @@ impl Disk for FileDisk {
         fs::rename(path.join(from), path.join(to))
     }
 
-    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
-        let path = self.verify_path()?;
-        fs::hard_link(path.join(from), path.join(to))
-    }
-
     fn find_file_id(&self, name: &str) -> Option<(u64, u64)> {
         Some(get_file_id(&fs::metadata(self.path.join(name)).ok()?))
     }

@@ -1,4 +1,4 @@
-//! A lower bound on the log, by which a sole replica tells an incomplete copy from a torn tail.
+//! A lower bound on the log, by which a sole voter tells a lost end of its log from a torn tail.
 //!
 //! A bound is written only after the sync that makes it true, so every value that a crash can
 //! leave in the file holds. See `journal/n-partial-copy-without-a-move.md`.
@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Options,
     directory::{Directory, NamedFile},
     error::Result,
     sealed::{SealedFile, seal_value},
@@ -23,7 +22,7 @@ pub(crate) struct LogExtent {
     pub(super) file_length: u64,
     /// Position after the last complete frame.
     #[serde(with = "postcard::fixint::le")]
-    pub(crate) end: u64,
+    pub(super) end: u64,
 }
 
 impl SealedFile for LogExtent {
@@ -85,18 +84,11 @@ pub(super) struct ExtentFile {
 }
 
 impl ExtentFile {
-    /// Durably replaces the stored bound with `extent`, if `options` require one.
-    pub(super) fn create(
-        directory: &Directory,
-        options: &Options,
-        extent: LogExtent,
-    ) -> Result<Option<Self>> {
-        if !options.is_sole_replica {
-            return Ok(None);
-        }
+    /// Durably replaces the stored bound with `extent`.
+    pub(super) fn create(directory: &Directory, extent: LogExtent) -> Result<Self> {
         extent.write_to(directory)?;
         let file = directory.open_file(LogExtent::NAME)?;
-        Ok(Some(Self { file, extent }))
+        Ok(Self { file, extent })
     }
 
     pub(super) fn get_extent(&self) -> LogExtent {

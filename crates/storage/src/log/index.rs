@@ -92,10 +92,6 @@ impl LogIndex {
         start..start.saturating_add(self.blocks.len() as u64)
     }
 
-    pub(super) fn get_last_block(&self) -> Option<&BlockLocation> {
-        self.blocks.back()
-    }
-
     fn find_block(&self, height: u64) -> Option<&BlockLocation> {
         let index = height.checked_sub(self.get_block_heights().start)?;
         self.blocks.get(index as usize)
@@ -228,12 +224,12 @@ impl LogIndex {
 
     /// Returns the first segment that a replay from `checkpoint_height` or the retention policy
     /// needs; `None` if they need no block. The policy keeps the segments from position
-    /// `first_recent_segment` on, but none that begins at or before `damaged_position`.
+    /// `first_recent_segment` on, but none before position `min_segment`.
     pub(crate) fn find_first_needed_segment(
         &self,
         checkpoint_height: u64,
         first_recent_segment: u64,
-        damaged_position: Option<u64>,
+        min_segment: u64,
         options: &Options,
     ) -> Option<u64> {
         let committed_height = self.get_committed().get_height();
@@ -241,7 +237,7 @@ impl LogIndex {
         let is_obsolete = |block: &BlockLocation| {
             let is_expired = (block.version.height <= expired_height
                 && block.segment < first_recent_segment)
-                || Some(block.segment) <= damaged_position
+                || block.segment < min_segment
                 || self.end - block.frame > options.max_retained_bytes;
             is_expired && block.version.height <= checkpoint_height
         };

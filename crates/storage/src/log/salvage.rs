@@ -85,8 +85,13 @@ impl Salvage {
         &self.blocks[(self.blocks).partition_point(|block| block.version.height < height)..]
     }
 
+    pub(crate) fn find_block(&self, height: u64) -> Option<&BlockLocation> {
+        let block = self.list_blocks_from(height).first();
+        block.filter(|block| block.version.height == height)
+    }
+
     pub(crate) fn contains_height(&self, height: u64) -> bool {
-        (self.list_blocks_from(height).first()).is_some_and(|block| block.version.height == height)
+        self.find_block(height).is_some()
     }
 
     /// Returns whether `name` is the file of a restored block that is not listed.

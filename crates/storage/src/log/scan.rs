@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{
-    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage, SegmentLink,
+    BlockLocation, LogEntry, LogIndex, LogWriter, Salvage,
     extent::{ExtentFile, LogExtent},
     format_segment_name,
     frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
@@ -24,7 +24,6 @@ pub(crate) struct LogTail {
     segment: u64,
     synced_end: u64,
     end: u64,
-    last_block: Option<SegmentLink>,
 }
 
 /// The complete frames at the start of one segment.
@@ -77,9 +76,6 @@ pub(crate) fn scan_log(
         segment,
         synced_end: synced_end.clamp(segment, index.end),
         end: index.end,
-        last_block: index
-            .get_last_block()
-            .map(|block| SegmentLink::new(block, index.end)),
     };
     Ok((index, tail))
 }
@@ -138,7 +134,7 @@ fn scan_segment(directory: &Directory, segment: u64) -> Result<ScannedSegment> {
 }
 
 /// Returns the frame at the start of `bytes`, which were read at `position`, if it is complete.
-pub(super) fn read_frame(bytes: &[u8], position: u64) -> Option<(FrameHeader, Vec<u8>)> {
+fn read_frame(bytes: &[u8], position: u64) -> Option<(FrameHeader, Vec<u8>)> {
     let header = FrameHeader::decode(&extract_contents(bytes.get(..SECTOR_BYTES)?, position)?)?;
     let mut contents = extract_contents(bytes.get(..header.compute_frame_bytes())?, position)?;
     contents.truncate(header.content_length);
@@ -186,11 +182,13 @@ impl LogTail {
     }
 
     /// Removes torn frames and unused segments, makes the rest durable and returns its writer.
+    /// With `has_extent`, the writer maintains a [`LogExtent`].
     pub(crate) fn repair(
         self,
         directory: &Directory,
         options: &Options,
         salvage: &Salvage,
+        has_extent: bool,
     ) -> Result<LogWriter> {
         let file = directory.open_file(&format_segment_name(self.segment))?;
         // After a failed fsync the page cache holds data that no later fsync writes, so frames
@@ -201,11 +199,13 @@ impl LogTail {
             &file.read_range(offset, self.end - self.synced_end)?,
         )?;
         // The extent must hold before it is stored, and must be lowered before the file is cut.
-        if options.is_sole_replica {
+        if has_extent {
             file.sync_data()?;
         }
         let extent = self.compute_extent(self.end - self.segment);
-        let extent_file = ExtentFile::create(directory, options, extent)?;
+        let extent_file = has_extent
+            .then(|| ExtentFile::create(directory, extent))
+            .transpose()?;
         file.set_length(extent.file_length)?;
         file.sync_data()?;
         let log_start = *self.sealed_segments.first().unwrap_or(&self.segment);
@@ -221,7 +221,6 @@ impl LogTail {
             self.segment,
             self.end,
             extent_file,
-            self.last_block,
         )
     }
 }

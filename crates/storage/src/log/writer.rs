@@ -7,12 +7,11 @@ use super::{
     format_segment_name,
     frame::{FORMAT_VERSION, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, TAG_PERIOD_BYTES, encode_frame},
     index::IndexEntry,
-    link::{LinkWriter, SegmentLink},
+    list_segments,
 };
 use crate::{
-    LogEntry, Options,
+    LogEntry, Options, StorageError,
     directory::{Directory, NamedFile},
-    disk::SECTOR_BYTES,
     error::Result,
     sealed::append_encoding,
 };
@@ -59,9 +58,9 @@ pub(crate) struct LogWriter {
     written_end: u64,
     /// Length of the current segment's file.
     file_length: u64,
+    /// Whether the current segment existed when the log was opened.
+    is_segment_inherited: bool,
     extent_file: Option<ExtentFile>,
-    /// Only a sole replica has links.
-    links: Option<LinkWriter>,
 }
 
 impl LogWriter {
@@ -71,8 +70,10 @@ impl LogWriter {
             .create_file(&format_segment_name(0))?
             .sync_data()?;
         directory.sync_entries()?;
-        let extent_file = ExtentFile::create(directory, options, LogExtent::default())?;
-        Self::open(directory, options, Vec::new(), 0, 0, extent_file, None)
+        Ok(Self {
+            is_segment_inherited: false,
+            ..Self::open(directory, options, Vec::new(), 0, 0, None)?
+        })
     }
 
     /// Continues `segment`, whose file is durable and ends at position `end`.
@@ -83,9 +84,7 @@ impl LogWriter {
         segment: u64,
         end: u64,
         extent_file: Option<ExtentFile>,
-        last_block: Option<SegmentLink>,
     ) -> Result<Self> {
-        let links = (options.is_sole_replica).then(|| LinkWriter::open(directory, last_block, end));
         Ok(Self {
             directory: directory.clone(),
             options: *options,
@@ -98,7 +97,7 @@ impl LogWriter {
             written_end: end,
             file_length: end - segment,
             extent_file,
-            links: links.transpose()?,
+            is_segment_inherited: true,
         })
     }
 
@@ -115,7 +114,11 @@ impl LogWriter {
         if entries.is_empty() {
             return Ok(Vec::new());
         }
-        if self.end - self.segment >= self.options.log_segment_bytes.max(1) {
+        // Entries go to a file name that no copy from before this start has. If such a copy is
+        // written over the directory, the log then continues or has a gap, but does not end early.
+        if self.is_segment_inherited {
+            self.rotate_to_new_file()?;
+        } else if self.is_segment_full() {
             self.rotate_segment()?;
         }
         let mut contents = vec![0; FRAME_HEADER_BYTES];
@@ -138,12 +141,11 @@ impl LogWriter {
         self.written_end = self.written_end.max(self.end + frame.len() as u64);
         self.end = frame_end;
         self.update_file_length()?;
-        for entry in &index_entries {
-            if let (Some(links), IndexEntry::Block(block)) = (&mut self.links, entry) {
-                links.record_block(block);
-            }
-        }
         Ok(index_entries)
+    }
+
+    fn is_segment_full(&self) -> bool {
+        self.end - self.segment >= self.options.log_segment_bytes.max(1)
     }
 
     /// Each new length costs a sync of the extent, so a file with one grows in powers of two.
@@ -175,7 +177,6 @@ impl LogWriter {
     pub(crate) fn sync_frames(&mut self) -> Result<()> {
         if self.synced_end < self.end {
             self.file.sync_data()?;
-            self.save_deleted_segment()?;
             self.synced_end = self.end;
             if let Some(extent_file) = &mut self.extent_file {
                 extent_file.record_extent(LogExtent {
@@ -184,53 +185,84 @@ impl LogWriter {
                     end: self.end,
                 })?;
             }
-            if let Some(links) = &mut self.links {
-                links.record_sync(self.segment, &self.file)?;
-            }
         }
         Ok(())
     }
 
-    fn save_deleted_segment(&mut self) -> Result<()> {
-        match &mut self.links {
-            Some(links) => links.save_deleted_segment(self.segment, &mut self.file),
-            None => Ok(()),
+    pub(crate) fn has_extent(&self) -> bool {
+        self.extent_file.is_some()
+    }
+
+    /// Returns false if the log has an extent, and its file has another value.
+    pub(crate) fn is_extent_intact(&self) -> Result<bool> {
+        match &self.extent_file {
+            Some(file) => Ok(LogExtent::read_if_valid(&self.directory)? == Some(file.get_extent())),
+            None => Ok(true),
         }
     }
 
-    /// Saves a sole replica's current segment if it was deleted, and fails if it was replaced.
-    pub(crate) fn check_current_segment(&mut self) -> Result<()> {
-        self.save_deleted_segment()?;
-        (self.links.as_ref()).map_or(Ok(()), |it| it.check_segment(self.segment, &self.file))
-    }
-
-    /// Durably restores the length that the log's extent requires of the current segment's file, if
-    /// that was truncated after its last frame. Returns whether it was.
-    pub(crate) fn restore_file_length(&mut self) -> Result<bool> {
-        let length = self.file.get_length()?;
-        let partial_length = length % SECTOR_BYTES as u64;
-        let read_partial_sector = || {
-            self.file
-                .read_range(length - partial_length, partial_length)
+    /// Durably creates or replaces the file of the log's extent, and maintains it from now on.
+    pub(crate) fn write_extent(&mut self) -> Result<()> {
+        let extent = LogExtent {
+            segment: self.segment,
+            file_length: self.synced_end - self.segment,
+            end: self.synced_end,
         };
-        if self.extent_file.is_none()
-            || !(self.end - self.segment..self.file_length).contains(&length)
-            // Zeros after part of a written sector would give it a wrong checksum.
-            || read_partial_sector()?.iter().any(|&byte| byte != 0)
-        {
-            return Ok(false);
-        }
-        self.file.set_length(self.file_length)?;
-        self.file.sync_data()?;
-        Ok(true)
+        self.extent_file = Some(ExtentFile::create(&self.directory, extent)?);
+        Ok(())
     }
 
-    /// Replaces the file of the log's extent, if it has one.
-    pub(crate) fn rewrite_extent(&mut self) -> Result<()> {
-        if let Some(extent) = self.extent_file.as_ref().map(ExtentFile::get_extent) {
-            self.extent_file = ExtentFile::create(&self.directory, &self.options, extent)?;
+    /// Reports damage if a start would not find the file to which the frames are written.
+    pub(crate) fn check_current_segment(&self) -> Result<()> {
+        let name = format_segment_name(self.segment);
+        match self.directory.is_unlinked(&name, &self.file) {
+            true => Err(self.file.report_damage("the file was deleted or replaced")),
+            false => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Reports damage if the directory has a segment from `log_start` on that is not of this log.
+    /// Returns the positions that the file of each segment must cover.
+    pub(crate) fn list_required_ranges(&self, log_start: u64) -> Result<Vec<Range<u64>>> {
+        self.check_current_segment()?;
+        let segments = [&self.sealed_segments[..], &[self.segment]].concat();
+        let mut stored = list_segments(&self.directory, log_start)?.into_iter();
+        if let Some(position) = stored.find(|position| segments.binary_search(position).is_err()) {
+            let reason = format!("{} is not part of the log", format_segment_name(position));
+            return Err(self.directory.report_damage(reason));
+        }
+        let mut ranges = Vec::from_iter(segments.windows(2).map(|pair| pair[0]..pair[1]));
+        ranges.push(self.segment..self.segment + self.file_length);
+        Ok(ranges)
+    }
+
+    /// Fails if another process has copied in files of a longer log, which a repair would destroy.
+    pub(crate) fn reject_longer_log(&self) -> Result<()> {
+        let extent = LogExtent::read_if_valid(&self.directory)?;
+        if extent.is_none_or(|extent| !self.has_extent() || extent.end <= self.end)
+            && list_segments(&self.directory, self.segment + 1)?.is_empty()
+        {
+            return Ok(());
+        }
+        Err(StorageError::Io {
+            operation: "continue",
+            path: self.directory.get_path(),
+            cause: std::io::Error::other("a longer log was copied in while the node was running"),
+        })
+    }
+
+    /// Continues the log in a newly created file, and reuses none of the present spares.
+    pub(crate) fn rotate_to_new_file(&mut self) -> Result<()> {
+        self.reject_longer_log()?;
+        self.is_segment_inherited = false;
+        if self.end == self.segment {
+            // The entry has no effect, but gives the next segment another name than this one.
+            self.write_frame(&[LogEntry::PromisedEpoch(0)])?;
+        }
+        for spare in std::mem::take(&mut self.spare_segments) {
+            self.directory.remove_file(&format_segment_name(spare))?;
+        }
+        self.rotate_segment()
     }
 
     /// The next segment appears only after this one is durable, so only the last can be torn.
@@ -245,7 +277,9 @@ impl LogWriter {
             self.written_end = self.end + self.file.get_length()?;
         } else {
             self.file = self.directory.create_file(&name)?;
-            self.file.allocate_space(self.options.log_segment_bytes)?;
+            if self.is_segment_full() {
+                self.file.allocate_space(self.options.log_segment_bytes)?;
+            }
             self.written_end = self.end;
         }
         self.file_length = self.file.get_length()?;
@@ -323,16 +357,9 @@ mod tests {
     fn reuse_segment(directory: &Directory, positions: Range<u64>, end: u64) -> LogWriter {
         let (options, segment) = (Options::for_tests(), end - FRAME_BYTES);
         (directory.create_file(&format_segment_name(segment))).unwrap();
-        let mut writer = LogWriter::open(
-            directory,
-            &options,
-            Vec::new(),
-            segment,
-            segment,
-            None,
-            None,
-        )
-        .unwrap();
+        let mut writer =
+            LogWriter::open(directory, &options, Vec::new(), segment, segment, None).unwrap();
+        writer.is_segment_inherited = false;
         writer.write_frame(&[LogEntry::PromisedEpoch(1)]).unwrap();
         let spare = Spare::prepare_file(directory, &options, positions).unwrap();
         writer.add_spares(Vec::from_iter(spare));

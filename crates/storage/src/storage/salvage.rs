@@ -28,14 +28,18 @@ impl Storage {
 
     /// Durably lists the retained blocks that a repair of the log leaves before the start in the
     /// new `manifest`, and removes the files of those that have expired.
-    pub(super) fn update_salvage(&self, manifest: &Manifest, stored_log_start: u64) -> Result<()> {
+    pub(super) fn update_salvage(
+        &self,
+        manifest: &Manifest,
+        stored_log_start: u64,
+        is_repair: bool,
+    ) -> Result<()> {
         let Context {
             directory, options, ..
         } = &self.context;
         let previous = self.get_salvage();
-        let has_damage = self.damage.lock().get_log_position().is_some();
         let extended =
-            has_damage.then(|| previous.add_blocks(&self.index.read(), manifest.log_start));
+            is_repair.then(|| previous.add_blocks(&self.index.read(), manifest.log_start));
         let (height, log_end) = (self.get_committed().get_height(), manifest.log_synced_end);
         let salvage = (extended.as_ref().unwrap_or(&previous))
             .remove_expired(directory, options, height, log_end)?;
@@ -71,7 +75,9 @@ impl Storage {
                 false => has_new_damage |= self.lost_heights.lock().insert(height),
             }
         }
-        self.damage.lock().found_count += u64::from(has_new_damage);
+        if has_new_damage && let Some(description) = self.describe_lost_blocks() {
+            self.request_repair(description);
+        }
         Ok(results.last().map(|(height, _)| height + 1))
     }
 

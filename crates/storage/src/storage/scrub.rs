@@ -1,25 +1,20 @@
 //! Finding and repairing damage in the files of a running replica. See `journal/scrubbing.md`.
 //!
-//! The identity, the manifest and the headers that a start needs are rewritten from memory. A new
-//! checkpoint replaces a damaged one, and makes a damaged log segment unnecessary. Older headers
-//! come from the log while it retains them, and must otherwise be supplied.
+//! Any damage leads to a [repair](super::repair) of what a start reads. Older headers come
+//! from the log while it retains them, and must otherwise be supplied.
 
-use std::{io, ops::Range, sync::atomic::Ordering::SeqCst};
+use std::ops::Range;
 
 use kiroa_types::StateVersion;
 
-use super::{Checkpoints, Context, Storage};
+use super::{Context, Storage, repair::Repair};
 use crate::{
-    CommittedHeader, LogEntry, MAX_HEADER_RANGE, RECOVERED_HEADER_COUNT, StorageError,
+    CommittedHeader, MAX_HEADER_RANGE, StorageError,
     checkpoint::Checkpoint,
     error::Result,
-    headers::{HEADER_FILE_NAME, SLOT_BYTES},
-    log::{
-        LogCheck, LogExtent, check_sectors, check_spare_sectors, format_segment_name,
-        read_logged_headers,
-    },
+    headers::SLOT_BYTES,
+    log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name, read_logged_headers},
     manifest::Manifest,
-    sealed::SealedFile,
 };
 
 /// A position in a pass over all files. The default is the start.
@@ -29,7 +24,7 @@ pub struct ScrubCursor(Stage);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Stage {
     #[default]
-    SealedFiles,
+    RequiredFiles,
     Salvage {
         height: u64,
     },
@@ -62,15 +57,19 @@ pub(super) struct KnownDamage {
     header: Option<(u64, String)>,
     /// The first intact header above the one of that height, if a read has reached it.
     next_intact_version: Option<StateVersion>,
-    checkpoint: Option<String>,
-    /// A position in the last damaged segment, which is not the current one.
-    log: Option<(u64, String)>,
-    pub(super) found_count: u64,
+    pub(super) repair: Option<Repair>,
+    found_count: u64,
 }
 
 impl KnownDamage {
-    pub(super) fn get_log_position(&self) -> Option<u64> {
-        self.log.as_ref().map(|(position, _)| *position)
+    /// Makes the next checkpoint step begin a repair, in place of any that is in progress. Only this
+    /// counts damage, so none is reported as repaired while a start would fail for other damage.
+    pub(super) fn request_repair(&mut self, cause: impl ToString) {
+        self.found_count += 1;
+        self.repair = Some(Repair {
+            description: cause.to_string(),
+            log_start: None,
+        });
     }
 }
 
@@ -79,13 +78,12 @@ impl Storage {
     pub fn list_damage(&self) -> Vec<String> {
         let lost_blocks = self.describe_lost_blocks();
         let damage = self.damage.lock();
-        let located = damage.header.iter().chain(&damage.log);
-        let descriptions = located.map(|(_, description)| description);
+        let header = damage.header.iter().map(|(_, description)| description);
+        let repair = damage.repair.iter().map(|repair| &repair.description);
+        let mut descriptions = Vec::from_iter(header.chain(repair).chain(&lost_blocks).cloned());
+        // The repair may have one of the others as its cause.
+        descriptions.dedup();
         descriptions
-            .chain(&damage.checkpoint)
-            .chain(&lost_blocks)
-            .cloned()
-            .collect()
     }
 
     /// Returns how often a file was found damaged. Does not block.
@@ -109,42 +107,23 @@ impl Storage {
     }
 
     /// Checks about [`Options::step_bytes`](crate::Options::step_bytes) at `cursor`, and returns
-    /// the next cursor, or `None` at the end of the pass. Damage is no error: it is repaired at
-    /// once, or [listed](Self::list_damage) with a checkpoint due or headers needed.
+    /// the next cursor, or `None` at the end of the pass. Damage is no error: it is
+    /// [listed](Self::list_damage) with a checkpoint due or headers needed.
     pub fn step_scrub(&self, cursor: ScrubCursor) -> Result<Option<ScrubCursor>> {
         // The lock keeps the checkpoint file and the log segments from being reused.
-        let Checkpoints {
-            manifest,
-            unfinished,
-            required_headers,
-        } = &mut *self.checkpoints.lock();
-        self.guard_write(|| self.writer.lock().check_current_segment())?;
-        self.guard_write(|| self.reject_newer_files())?;
+        let checkpoints = &*self.checkpoints.lock();
+        self.check_open()?;
+        let manifest = &checkpoints.manifest;
         let stage = match cursor.0 {
-            Stage::SealedFiles => {
-                self.scrub_sealed_file(&self.context.identity)?;
-                self.scrub_sealed_file(manifest)?;
-                let salvage = self.get_salvage();
-                if !salvage.is_empty() {
-                    self.scrub_sealed_file(&*salvage)?;
-                }
-                self.scrub_extent()?;
-                if self.guard_write(|| self.writer.lock().restore_file_length())? {
-                    self.damage.lock().found_count += 1;
-                }
-                if let Some(file) = &self.move_count_file
-                    && self.guard_write(|| file.restore_content())?
-                {
-                    self.damage.lock().found_count += 1;
-                }
-                self.scrub_required_headers(required_headers)?;
+            Stage::RequiredFiles => {
+                self.check_required_files(checkpoints)?;
                 Some(self.scrub_salvage(0)?)
             }
             Stage::Salvage { height } => Some(self.scrub_salvage(height)?),
             Stage::Headers { height } => Some(self.scrub_headers(manifest, height)?),
             Stage::Checkpoint { index } => Some(self.scrub_checkpoint(manifest, index)?),
             Stage::UnfinishedCheckpoint { index } => {
-                Some(self.scrub_unfinished(unfinished, index)?)
+                Some(self.scrub_unfinished(checkpoints.unfinished.as_ref(), index)?)
             }
             Stage::Log { position, end } => self.scrub_log(manifest, position, end)?,
             Stage::Spare {
@@ -156,52 +135,6 @@ impl Storage {
         Ok(stage.map(ScrubCursor))
     }
 
-    fn scrub_sealed_file<T: SealedFile + PartialEq>(&self, expected: &T) -> Result<()> {
-        let directory = &self.context.directory;
-        let stored = directory
-            .evict_file(T::NAME)
-            .and_then(|()| T::read_from(directory));
-        match stored {
-            Ok(Some(stored)) if stored == *expected => return Ok(()),
-            Err(error) if !error.is_unreadable() => return Err(error),
-            _ => self.damage.lock().found_count += 1,
-        }
-        self.guard_write(|| expected.write_to(directory))
-    }
-
-    /// Fails if another process has copied in the files of a longer log, which a repair would destroy.
-    fn reject_newer_files(&self) -> Result<()> {
-        let directory = &self.context.directory;
-        if self.context.options.is_sole_replica
-            && let Some(extent) = LogExtent::read_if_valid(directory)?
-            && extent.end > self.writer.lock().get_end()
-        {
-            return Err(StorageError::Io {
-                operation: "scrub",
-                path: directory.get_path(),
-                cause: io::Error::other(format!(
-                    "a longer log, which ends {extent}, was copied in while the node was running"
-                )),
-            });
-        }
-        Ok(())
-    }
-
-    fn scrub_extent(&self) -> Result<()> {
-        let directory = &self.context.directory;
-        let is_valid = || LogExtent::read_if_valid(directory).map(|it| it.is_some());
-        if !self.context.options.is_sole_replica || is_valid()? {
-            return Ok(());
-        }
-        // The first read may have overlapped a write.
-        let mut writer = self.writer.lock();
-        if is_valid()? {
-            return Ok(());
-        }
-        self.damage.lock().found_count += 1;
-        self.guard_write(|| writer.rewrite_extent())
-    }
-
     fn scrub_salvage(&self, height: u64) -> Result<Stage> {
         Ok(match self.check_salvaged_blocks(height)? {
             Some(height) => Stage::Salvage { height },
@@ -211,20 +144,7 @@ impl Storage {
         })
     }
 
-    /// Rewrites the consecutive headers `expected` unless the file has them, whatever other damage
-    /// it has.
-    fn scrub_required_headers(&self, expected: &[CommittedHeader]) -> Result<()> {
-        self.context.directory.evict_file(HEADER_FILE_NAME)?;
-        let start = expected[0].get_height();
-        match (self.header_file).read_headers(start..start + expected.len() as u64) {
-            Ok(stored) if stored == expected => return Ok(()),
-            Err(error) if !error.is_unreadable() => return Err(error),
-            _ => self.damage.lock().found_count += 1,
-        }
-        self.rewrite_headers(expected)
-    }
-
-    fn rewrite_headers(&self, headers: &[CommittedHeader]) -> Result<()> {
+    pub(super) fn rewrite_headers(&self, headers: &[CommittedHeader]) -> Result<()> {
         self.guard_write(|| {
             self.header_file.write_headers(headers)?;
             self.context.directory.sync_entries()
@@ -250,13 +170,10 @@ impl Storage {
         (self.damage.lock().header)
             .take_if(|(known_height, _)| intact_heights.contains(known_height));
         if let Some(error) = result.as_ref().err().filter(|error| error.is_unreadable()) {
-            let last_filed_height = self.index.read().get_headers()[0].get_height();
             let mut damage = self.damage.lock();
-            // Recovery reads the end of the file, which a checkpoint moves away from the damage.
-            if damage.header.is_none() && height + RECOVERED_HEADER_COUNT > last_filed_height {
-                self.checkpoint_due_position.store(0, SeqCst);
+            if damage.header.is_none() {
+                damage.request_repair(error);
             }
-            damage.found_count += u64::from(damage.header.is_none());
             if damage
                 .header
                 .as_ref()
@@ -301,16 +218,20 @@ impl Storage {
     /// Rewrites the first damaged header at `heights` whose block is retained, and the later ones in
     /// the same log segment. Returns the height after the last.
     fn restore_logged_headers(&self, heights: Range<u64>) -> Result<Option<u64>> {
-        let heights = heights.start.max(self.get_block_heights().start)..heights.end;
         // The caller's read reports any failure.
         let slots = self
             .header_file
             .read_slots(heights.clone())
             .unwrap_or_default();
-        let Some((height, _)) = heights.clone().zip(slots).find(|(_, slot)| slot.is_err()) else {
-            return Ok(None);
+        let salvage = self.get_salvage();
+        let find_block = |height| {
+            let logged = self.index.read().select_blocks(height..height + 1, 0).pop();
+            logged.or_else(|| salvage.find_block(height).cloned())
         };
-        let Some(block) = self.index.read().select_blocks(height..height + 1, 0).pop() else {
+        let mut slots = heights.clone().zip(slots);
+        let Some((error, block)) =
+            slots.find_map(|(height, slot)| Some((slot.err()?, find_block(height)?)))
+        else {
             return Ok(None);
         };
         let headers = match read_logged_headers(&self.context.directory, &block, heights.end) {
@@ -318,9 +239,9 @@ impl Storage {
             Err(error) if !error.is_unreadable() => return Err(error),
             _ => return Ok(None),
         };
-        self.damage.lock().found_count += 1;
+        self.request_repair(error);
         self.rewrite_headers(&headers)?;
-        Ok(Some(height + headers.len() as u64))
+        Ok(Some(block.version.height + headers.len() as u64))
     }
 
     /// Replaces the damaged headers among a peer's consecutive `headers`, and returns their number.
@@ -380,29 +301,23 @@ impl Storage {
         match self.check_segments(&manifest.checkpoint, index) {
             Ok(Some(index)) => return Ok(Stage::Checkpoint { index }),
             Ok(None) => {}
-            Err(error) if error.is_unreadable() => {
-                let mut damage = self.damage.lock();
-                damage.found_count += u64::from(damage.checkpoint.is_none());
-                damage.checkpoint = Some(error.to_string());
-                self.checkpoint_due_position.store(0, SeqCst);
-            }
+            // A repair in progress replaces this checkpoint.
+            Err(error) if error.is_unreadable() && self.is_repairing() => {}
+            Err(error) if error.is_unreadable() => self.request_repair(error),
             Err(error) => return Err(error),
         }
         Ok(Stage::UnfinishedCheckpoint { index: 0 })
     }
 
-    /// Discards a damaged checkpoint before it replaces an intact one. It stays due.
-    fn scrub_unfinished(&self, unfinished: &mut Option<Checkpoint>, index: usize) -> Result<Stage> {
-        let written = (unfinished.as_ref()).filter(|checkpoint| !checkpoint.segments.is_empty());
+    /// Finds damage in a checkpoint before it replaces an intact one.
+    fn scrub_unfinished(&self, unfinished: Option<&Checkpoint>, index: usize) -> Result<Stage> {
+        let written = unfinished.filter(|checkpoint| !checkpoint.segments.is_empty());
         match written.map_or(Ok(None), |checkpoint| {
             self.check_segments(checkpoint, index)
         }) {
             Ok(Some(index)) => return Ok(Stage::UnfinishedCheckpoint { index }),
             Ok(None) => {}
-            Err(error) if error.is_unreadable() => {
-                self.damage.lock().found_count += 1;
-                *unfinished = None;
-            }
+            Err(error) if error.is_unreadable() => self.request_repair(error),
             Err(error) => return Err(error),
         }
         Ok(Stage::Log {
@@ -429,7 +344,7 @@ impl Storage {
         let mut check = check_log()?;
         if check.damage.is_some() {
             // A concurrent append may have been read half written.
-            let _writer = self.writer.lock();
+            let _appender = self.appender.lock();
             check = check_log()?;
         }
         let LogCheck {
@@ -437,7 +352,17 @@ impl Storage {
             damage,
         } = check;
         if let Some((position, error)) = damage {
-            self.retire_log_segment(position, &error)?;
+            let repair_start = self
+                .damage
+                .lock()
+                .repair
+                .as_ref()
+                .map(|repair| repair.log_start);
+            let is_being_replaced =
+                repair_start.is_some_and(|start| start.is_none_or(|start| position < start));
+            if !is_being_replaced {
+                self.request_repair(error);
+            }
         }
         Ok(match next_position.filter(|&position| position <= end) {
             Some(position) => Some(Stage::Log { position, end }),
@@ -447,7 +372,7 @@ impl Storage {
 
     /// Returns the stage for the first spare segment in `position..end`.
     fn find_spare_stage(&self, position: u64, end: u64) -> Option<Stage> {
-        let segment = self.writer.lock().find_spare(position)?;
+        let segment = self.appender.lock().writer.find_spare(position)?;
         (segment < end).then_some(Stage::Spare {
             segment,
             offset: 0,
@@ -471,49 +396,14 @@ impl Storage {
             Ok(None) => {}
             Err(error) if error.is_unreadable() => {
                 // The writer may have taken the file, which then is part of the log.
-                let is_spare = self.writer.lock().abandon_spare(segment);
+                let is_spare = self.appender.lock().writer.abandon_spare(segment);
                 if is_spare {
-                    self.damage.lock().found_count += 1;
+                    self.request_repair(error);
                     self.guard_write(|| directory.remove_file(&format_segment_name(segment)))?;
                 }
             }
             Err(error) => return Err(error),
         }
         Ok(self.find_spare_stage(segment + 1, end))
-    }
-
-    /// Arranges for the next checkpoints to remove the log through the segment at `position`.
-    fn retire_log_segment(&self, position: u64, error: &StorageError) -> Result<()> {
-        if self.writer.lock().get_current_segment() <= position {
-            // The entry has no effect, but gives the next segment another name than an empty one.
-            self.append(&[LogEntry::PromisedEpoch(0)], false)?;
-            let mut writer = self.writer.lock();
-            self.guard_write(|| writer.rotate_segment())?;
-        }
-        let mut damage = self.damage.lock();
-        if damage.get_log_position() < Some(position) {
-            damage.log = Some((position, error.to_string()));
-            damage.found_count += 1;
-        }
-        self.checkpoint_due_position.store(0, SeqCst);
-        Ok(())
-    }
-
-    /// Forgets the damage that the new `manifest` no longer refers to, and returns whether the log
-    /// had damage.
-    pub(super) fn clear_replaced_damage(&self, manifest: &Manifest) -> bool {
-        let committed_height = self.get_committed().get_height();
-        let mut damage = self.damage.lock();
-        damage.checkpoint = None;
-        let Some(position) = damage.get_log_position() else {
-            return false;
-        };
-        if position < manifest.log_start {
-            damage.log = None;
-        } else if manifest.checkpoint.get_height_bounds().0 < committed_height {
-            // This checkpoint began too early. While no block commits, the next pass tries again.
-            self.checkpoint_due_position.store(0, SeqCst);
-        }
-        true
     }
 }

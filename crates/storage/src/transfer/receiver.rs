@@ -120,7 +120,7 @@ impl TransferReceiver {
         let (index, tail) = scan_log(directory, &self.manifest, last_header)?;
         let heights = index.get_block_heights();
         if !heights.is_empty() || !self.manifest.checkpoint.segments.is_empty() {
-            let writer = tail.repair(directory, options, &Salvage::load_from(directory)?)?;
+            let writer = tail.repair(directory, options, &Salvage::load_from(directory)?, false)?;
             self.enter_state_phase(writer, heights.end, index.get_committed().header.version);
         }
         Ok(())
@@ -249,7 +249,7 @@ impl TransferReceiver {
             log_synced_end: phase.writer.get_end(),
             ..self.manifest.clone()
         };
-        match recover(&self.context, manifest, None, None) {
+        match recover(&self.context, manifest, None) {
             Err(error) if error.is_unreadable() => {
                 self.restart_headers()?;
                 Err(StorageError::InvalidTransfer(error.to_string()))

@@ -9,7 +9,7 @@ use crate::harness::*;
 type Files = BTreeMap<String, Vec<u8>>;
 
 fn open_sole_replica(disk: &MemoryDisk) -> Result<Replica> {
-    Replica::open_with(share_disk(disk), &create_options(true))
+    Replica::open_as(share_disk(disk), &create_setup(1))
 }
 
 /// Calls `check_disk` after each block, across restarts, rotations and reuses of segments.
@@ -99,11 +99,10 @@ fn extent_is_restored_by_a_scrub_and_ignored_if_it_is_corrupt() {
 }
 
 #[test]
-fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_clean_stop() {
-    let operations: [fn(&Storage) -> Result<()>; 2] = [
-        |storage| storage.step_scrub(ScrubCursor::default()).map(drop),
-        Storage::write_inventory,
-    ];
+fn segment_that_is_truncated_after_its_last_frame_is_repaired_by_a_scrub_or_a_clean_stop() {
+    let operations: [fn(&Replica) -> Result<()>; 2] = [crate::scrub::scrub_and_repair, |replica| {
+        replica.0.storage.finish_repair(&replica.0.store)
+    }];
     for run_operation in operations {
         // The later segments are reused files.
         for height in 1..=30 {
@@ -113,13 +112,13 @@ fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_cl
             replica.commit_through(height).unwrap();
             let initial_name = find_last_segment(&disk.export_files());
             while find_last_segment(&disk.export_files()) == initial_name {
-                storage.append(&[create_record_entry(1)], true).unwrap();
+                storage.append(&[LogEntry::PromisedEpoch(1)], true).unwrap();
             }
             let name = find_last_segment(&disk.export_files());
             let segment = disk.open_file(&name, false).unwrap();
             segment.set_length(4096 + 512).unwrap();
             segment.sync_data().unwrap();
-            run_operation(storage).unwrap();
+            run_operation(&replica).unwrap();
             let files = disk.copy_synced_contents().export_files();
             assert!(!is_refused(&files, height));
         }
@@ -127,32 +126,11 @@ fn segment_that_is_truncated_after_its_last_frame_is_extended_by_a_scrub_or_a_cl
 }
 
 #[test]
-fn scrub_repairs_a_damaged_move_count_and_keeps_a_replaced_one() {
-    let disk = create_marked_disk();
-    let replace_move_count = |bytes| {
-        let file = disk.open_file(".copy", true).unwrap();
-        file.write_at(0, bytes).unwrap();
-        disk.rename_file(".copy", "move_count").unwrap();
-    };
-    replace_move_count(b"1\n");
-    let storage = open_sole_replica(&disk).unwrap().0.storage;
-    disk.corrupt_bit("move_count", 1);
-    storage.step_scrub(ScrubCursor::default()).unwrap();
-    let synced_files = disk.copy_synced_contents().export_files();
-    assert_eq!(synced_files["move_count"], b"1\n");
-    // A node behind NAT records its move after the recovery.
-    replace_move_count(b"2\n");
-    storage.step_scrub(ScrubCursor::default()).unwrap();
-    assert_eq!(disk.export_files()["move_count"], b"2\n");
-    assert_eq!(storage.count_found_damage(), 1);
-}
-
-#[test]
 fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_outdated_extent() {
     let later_disk = create_marked_disk();
     (open_sole_replica(&later_disk).unwrap().commit_through(30)).unwrap();
     let outdated_extent = later_disk.export_files().remove_entry("extent");
-    let options = create_options(true);
+    let options = Options::for_tests();
     for (format, extent) in [(1, None), (2, None), (2, outdated_extent)] {
         let mut files = crate::formats::read_fixture(format);
         files.extend(extent);
@@ -162,7 +140,7 @@ fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_out
             let open_copy = || {
                 open(
                     share_disk(&disk),
-                    &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
+                    &ReplicaConfig::new(CHAIN.identity, 1, Default::default()),
                     &options,
                     None,
                 )
@@ -176,8 +154,7 @@ fn directory_of_a_release_opens_after_any_crash_in_its_upgrade_and_beside_an_out
 }
 
 #[test]
-fn inventory_after_a_log_repair_is_valid_after_a_power_loss() {
-    // The repair allocates a segment at low heights, and later reuses a spare.
+fn repaired_log_opens_after_a_power_loss() {
     for height in 1..=10 {
         let disk = create_marked_disk();
         let replica = open_sole_replica(&disk).unwrap();
@@ -197,7 +174,6 @@ fn inventory_after_a_log_repair_is_valid_after_a_power_loss() {
         }
         assert_eq!(storage.list_damage(), [""; 0]);
         assert_ne!(find_last_segment(&disk.export_files()), segment_name);
-        storage.write_inventory().unwrap();
         let restarted = open_sole_replica(&disk.copy_synced_contents()).unwrap();
         assert_eq!(restarted.get_height(), height);
     }
@@ -207,8 +183,7 @@ fn inventory_after_a_log_repair_is_valid_after_a_power_loss() {
 fn stale_replica_changes_no_current_directory_that_replaces_its_own() {
     let root = tempfile::tempdir().unwrap();
     let lock_directory = |name| Arc::new(FileDisk::open(root.path().join(name)).unwrap());
-    let open_replica =
-        |name| Replica::open_with(lock_directory(name), &create_options(true)).unwrap();
+    let open_replica = |name| Replica::open_as(lock_directory(name), &create_setup(1)).unwrap();
     for name in ["current", "data"] {
         write_bootstrap_marker(lock_directory(name), &CHAIN.identity).unwrap();
     }
@@ -250,5 +225,12 @@ fn stale_replica_scrubs_no_current_files_that_replace_its_own() {
             .iter()
             .all(|(name, bytes)| files[name] == *bytes)
     );
-    assert!(result.is_err() && stale_replica.0.storage.write_inventory().is_err());
+    assert!(
+        result.is_err()
+            && stale_replica
+                .0
+                .storage
+                .finish_repair(&stale_replica.0.store)
+                .is_err()
+    );
 }

@@ -33,12 +33,8 @@ fn check_recovery(replica: &Replica, confirmed: Confirmed) {
 }
 
 /// Opens `disk` and continues to `LAST_HEIGHT`, with rival blocks, epochs and checkpoints.
-fn run_workload(
-    disk: &MemoryDisk,
-    options: &Options,
-    confirmed: &mut Confirmed,
-) -> Result<Replica> {
-    let replica = Replica::open_with(share_disk(disk), options)?;
+fn run_workload(disk: &MemoryDisk, setup: &Setup, confirmed: &mut Confirmed) -> Result<Replica> {
+    let replica = Replica::open_as(share_disk(disk), setup)?;
     check_recovery(&replica, *confirmed);
     // A replica reports its recovered state as durable.
     confirmed.committed_height = replica.get_height();
@@ -77,42 +73,42 @@ fn run_workload(
     Ok(replica)
 }
 
-fn count_workload_operations(options: &Options) -> u64 {
+fn count_workload_operations(setup: &Setup) -> u64 {
     let disk = create_marked_disk();
     let initial_count = disk.get_operation_count();
-    let replica = run_workload(&disk, options, &mut Confirmed::default()).unwrap();
+    let replica = run_workload(&disk, setup, &mut Confirmed::default()).unwrap();
     assert!(replica.0.storage.count_completed_checkpoints() >= 3);
     disk.get_operation_count() - initial_count
 }
 
 fn run_until_failure(
     disk: &MemoryDisk,
-    options: &Options,
+    setup: &Setup,
     confirmed: &mut Confirmed,
     operation_count: u64,
 ) {
     disk.fail_after(operation_count);
-    if let Err(error) = run_workload(disk, options, confirmed) {
+    if let Err(error) = run_workload(disk, setup, confirmed) {
         assert!(matches!(error, StorageError::Io { .. }), "{error}");
     }
 }
 
-fn finish_workload(disk: &MemoryDisk, options: &Options, mut confirmed: Confirmed) {
-    run_workload(disk, options, &mut confirmed).unwrap();
+fn finish_workload(disk: &MemoryDisk, setup: &Setup, mut confirmed: Confirmed) {
+    run_workload(disk, setup, &mut confirmed).unwrap();
     disk.crash_process();
-    let replica = Replica::open_with(share_disk(disk), options).unwrap();
+    let replica = Replica::open_as(share_disk(disk), setup).unwrap();
     assert_eq!(replica.get_height(), LAST_HEIGHT);
 }
 
 #[test]
 fn power_loss_at_every_operation_loses_nothing_confirmed() {
-    for options in &[false, true].map(create_options) {
-        for operation_index in 0..count_workload_operations(options) {
+    for setup in &[3, 1].map(create_setup) {
+        for operation_index in 0..count_workload_operations(setup) {
             for seed in 0..6 {
                 let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
-                run_until_failure(&disk, options, &mut confirmed, operation_index);
+                run_until_failure(&disk, setup, &mut confirmed, operation_index);
                 disk.lose_power(operation_index * 6 + seed);
-                finish_workload(&disk, options, confirmed);
+                finish_workload(&disk, setup, confirmed);
             }
         }
     }
@@ -135,7 +131,10 @@ fn power_loss_in_a_log_that_is_filled_with_zeros_loses_nothing_confirmed() {
         let append_epoch = |epoch| storage.append(&[LogEntry::PromisedEpoch(epoch)], true);
         append_epoch(1).unwrap();
         let is_filled = |(name, bytes): (&String, &Vec<u8>)| {
-            name.starts_with("log-") && bytes.len() as u64 == storage.count_log_bytes() + (32 << 10)
+            name.strip_prefix("log-").is_some_and(|position| {
+                let end = u64::from_str_radix(position, 16).unwrap() + bytes.len() as u64;
+                end == storage.count_log_bytes() + (32 << 10)
+            })
         };
         assert!(disk.export_files().iter().any(is_filled));
         disk.fail_after(seed / 4);
@@ -151,19 +150,19 @@ fn power_loss_in_a_log_that_is_filled_with_zeros_loses_nothing_confirmed() {
 
 #[test]
 fn second_crash_during_or_after_recovery_loses_nothing_confirmed() {
-    for options in &[false, true].map(create_options) {
-        for operation_index in 0..count_workload_operations(options) {
+    for setup in &[3, 1].map(create_setup) {
+        for operation_index in 0..count_workload_operations(setup) {
             for second_index in 0..10 {
                 let seed = operation_index * 10 + second_index;
                 let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
-                run_until_failure(&disk, options, &mut confirmed, operation_index);
+                run_until_failure(&disk, setup, &mut confirmed, operation_index);
                 match (operation_index + second_index) % 2 {
                     0 => disk.crash_process(),
                     _ => disk.lose_power(!seed),
                 }
-                run_until_failure(&disk, options, &mut confirmed, second_index);
+                run_until_failure(&disk, setup, &mut confirmed, second_index);
                 disk.lose_power(seed);
-                finish_workload(&disk, options, confirmed);
+                finish_workload(&disk, setup, confirmed);
             }
         }
     }
@@ -196,18 +195,18 @@ fn failed_fsync_closes_the_handle_and_restart_makes_cached_data_durable() {
 
 #[test]
 fn full_disk_at_any_size_stops_the_replica_and_loses_nothing_confirmed() {
-    for options in &[false, true].map(create_options) {
+    for setup in &[3, 1].map(create_setup) {
         let mut failure_count = 0;
         for capacity_bytes in (0..120_000).step_by(700) {
             let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
             disk.set_capacity(Some(capacity_bytes));
-            if let Err(error) = run_workload(&disk, options, &mut confirmed) {
+            if let Err(error) = run_workload(&disk, setup, &mut confirmed) {
                 assert!(error.to_string().contains("no storage space"), "{error}");
                 failure_count += 1;
             }
             disk.crash_process();
             disk.set_capacity(None);
-            finish_workload(&disk, options, confirmed);
+            finish_workload(&disk, setup, confirmed);
         }
         assert!(failure_count > 50, "{failure_count}");
     }
@@ -215,10 +214,10 @@ fn full_disk_at_any_size_stops_the_replica_and_loses_nothing_confirmed() {
 
 #[test]
 fn equal_seeds_give_equal_disks_after_a_power_loss() {
-    for options in &[false, true].map(create_options) {
+    for setup in &[3, 1].map(create_setup) {
         let run = |seed| {
             let disk = create_marked_disk();
-            run_until_failure(&disk, options, &mut Confirmed::default(), 50 + seed);
+            run_until_failure(&disk, setup, &mut Confirmed::default(), 50 + seed);
             disk.lose_power(seed);
             disk.export_files()
         };
@@ -229,9 +228,9 @@ fn equal_seeds_give_equal_disks_after_a_power_loss() {
 /// Without appends, no log rotation syncs the directory on behalf of a bootstrap or checkpoint.
 #[test]
 fn kill_then_power_loss_during_bootstrap_or_an_idle_checkpoint_keeps_the_base_state() {
-    for options in &[false, true].map(create_options) {
+    for setup in &[3, 1].map(create_setup) {
         let run_checkpoint = |disk: &MemoryDisk| -> Result<()> {
-            let Recovered { storage, store, .. } = Replica::open_with(share_disk(disk), options)?.0;
+            let Recovered { storage, store, .. } = Replica::open_as(share_disk(disk), setup)?.0;
             while storage.step_checkpoint(&store)? != CheckpointProgress::Completed {}
             Ok(())
         };
@@ -248,7 +247,7 @@ fn kill_then_power_loss_during_bootstrap_or_an_idle_checkpoint_keeps_the_base_st
                 }
                 disk.lose_power(seed);
                 assert_eq!(
-                    Replica::open_with(share_disk(&disk), options)
+                    Replica::open_as(share_disk(&disk), setup)
                         .unwrap()
                         .get_height(),
                     0
@@ -261,11 +260,11 @@ fn kill_then_power_loss_during_bootstrap_or_an_idle_checkpoint_keeps_the_base_st
 
 #[test]
 fn failed_fsync_of_a_sole_replica_and_a_crash_in_its_restart_lose_nothing_confirmed() {
-    let options = &create_options(true);
+    let setup = &create_setup(1);
     for height in 1..LAST_HEIGHT {
         for operation_index in 0..30 {
             let disk = create_marked_disk();
-            let replica = Replica::open_with(share_disk(&disk), options).unwrap();
+            let replica = Replica::open_as(share_disk(&disk), setup).unwrap();
             replica.commit_through(height).unwrap();
             disk.fail_next_sync();
             replica.commit_through(height + 1).unwrap_err();
@@ -274,9 +273,9 @@ fn failed_fsync_of_a_sole_replica_and_a_crash_in_its_restart_lose_nothing_confir
                 block_height: height,
                 ..Confirmed::default()
             };
-            run_until_failure(&disk, options, &mut confirmed, operation_index);
+            run_until_failure(&disk, setup, &mut confirmed, operation_index);
             disk.lose_power(height * 30 + operation_index);
-            finish_workload(&disk, options, confirmed);
+            finish_workload(&disk, setup, confirmed);
         }
     }
 }

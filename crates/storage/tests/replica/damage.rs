@@ -50,7 +50,8 @@ fn zeroed_sector_is_damage_if_a_later_frame_proves_that_it_was_synced() {
     let files = disk.export_files();
     let name = find_last_segment(&files);
     // The last frame holds the unsynced header of block 5.
-    let log_bytes = replica.0.storage.count_log_bytes() as usize;
+    let segment = usize::from_str_radix(name.strip_prefix("log-").unwrap(), 16).unwrap();
+    let log_bytes = replica.0.storage.count_log_bytes() as usize - segment;
     let last_frame = log_bytes - 4096;
     for offset in (0..log_bytes).step_by(512) {
         let mut files = files.clone();

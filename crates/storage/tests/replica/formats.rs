@@ -1,4 +1,4 @@
-//! The stored formats match the files in `tests/fixtures/directory-v3`, and the earlier ones open.
+//! The stored formats match the files in `tests/fixtures/directory-v4`, and the earlier ones open.
 //!
 //! After a deliberate change of format, add a new version's fixture instead of replacing this one.
 
@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use kiroa_storage::*;
 
-use kiroa_types::BuildId;
+use kiroa_types::{BuildId, HistoryId};
 
 use crate::harness::*;
 
@@ -46,11 +46,12 @@ fn written_files_equal_the_fixture() {
         create_block_entry(2),
         create_commit_entry(2),
         create_block_entry(3),
+        LogEntry::History(HistoryId(CHAIN.identity.cluster_id)),
         create_record_entry(3),
         create_build_entry(),
     ];
     replica.0.storage.append(&entries, true).unwrap();
-    assert!(disk.export_files() == read_fixture(3));
+    assert!(disk.export_files() == read_fixture(4));
 }
 
 #[test]
@@ -59,6 +60,7 @@ fn fixture_of_each_version_is_recovered_with_its_builds() {
         (1, vec![BuildId::UNKNOWN]),
         (2, vec![BuildId(7), BuildId(8)]),
         (3, vec![BuildId(7), BuildId(8)]),
+        (4, vec![BuildId(7), BuildId(8)]),
     ] {
         let disk = MemoryDisk::new();
         disk.replace_files(read_fixture(version));
@@ -70,10 +72,9 @@ fn fixture_of_each_version_is_recovered_with_its_builds() {
             ),
             (2, 1)
         );
-        assert_eq!(
-            (recovered.promised_epoch, get_log_epoch(&recovered)),
-            (4, 3)
-        );
+        assert_eq!(recovered.promised_epoch, 4);
+        assert_eq!(recovered.record, Some(create_record(3)));
+        assert_eq!(recovered.history_id, HistoryId(CHAIN.identity.cluster_id));
         assert!(recovered.committed == CHAIN.headers[2]);
         assert_eq!(recovered.uncommitted[0].record.builds, builds);
         // The two versions encode the write set differently; recovery has checked its digest.
@@ -94,7 +95,7 @@ fn directory_of_version_1_is_upgraded_and_its_log_continues() {
     let disk = MemoryDisk::new();
     disk.replace_files(read_fixture(1));
     let storage = recover_disk(&disk).storage;
-    assert_eq!(disk.export_files()["identity"], read_fixture(3)["identity"]);
+    assert_eq!(disk.export_files()["identity"], read_fixture(4)["identity"]);
     storage
         .append(&[create_build_entry(), create_block_entry(4)], true)
         .unwrap();
@@ -112,78 +113,88 @@ fn directory_of_version_1_is_upgraded_and_its_log_continues() {
 }
 
 #[test]
-fn directory_of_version_2_is_upgraded_through_a_power_loss_at_every_operation_and_continues() {
-    for operation_count in 0.. {
-        let disk = MemoryDisk::new();
-        disk.replace_files(read_fixture(2));
-        disk.fail_after(operation_count);
-        let is_finished = open_disk(&disk).is_ok();
-        disk.lose_power(operation_count);
-        let replica = Replica(recover_disk(&disk));
-        for name in ["identity", "manifest"] {
-            assert_eq!(disk.export_files()[name], read_fixture(3)[name]);
-        }
-        replica.commit_through(30).unwrap();
-        assert_eq!(Replica::open(&disk).unwrap().get_height(), 30);
-        if is_finished {
-            break;
+fn earlier_directory_is_upgraded_through_a_power_loss_at_every_operation_and_continues() {
+    for version in 1..=3 {
+        for operation_count in 0.. {
+            let disk = MemoryDisk::new();
+            disk.replace_files(read_fixture(version));
+            disk.fail_after(operation_count);
+            let result = open_disk(&disk).and_then(|opened| match opened {
+                Opened::Recovered(recovered) => recovered
+                    .storage
+                    .append(&[LogEntry::PromisedEpoch(5)], true),
+                Opened::Empty(_) => panic!("expected a state"),
+            });
+            disk.lose_power(operation_count);
+            let files = disk.export_files();
+            let replica = Replica(recover_disk(&disk));
+            // An earlier release must refuse the directory before it would read a new frame.
+            if replica.0.promised_epoch == 5 {
+                assert_eq!((files["identity"][8], files["manifest"][8]), (4, 3));
+            }
+            assert_eq!(replica.0.record, Some(create_record(3)));
+            assert_eq!((replica.get_height(), replica.0.uncommitted.len()), (2, 1));
+            replica.commit_through(30).unwrap();
+            let replica = Replica::open(&disk).unwrap();
+            assert_eq!((replica.get_height(), get_log_epoch(&replica.0)), (30, 3));
+            if result.is_ok() {
+                assert_eq!(replica.0.promised_epoch, 5);
+                break;
+            }
         }
     }
 }
 
 #[test]
-fn inventory_from_before_a_rollback_does_not_describe_the_log_of_an_earlier_release() {
-    for version in [1, 2] {
-        let (disk, replica) = create_replica(1);
-        replica.0.storage.write_inventory().unwrap();
-        let mut files = read_fixture(version);
-        files.insert(
-            "inventory".to_owned(),
-            disk.export_files()["inventory"].clone(),
-        );
-        let disk = MemoryDisk::new();
-        disk.replace_files(files);
-        assert_eq!(recover_disk(&disk).committed.get_height(), 2);
-        assert!(!disk.export_files().contains_key("inventory"));
-    }
+fn upgrade_removes_the_files_of_moves_unless_a_link_names_a_missing_block() {
+    let format_link = |frame: u64| format!("link-{frame:016x}-{0:016x}-log-{0:016x}", 0);
+    let mut files = read_fixture(3);
+    let end = files["log-0000000000000000"].len() as u64;
+    let names = [
+        "inventory",
+        "move_count",
+        "released-2",
+        "shutdown",
+        "verified",
+        &format_link(end - 4096),
+    ];
+    files.extend(names.map(|name| (name.to_owned(), b"1".to_vec())));
+    files.insert("extent".to_owned(), vec![0; 512]);
+    let disk = MemoryDisk::new();
+    disk.replace_files(files);
+    let config = ReplicaConfig::new(CHAIN.identity, 1, Default::default());
+    let open_sole_replica = || open(share_disk(&disk), &config, &Options::for_tests(), None);
+
+    disk.open_file(&format_link(end), true).unwrap();
+    let files = disk.export_files();
+    let error = open_sole_replica().unwrap_err();
+    assert!(
+        error.to_string().contains("records a later block"),
+        "{error}"
+    );
+    assert!(disk.export_files() == files);
+
+    disk.remove_file(&format_link(end)).unwrap();
+    open_sole_replica().unwrap();
+    assert!(
+        !names
+            .iter()
+            .any(|&name| disk.export_files().contains_key(name))
+    );
 }
 
 #[test]
 fn later_format_version_is_refused_and_is_not_damage() {
-    let mut files = read_fixture(3);
+    let mut files = read_fixture(4);
     let identity = files.get_mut("identity").unwrap();
-    identity[8] = 4;
+    identity[8] = 5;
     identity.truncate(identity.len() - 4);
     identity.extend(crc32fast::hash(identity).to_le_bytes());
     let disk = MemoryDisk::new();
     disk.replace_files(files);
     let error = open_disk(&disk).unwrap_err();
     assert!(
-        matches!(error, StorageError::UnsupportedVersion { found: 4, .. }),
+        matches!(error, StorageError::UnsupportedVersion { found: 5, .. }),
         "{error}"
     );
-}
-
-#[test]
-fn shutdown_tokens_have_a_fixed_format_and_are_void_with_a_shorter_log_or_after_a_quarantine() {
-    let (disk, replica) = create_replica(2);
-    let mut earlier_files = disk.export_files();
-    replica.commit_through(3).unwrap();
-    replica
-        .0
-        .storage
-        .write_shutdown_tokens(vec![(1, 9)])
-        .unwrap();
-    assert_eq!(recover_disk(&disk).shutdown_tokens, [(1, 9)]);
-    let record = disk.export_files().remove("shutdown").unwrap();
-    assert_eq!(record[..12], *b"KIROASHD\x01\0\0\0");
-    assert_eq!(
-        postcard::from_bytes(&record[12..]),
-        Ok((replica.0.storage.count_log_bytes(), vec![(1u16, 9u128)]))
-    );
-    quarantine_damaged_files(std::sync::Arc::new(disk.clone())).unwrap();
-    assert!(!disk.export_files().contains_key("shutdown"));
-    earlier_files.insert("shutdown".to_owned(), record);
-    disk.replace_files(earlier_files);
-    assert_eq!(recover_disk(&disk).shutdown_tokens, []);
 }

@@ -170,10 +170,18 @@ pub(crate) fn create_marked_disk() -> MemoryDisk {
     disk
 }
 
-pub(crate) fn create_options(is_sole_replica: bool) -> Options {
-    Options {
-        is_sole_replica,
-        ..Options::for_tests()
+/// The options and the partition with which a replica is opened.
+#[derive(Clone, Copy)]
+pub(crate) struct Setup {
+    pub(crate) options: Options,
+    pub(crate) replica_count: u16,
+}
+
+pub(crate) fn create_setup(replica_count: u16) -> Setup {
+    let options = Options::for_tests();
+    Setup {
+        options,
+        replica_count,
     }
 }
 
@@ -214,12 +222,16 @@ impl Replica {
     }
 
     pub(crate) fn open_with(disk: Arc<dyn Disk>, options: &Options) -> Result<Self> {
-        match open(
-            disk,
-            &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
-            options,
-            Some(&CHAIN.genesis),
-        )? {
+        let setup = Setup {
+            options: *options,
+            replica_count: 3,
+        };
+        Self::open_as(disk, &setup)
+    }
+
+    pub(crate) fn open_as(disk: Arc<dyn Disk>, setup: &Setup) -> Result<Self> {
+        let config = ReplicaConfig::new(CHAIN.identity, setup.replica_count, Default::default());
+        match open(disk, &config, &setup.options, Some(&CHAIN.genesis))? {
             Opened::Recovered(recovered) => Self::verify(*recovered),
             Opened::Empty(_) => panic!("expected a state, found an empty directory"),
         }

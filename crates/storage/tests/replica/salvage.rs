@@ -80,7 +80,7 @@ fn repair_of_the_log_loses_only_the_damaged_block_until_the_others_expire() {
     replica.commit_through(110).unwrap();
     replica.complete_checkpoint();
     assert_eq!(list_lost_heights(&replica).len(), 40);
-    for name in ["salvage", "log-0000000000000000"] {
+    for name in ["salvage", "log-0000000000001000"] {
         assert!(!disk.export_files().contains_key(name), "{name}");
     }
 }
@@ -184,6 +184,7 @@ fn damage_in_a_salvaged_segment_is_counted_once_and_named_until_its_repair() {
         assert!(storage.list_damage()[0].contains("block of height 10 is unreadable"));
     }
     storage.restore_blocks(&list_blocks(10..=10)).unwrap();
+    replica.complete_checkpoint();
     assert_eq!(storage.list_damage(), [""; 0]);
 }
 

@@ -1,6 +1,8 @@
 //! Damage on a running replica is found, named and repaired before the next restart needs the file.
 
 use kiroa_storage::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::*;
 
@@ -13,7 +15,7 @@ pub(crate) fn run_scrub_pass(replica: &Replica) -> Result<()> {
 }
 
 /// Does what a replica's state machine does after a pass, with a peer that has [`CHAIN`].
-fn scrub_and_repair(replica: &Replica) -> Result<()> {
+pub(crate) fn scrub_and_repair(replica: &Replica) -> Result<()> {
     run_scrub_pass(replica)?;
     let Recovered { storage, store, .. } = &replica.0;
     while let Some(height) = storage.get_damaged_header_height() {
@@ -108,20 +110,123 @@ fn damaged_header_is_named_ends_a_read_and_is_replaced_only_by_the_same_chain() 
     );
 }
 
-/// P3: a segment with an uncommitted block stays until a checkpoint includes that block.
+/// P3: an uncommitted block may have been acknowledged.
 #[test]
-fn damaged_segment_is_kept_while_it_holds_an_uncommitted_block() {
-    let (disk, replica) = create_replica(10);
-    let storage = &replica.0.storage;
-    storage.append(&[create_block_entry(11)], true).unwrap();
-    disk.corrupt_bit(&find_last_segment(&disk.export_files()), 100);
-    scrub_and_repair(&replica).unwrap();
-    assert!(storage.list_damage()[0].contains("log-"));
-    assert!(storage.get_block_heights().contains(&11));
+fn uncommitted_block_of_a_damaged_segment_is_logged_again_with_its_builds() {
+    for is_restarted in [false, true] {
+        let (disk, mut replica) = create_replica(10);
+        let build = kiroa_types::BuildId(8);
+        let entries = [
+            LogEntry::Block(CHAIN.rivals[11].clone()),
+            LogEntry::TruncateAbove(10),
+            create_block_entry(11),
+            create_block_entry(12),
+        ];
+        replica.0.storage.append(&entries, true).unwrap();
+        if is_restarted {
+            replica = Replica::open(&disk).unwrap();
+        }
+        let entry = LogEntry::Build(CHAIN.blocks[12].version, build);
+        replica.0.storage.append(&[entry], true).unwrap();
+        remove_files(&disk, |name| name.starts_with("log-"));
+        scrub_and_repair(&replica).unwrap();
+        assert_eq!(replica.0.storage.list_damage(), [""; 0]);
 
-    storage.append(&[create_commit_entry(11)], true).unwrap();
-    replica.advance_store(11);
-    assert_repaired(&disk, &replica);
+        let Ok(Opened::Recovered(recovered)) = open_disk(&disk.copy_synced_contents()) else {
+            panic!("expected a state");
+        };
+        let mut expected = CHAIN.blocks[11..=12].to_vec();
+        expected[1].builds.push(build);
+        assert!(
+            recovered
+                .uncommitted
+                .iter()
+                .map(|block| &block.record)
+                .eq(&expected)
+        );
+    }
+}
+
+fn remove_files(disk: &MemoryDisk, mut is_selected: impl FnMut(&str) -> bool) {
+    for name in disk.list_files().unwrap() {
+        if is_selected(&name) {
+            disk.remove_file(&name).unwrap();
+        }
+    }
+}
+
+/// Returns a sole replica in the middle of a pass, and of a checkpoint for some values of `random`.
+fn create_busy_replica(random: &mut ChaCha8Rng) -> (MemoryDisk, Replica, ScrubCursor) {
+    let disk = create_marked_disk();
+    let replica = Replica::open_as(share_disk(&disk), &create_setup(1)).unwrap();
+    replica.commit_through(random.random_range(1..40)).unwrap();
+    let mut cursor = ScrubCursor::default();
+    for _ in 0..random.random_range(0..300) {
+        cursor = replica
+            .0
+            .storage
+            .step_scrub(cursor)
+            .unwrap()
+            .unwrap_or_default();
+    }
+    (disk, replica, cursor)
+}
+
+#[track_caller]
+fn assert_restart_succeeds(disk: &MemoryDisk, replica: &Replica, seed: u64) {
+    let config = ReplicaConfig::new(CHAIN.identity, 1, Default::default());
+    let copy = share_disk(&disk.copy_synced_contents());
+    match open(copy, &config, &Options::for_tests(), None) {
+        Ok(Opened::Recovered(recovered)) => assert_eq!(
+            recovered.committed.get_height() + recovered.uncommitted.len() as u64,
+            replica.get_height(),
+            "seed {seed}"
+        ),
+        other => panic!("seed {seed}: expected a state, found {other:?}"),
+    }
+}
+
+#[test]
+fn restart_succeeds_whenever_found_damage_is_reported_as_repaired() {
+    let mut checked_count = 0;
+    for seed in 0..400 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (disk, replica, mut cursor) = create_busy_replica(random);
+        remove_files(&disk, |_| random.random_ratio(1, 3));
+        for (name, bytes) in disk.export_files() {
+            if !bytes.is_empty() && random.random_ratio(1, 3) {
+                disk.corrupt_bit(&name, random.random_range(0..bytes.len() as u64 * 8));
+            }
+        }
+        let Recovered { storage, store, .. } = &replica.0;
+        for _ in 0..1000 {
+            match random.random_range(0..50) {
+                0 => replica.commit_through(replica.get_height() + 1).unwrap(),
+                1..40 if storage.is_checkpoint_due() => _ = storage.step_checkpoint(store).unwrap(),
+                _ => cursor = storage.step_scrub(cursor).unwrap().unwrap_or_default(),
+            }
+            if storage.count_found_damage() > 0 && storage.list_damage().is_empty() {
+                assert_restart_succeeds(&disk, &replica, seed);
+                checked_count += 1;
+                break;
+            }
+        }
+    }
+    assert!(checked_count > 300, "{checked_count}");
+}
+
+#[test]
+fn clean_stop_repairs_deleted_files_that_no_pass_has_found() {
+    for seed in 0..400 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (disk, replica, _) = create_busy_replica(random);
+        remove_files(&disk, |_| seed % 10 == 0 || random.random());
+        replica
+            .commit_through(replica.get_height() + seed % 4)
+            .unwrap();
+        replica.0.storage.finish_repair(&replica.0.store).unwrap();
+        assert_restart_succeeds(&disk, &replica, seed);
+    }
 }
 
 /// P3: an interrupted repair leaves the damage or the whole state, never an earlier state.
@@ -199,6 +304,7 @@ fn unreadable_header_ends_a_read_at_its_own_height_and_is_repaired() {
     assert!(storage.read_headers(0..99).unwrap() == CHAIN.headers[..20]);
     assert_eq!(storage.get_damaged_header_height(), Some(20));
     assert_eq!(storage.repair_headers(&CHAIN.headers[20..]).unwrap(), 1);
+    replica.complete_checkpoint();
     assert_eq!(storage.list_damage(), [""; 0]);
 }
 
@@ -208,6 +314,7 @@ fn transient_read_error_is_reported_only_until_the_next_pass() {
     for is_unreadable in [true, false] {
         disk.set_unreadable("headers", 20 * 256, is_unreadable);
         run_scrub_pass(&replica).unwrap();
+        replica.complete_checkpoint();
         let damage = replica.0.storage.list_damage();
         assert_eq!(damage.len(), usize::from(is_unreadable));
     }

@@ -142,40 +142,23 @@ fn base_snapshot_without_write_access_is_read() {
 }
 
 #[test]
-fn inventory_tolerates_foreign_files_and_ends_at_the_next_start() {
-    let directory = tempfile::tempdir().unwrap();
-    let targets = [std::env::current_exe().unwrap(), "missing".into()];
-    for (target, name) in targets.iter().zip(["unwritable", "unreadable"]) {
-        std::os::unix::fs::symlink(target, directory.path().join(name)).unwrap();
-    }
-    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
-    write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
-    for _ in 0..2 {
-        let replica = Replica::open_with(disk.clone(), &Options::for_tests()).unwrap();
-        assert!(!check_inventory(disk.clone(), None).unwrap());
-        replica.0.storage.write_inventory().unwrap();
-        assert!(check_inventory(disk.clone(), None).unwrap());
-        assert!(replica.commit_through(1).is_err());
-    }
-}
-
-#[test]
-fn log_that_is_shorter_than_in_the_inventory_is_damage() {
+fn truncated_log_of_a_sole_replica_is_damage() {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
     write_bootstrap_marker(disk.clone(), &CHAIN.identity).unwrap();
-    let options = Options::default();
-    let replica = Replica::open_with(disk.clone(), &options).unwrap();
+    let setup = Setup {
+        options: Options::default(),
+        replica_count: 1,
+    };
+    let replica = Replica::open_as(disk.clone(), &setup).unwrap();
     replica.commit_through(3).unwrap();
-    replica.0.storage.write_inventory().unwrap();
-    let segment = disk.open_file("log-0000000000000000", false).unwrap();
+    let names = disk.list_files().unwrap();
+    let name = names.iter().rfind(|name| name.starts_with("log-")).unwrap();
+    let segment = disk.open_file(name, false).unwrap();
     segment.set_length(4096).unwrap();
-    let error = open(
-        disk,
-        &ReplicaConfig::new(CHAIN.identity, 3, Default::default()),
-        &options,
-        None,
-    )
-    .unwrap_err();
-    assert!(error.to_string().contains("that the node left"), "{error}");
+    let error = Replica::open_as(disk, &setup).unwrap_err();
+    assert!(
+        error.to_string().contains("but was synced up to"),
+        "{error}"
+    );
 }
