@@ -24,7 +24,8 @@ use kiroa_types::NodeId;
 use crate::fixture::{Fixture, PROGRAM, assert_refused, wait_until};
 
 const REPLICATED: &str = "--shards 1 --partitions 1 --replicas 3";
-const FIRST_SEGMENT: &str = "log-0000000000000000";
+/// The segment that a replica begins at its first start.
+const FIRST_SEGMENT: &str = "log-0000000000001000";
 
 /// The contents of a data directory, by file name.
 type Files = BTreeMap<String, Vec<u8>>;
@@ -51,6 +52,15 @@ fn read_files(directory: &Path) -> Files {
 impl Fixture {
     fn get_data_path(&self, node: NodeId, name: &str) -> PathBuf {
         self.cluster.get_data_directory(node).join(name)
+    }
+
+    fn list_segments(&self, node: NodeId) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.cluster.get_data_directory(node)).unwrap();
+        entries
+            .map(Result::unwrap)
+            .filter(|entry| entry.file_name().to_string_lossy().starts_with("log-"))
+            .map(|entry| entry.path())
+            .collect()
     }
 
     fn read_log(&self, node: NodeId) -> String {
@@ -93,14 +103,13 @@ impl Fixture {
     /// Waits until the data directory of `node` holds the header of the committed `height`.
     fn wait_for_logged_header(&self, node: NodeId, height: usize) {
         let root = self.vector.expected[height]["state_root"].as_str().unwrap();
-        let (root, path) = (
-            hex::decode(root).unwrap(),
-            self.get_data_path(node, FIRST_SEGMENT),
-        );
+        let root = hex::decode(root).unwrap();
         // A sector's checksum may interrupt one half of the root.
         let is_half = |window: &[u8]| root.chunks(16).any(|half| half == window);
         wait_until("the header is logged", || {
-            fs::read(&path).unwrap().windows(16).any(is_half)
+            self.list_segments(node)
+                .iter()
+                .any(|path| fs::read(path).is_ok_and(|bytes| bytes.windows(16).any(is_half)))
         });
     }
 

@@ -94,3 +94,55 @@ fn unused_marker_is_refused_by_the_record_of_a_standby_that_starts_late() {
     fixture.supervisor.start_node(standby).unwrap();
     fixture.wait_for_refusal("state-0-0 is at height 0, but height ");
 }
+
+#[test]
+fn unused_marker_that_no_node_can_detect_is_refused_for_a_client_with_a_height() {
+    let mut fixture = reinstall_markers(LAYOUT);
+    fixture.stop_and_replace_files(NodeId::Coordinator(0), &Files::new());
+    fixture.start_all_nodes();
+    assert_client_detects_loss(&fixture, 0);
+}
+
+#[track_caller]
+fn assert_client_detects_loss(fixture: &Fixture, height: u64) {
+    let content = crate::fixture::encode_block_file(&fixture.vector.blocks[3..]);
+    let cause = format!("the cluster has committed height {height}, but the client saw height 3");
+    assert_refused(
+        fixture
+            .create_submit(&content)
+            .args(["--acknowledged-height", "3"]),
+        &cause,
+    );
+}
+
+#[test]
+fn partial_copy_over_an_earlier_copy_is_refused_while_a_node_or_a_client_knows_a_later_block() {
+    let mut fixture = Fixture::start("tiny", LAYOUT);
+    fixture.submit_prefix(1);
+    fixture.wait_for_logged_header(NODE, 1);
+    let mut files = fixture.stop_and_read_files(NODE);
+    fixture.supervisor.start_node(NODE).unwrap();
+    fixture.submit_prefix(3);
+    let current_files = fixture.stop_and_read_files(NODE).into_iter();
+    files.extend(current_files.filter(|(name, _)| name != "extent" && !name.starts_with("log-")));
+    fixture.restart_with_files(NODE, &files);
+    fixture.wait_for_refusal("state-0-0 is at height 1, but height 3 is committed");
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.stop_and_replace_files(NodeId::Coordinator(0), &Files::new());
+    fixture.start_all_nodes();
+    assert_client_detects_loss(&fixture, 1);
+}
+
+#[test]
+fn older_copy_over_the_files_of_a_restarted_replica_loses_no_block() {
+    let (mut fixture, _) = start_cluster();
+    let old_files = fixture.stop_and_read_files(NODE);
+    fixture.supervisor.start_node(NODE).unwrap();
+    fixture.submit_prefix(6);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let mut files = fixture.stop_and_read_files(NODE);
+    files.extend(old_files);
+    fixture.stop_and_replace_files(NODE, &files);
+    fixture.start_all_nodes();
+    fixture.assert_height(6);
+}

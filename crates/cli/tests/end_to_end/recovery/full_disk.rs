@@ -28,7 +28,7 @@ fn failed_log_write_stops_the_only_replica_without_acknowledging_its_block() {
         .read_to_string(&mut log)
         .unwrap();
     assert!(
-        log.contains(&format!("{FIRST_SEGMENT}: File too large")),
+        log.contains(&format!("log-{:016x}: File too large", 4096 + log_bytes)),
         "{log}"
     );
     assert_eq!(node.0.wait().unwrap().code(), Some(1));

@@ -1,13 +1,15 @@
 //! "Upgrade", with the files in `testdata/releases`.
 
+use std::sync::Arc;
+
 use kiroa_config::Cluster;
+use kiroa_storage::{MemoryDisk, Opened, ReplicaConfig};
 
 use super::*;
 use crate::fixture::{Vector, create_command, encode_block_file, run_successfully};
 
-const RELEASES: [&str; 2] = ["adf248b", "d1c0908"];
+const RELEASES: [&str; 3] = ["adf248b", "d1c0908", "3e42cad"];
 const LAYOUT: &str = "--shards 1 --partitions 2 --replicas 1";
-const STATE_NODES: [NodeId; 2] = [name_replica(0, 0), name_replica(1, 0)];
 const STORED_HEIGHT: usize = 5;
 
 fn get_release_path(release: &str, name: &str) -> PathBuf {
@@ -32,7 +34,7 @@ impl Fixture {
         let own_id = self.cluster.config.cluster_id.to_string();
         fs::write(path, config.replace(&own_id, stored_id.trim())).unwrap();
         self.cluster = Cluster::open(&self.cluster.directory).unwrap();
-        for node in STATE_NODES {
+        for node in self.cluster.config.list_state_nodes() {
             self.stop_and_replace_files(node, &read_files(&directory.join(node.to_string())));
         }
     }
@@ -64,6 +66,68 @@ fn data_directories_of_each_release_continue_with_the_expected_roots() {
 }
 
 #[test]
+fn replicas_of_a_release_keep_their_members_and_refill_an_empty_one() {
+    let mut fixture = Fixture::create("tiny", REPLICATED);
+    fixture.adopt_stored_cluster(&get_release_path("3e42cad", "replicated"));
+    fixture.stop_and_replace_files(name_replica(0, 1), &Files::new());
+    fixture.assert_chain_continues();
+}
+
+/// Returns the distinct contents of the directory of `node` after a power loss at each disk operation
+/// of its migration.
+fn interrupt_migration(fixture: &mut Fixture, node: NodeId) -> Vec<Files> {
+    let NodeId::State { partition, replica } = node else {
+        panic!("{node} is not a replica");
+    };
+    let files = fixture.stop_and_read_files(node);
+    let config = &fixture.cluster.config;
+    let identity = kiroa_node::get_storage_identity(config, partition, replica);
+    let config = ReplicaConfig::new(identity, config.initial_replica_count, Default::default());
+    let mut results = Vec::new();
+    for operation_count in 0.. {
+        let disk = MemoryDisk::new();
+        disk.replace_files(files.clone());
+        disk.fail_after(operation_count);
+        let result =
+            kiroa_storage::open(Arc::new(disk.clone()), &config, &Default::default(), None);
+        disk.lose_power(operation_count);
+        results.push(disk.export_files());
+        match result {
+            Ok(Opened::Recovered(_)) => break,
+            Err(kiroa_storage::StorageError::Io { .. }) => {}
+            other => panic!("expected a state or the injected failure, found {other:?}"),
+        }
+    }
+    results.sort();
+    results.dedup();
+    results
+}
+
+#[test]
+fn cluster_of_each_release_continues_after_a_power_loss_at_each_write_of_the_migration() {
+    let clusters = RELEASES.map(|release| (release, "used", LAYOUT));
+    for (release, name, layout) in
+        clusters
+            .into_iter()
+            .chain([("3e42cad", "replicated", REPLICATED)])
+    {
+        let (mut index, mut case_count) = (0, 1);
+        while index < case_count {
+            let mut fixture = Fixture::create("tiny", layout);
+            fixture.adopt_stored_cluster(&get_release_path(release, name));
+            for node in fixture.cluster.config.list_state_nodes() {
+                let cases = interrupt_migration(&mut fixture, node);
+                case_count = case_count.max(cases.len());
+                fixture.stop_and_replace_files(node, &cases[index % cases.len()]);
+            }
+            fixture.assert_chain_continues();
+            index += 1;
+        }
+        assert!(case_count > 2, "no crash fell between two writes");
+    }
+}
+
+#[test]
 fn snapshot_of_each_release_is_imported_and_continues() {
     for release in RELEASES {
         import_snapshot(release).assert_chain_continues();
@@ -74,7 +138,7 @@ fn snapshot_of_each_release_is_imported_and_continues() {
 fn new_cluster_is_refused_over_the_data_directory_of_each_release() {
     for release in RELEASES {
         for mut fixture in [Fixture::create("tiny", LAYOUT), import_snapshot(release)] {
-            let node = STATE_NODES[0];
+            let node = name_replica(0, 0);
             let mut files = read_files(&get_release_path(release, "used/state-0-0"));
             files.extend(fixture.stop_and_read_files(node));
             fixture.stop_and_replace_files(node, &files);
@@ -83,10 +147,10 @@ fn new_cluster_is_refused_over_the_data_directory_of_each_release() {
     }
 }
 
-/// The stored checkpoints have height 2. Only 0.1.0 logged block 2 without its old values.
+/// The checkpoints of 0.1.0 have height 2, and only that release logged block 2 without its old values.
 #[test]
 fn every_height_that_the_files_of_a_release_determine_is_exported() {
-    for (release, lowest_height) in RELEASES.into_iter().zip([2, 1]) {
+    for (release, lowest_height) in RELEASES.into_iter().zip([2, 1, 1]) {
         let mut fixture = Fixture::create("tiny", LAYOUT);
         fixture.adopt_stored_cluster(&get_release_path(release, "used"));
         fixture.start_all_nodes();

@@ -149,3 +149,28 @@ fn refused_export_names_the_lowest_height_above_a_lost_block() {
     let exported = crate::snapshot::ExportedFile::export_with(&fixture, "--height 3");
     assert_eq!(exported.get_height(), 3);
 }
+
+#[test]
+fn sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired() {
+    // A pass is slower than a checkpoint, so a repair ends before the pass has seen every segment.
+    let tuning = "--set storage.log_segment_bytes=16384 --set replica.scrub_pass_interval=50ms \
+        --set replica.scrub_step_interval=100ms";
+    let mut fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {tuning}"));
+    let node = name_replica(0, 0);
+    (1..=8).for_each(|height| fixture.submit_prefix(height));
+    fixture.wait_for_logged_header(node, 8);
+    let mut segments = fixture.list_segments(node);
+    segments.sort();
+    assert!(segments.len() > 4);
+    segments
+        .iter()
+        .step_by(2)
+        .for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the repair is reported as finished", || {
+        fixture.read_metric(node, "found_damage") > Some(0)
+            && fixture.read_metric(node, "damaged_files") == Some(0)
+    });
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.start_all_nodes();
+    fixture.assert_height(8);
+}
