@@ -16,7 +16,7 @@ use kiroa_api::{
     },
 };
 use kiroa_coordinator::Coordinator;
-use kiroa_protocol::api::{self, ApiError, BlockResult};
+use kiroa_protocol::api::{self, ApiError};
 use kiroa_types::{RuntimeDescription, limits::MAX_LIVE_SESSIONS};
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming, server::NamedService, service::Routes};
