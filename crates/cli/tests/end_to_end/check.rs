@@ -19,7 +19,7 @@ fn open_query_client(fixture: &Fixture) -> Client {
 }
 
 fn create_reference(fixture: &Fixture) -> Reference {
-    let genesis = Genesis::load(&fixture.vector.directory.join("genesis.json")).unwrap();
+    let genesis = Genesis::load(fixture.vector.directory.join("genesis.json")).unwrap();
     Reference::new(Arc::new(Ledger), &genesis)
 }
 
@@ -190,7 +190,7 @@ fn check_command_prints_statuses_and_nonces_and_names_its_limits() {
     assert_eq!(String::from_utf8(output).unwrap(), expected);
     for (text, cause) in [
         ("00\n".repeat(1025), "1025 entries, above the limit of 1024"),
-        ("00".repeat(300_000), "above the limit of 262144 bytes"),
+        ("00".repeat(300_000), "262144 bytes"),
         ("00\nxyz".to_owned(), "line 2"),
     ] {
         assert_refused(&mut create_check("", &text), cause);

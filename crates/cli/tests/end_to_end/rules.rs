@@ -62,7 +62,7 @@ impl Runtime for UpgradedLedger {
 }
 
 fn start_upgraded_node(fixture: &Fixture, node: NodeId) -> Node {
-    let genesis = Arc::new(Genesis::load(&fixture.vector.directory.join("genesis.json")).unwrap());
+    let genesis = Arc::new(Genesis::load(fixture.vector.directory.join("genesis.json")).unwrap());
     let (runtime, options) = (Arc::new(UpgradedLedger), NodeOptions::default());
     Node::start(&fixture.cluster, node, runtime, Some(genesis), options).unwrap()
 }
