@@ -33,6 +33,10 @@ pub const MAX_MISSING_SLICE_REPORTS: usize = 4;
 
 /// Everything that one node sends to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the largest variant is a frequent one"
+)]
 pub enum Message {
     /// A message of one attempt.
     Session(Envelope),
