@@ -220,7 +220,7 @@ fn replaced_replica_copies_the_longest_history_of_its_peers() {
     for repaired_index in 0..2 {
         let mut cluster = create_retaining_cluster();
         let disk = &cluster.nodes[repaired_index].disk;
-        disk.remove_file("log-0000000000000000").unwrap();
+        disk.remove_file("log-0000000000001000").unwrap();
         cluster.run_heartbeats(4000);
         assert!(get_retained_height(&mut cluster, repaired_index) > 1);
         cluster.nodes[2].disk.wipe_contents();
