@@ -69,16 +69,12 @@ pub(crate) struct Loader {
     disk: Arc<dyn Disk>,
     config: ReplicaConfig,
     options: kiroa_storage::Options,
-    has_peers: bool,
+    pub(crate) has_peers: bool,
     quarantine_count: Arc<AtomicU64>,
 }
 
 impl Loader {
-    pub(crate) fn new(
-        disk: &ReplicaDisk,
-        options: kiroa_storage::Options,
-        has_peers: bool,
-    ) -> Self {
+    pub(crate) fn new(disk: &ReplicaDisk, options: kiroa_storage::Options) -> Self {
         Self {
             disk: disk.disk.clone(),
             config: ReplicaConfig {
@@ -88,7 +84,7 @@ impl Loader {
                 rules: disk.rules.clone(),
             },
             options,
-            has_peers,
+            has_peers: false,
             quarantine_count: Arc::default(),
         }
     }
