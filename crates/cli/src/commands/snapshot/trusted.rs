@@ -27,7 +27,7 @@ pub(super) struct TrustedSnapshot {
         conflicts_with = "HeaderArguments",
         required_unless_present_any = ["HeaderArguments", "trusted_header_hash"]
     )]
-    header: Option<PathBuf>,
+    pub(super) header: Option<PathBuf>,
     #[command(flatten)]
     values: Option<HeaderArguments>,
     /// The chain's runtime. A snapshot that names another one is refused
