@@ -36,7 +36,7 @@ use crate::{
     reload::Reloader,
     settings::Settings,
     signals::{CleanStop, stop_on_signal},
-    stopped_peers::{report_stopped_nodes, trust_beside_stopped_peers},
+    stopped_peers::report_stopped_nodes,
     supervisor::{bind_to_supervisor, restore_process_name},
     telemetry::Telemetry,
 };
@@ -52,8 +52,6 @@ pub struct NodeOptions {
     pub faults: Faults,
     /// Whether an admin client may make the node discard peers' frames.
     pub is_fault_control_enabled: bool,
-    /// See [`ReplicaOptions::is_disk_trusted`].
-    pub is_disk_trusted: bool,
 }
 
 /// Runs `node` of the cluster in `directory` until it fails, and returns the cause.
@@ -344,19 +342,10 @@ impl Node {
                     rules: runtime.get_rules(),
                     genesis,
                 };
-                let options = ReplicaOptions {
-                    is_disk_trusted: options.is_disk_trusted,
-                    ..settings.replica
-                };
+                let options = ReplicaOptions { ..settings.replica };
                 let driver = started
                     .start_machine(launch, Replica::new(topology, incarnation, disk, options));
-                driver.map(|driver| {
-                    if options.is_disk_trusted {
-                        let task = trust_beside_stopped_peers(driver.clone(), partition);
-                        started.api_runtime.handle.spawn(task);
-                    }
-                    started.clean_stop = Some(CleanStop::new(driver))
-                })
+                driver.map(|driver| started.clean_stop = Some(CleanStop::new(driver)))
             }
         }?;
         tracing::debug!(?threads, "threads started");

@@ -11,7 +11,8 @@ use tokio::{
 use crate::driver::Driver;
 
 /// A state node ends this long after a signal at the latest, even if its disk hangs.
-pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const STOP_TIMEOUT: Duration =
+    kiroa_state_service::MAX_STOP_DELAY.saturating_add(Duration::from_secs(1));
 
 /// The request to stop a replica. A signal and a move may both need it.
 pub(crate) struct CleanStop {

@@ -460,11 +460,12 @@ impl Replica {
             .poll_stop(deadlines, survey, record, self.identity.replica)
         {
             tracing::info!("stopping");
-            let storage = self.slot.get_loaded().map(|state| state.storage().clone());
+            let state = self.slot.get_loaded();
+            let files = state.map(|state| (state.storage().clone(), state.chain().store().clone()));
             run_job(outbox, JobClass::Log, move || {
                 Event::StopRecorded(
                     id,
-                    storage.map_or(Ok(()), |storage| storage.write_inventory()),
+                    files.map_or(Ok(()), |(storage, store)| storage.finish_repair(&store)),
                 )
             });
         }

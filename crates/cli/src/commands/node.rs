@@ -23,10 +23,6 @@ pub(crate) struct Arguments {
     /// coordinator-I, shard-I or state-P-R, counted from 0
     #[arg(long)]
     pub(super) name: NodeId,
-    /// Let a state node vote without being checked against its peers. If its disk is an old copy,
-    /// committed blocks can be lost. `kiroa recover` shows the evidence first, and needs no restart
-    #[arg(long)]
-    trust_disk: bool,
     /// Let admin clients make this node discard its peers' messages, for fault tests
     #[arg(long)]
     enable_fault_control: bool,
@@ -62,7 +58,6 @@ fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infa
     let options = NodeOptions {
         faults: arguments.faults.to_faults()?,
         is_fault_control_enabled: arguments.enable_fault_control,
-        is_disk_trusted: arguments.trust_disk,
     };
     let cluster = Cluster::open(&arguments.directory).map_err(NodeError::Config)?;
     let genesis = load_genesis(&cluster, arguments.name)?;

@@ -129,7 +129,7 @@ fn adopt_with_another_build() -> (Cluster, kiroa_protocol::Outcome) {
         outcome: None,
     }];
     cluster.start_epoch(create_epoch(4), version);
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(2));
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), create_epoch(2));
     (cluster, outcome)
 }
 
@@ -139,7 +139,7 @@ fn p3_adopted_build_is_logged_before_the_new_log_epoch() {
     cluster.leader.adopted_builds[0].outcome = Some(outcome);
     cluster.publish_live_attempts();
     cluster.restart_node(0);
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(4));
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), create_epoch(4));
     assert_eq!(probe_builds(&mut cluster, 0), (true, vec![1, 2]));
 }
 
@@ -240,7 +240,7 @@ fn p1_adoption_replaces_the_copy_of_an_older_log() {
     cluster.run_heartbeats(500);
     cluster.restart_node(0);
     let status = cluster.probe_status(0);
-    assert_eq!(status.log_epoch, create_epoch(6));
+    assert_eq!(status.get_log_epoch(), create_epoch(6));
     assert_eq!(status.versions[0].outcome, outcome);
 }
 

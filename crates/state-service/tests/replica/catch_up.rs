@@ -1,7 +1,6 @@
 //! Replicas that lag, lose their disk or meet unhelpful peers.
 
-use kiroa_protocol::{JobClass, Message, Phase, RECOVERY_EPOCH_STEP, VotingStatus};
-use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
+use kiroa_protocol::{JobClass, Message, Phase, VotingStatus};
 use kiroa_types::{NodeId, UpdateListBuilder};
 
 use crate::leader::create_epoch;
@@ -290,31 +289,6 @@ fn only_a_voter_votes_after_a_replacement_without_an_admission() {
 }
 
 #[test]
-fn own_disk_can_be_trusted_after_a_replacement_and_after_a_further_restart() {
-    let mut cluster = create_installing_cluster(false);
-    cluster.leader.is_admitting = false;
-    cluster.release_jobs(0);
-    for _ in 0..2 {
-        cluster.run_heartbeats(1000);
-        let Ok(ReplicaResponse::Evidence(evidence)) =
-            cluster.send_request(0, ReplicaRequest::GetEvidence)
-        else {
-            panic!("expected evidence");
-        };
-        assert_eq!(evidence.voting_status, VotingStatus::Unverified);
-        assert_eq!(
-            evidence.committed_height,
-            cluster.leader.get_committed().height
-        );
-        assert!(evidence.has_initial_disk && !evidence.is_incomplete_copy);
-        let incarnation = evidence.incarnation;
-        (cluster.send_request(0, ReplicaRequest::TrustDisk { incarnation })).unwrap();
-        assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
-        cluster.restart_node(0);
-    }
-}
-
-#[test]
 fn log_epoch_survives_a_power_loss_at_every_operation_of_an_installation() {
     for operation_count in 0.. {
         let mut cluster = create_installing_cluster(true);
@@ -322,7 +296,7 @@ fn log_epoch_survives_a_power_loss_at_every_operation_of_an_installation() {
         cluster.release_jobs(0);
         let is_installed = cluster.nodes[0].error.is_none();
         cluster.restart_node(0);
-        let log_epoch = cluster.probe_status(0).log_epoch;
+        let log_epoch = cluster.probe_status(0).get_log_epoch();
         assert_eq!(log_epoch, create_epoch(2), "operation {operation_count}");
         if is_installed {
             assert!(operation_count > 0);
@@ -350,60 +324,6 @@ fn p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission() {
     cluster.peer_filter = Box::new(|_, _| ());
     cluster.run_heartbeats(3000);
     cluster.assert_current(0);
-}
-
-/// Begins a replacement of replica 0 at height 305. A recovery then returns the others to height 302,
-/// and they commit one block of each of `variants`. Returns its height once the replacement has ended.
-fn recover_during_replacement(has_restart: bool, variants: &[u64]) -> u64 {
-    let mut cluster = create_lagging_cluster(300, true);
-    cluster.nodes[0].is_isolated = true;
-    let old_disks = [1, 2].map(|index| (index, cluster.nodes[index].disk.copy_contents()));
-    cluster.commit_blocks(3);
-    cluster.advance_time(100);
-    cluster.nodes[0].is_isolated = false;
-    begin_replacement(&mut cluster);
-    cluster.nodes[0].is_isolated = true;
-    if has_restart {
-        cluster.nodes[0].deferred_classes.clear();
-        cluster.restart_node(0);
-        cluster.nodes[0].deferred_classes = vec![JobClass::Background];
-    }
-    for (index, disk) in old_disks {
-        cluster.nodes[index].disk = disk;
-        cluster.restart_node(index);
-    }
-    cluster.leader.headers.truncate(303);
-    let epoch = create_epoch(2) + RECOVERY_EPOCH_STEP;
-    cluster.start_epoch(epoch, cluster.leader.get_committed());
-    for &variant in variants {
-        let attempt = cluster.execute_block(cluster.leader.get_committed(), variant, true);
-        cluster.commit_block(&attempt);
-    }
-    cluster.nodes[0].is_isolated = false;
-    cluster.run_heartbeats(600);
-    while has_replacement(&cluster) {
-        run_deferred_jobs(&mut cluster, 1);
-    }
-    let height = cluster.get_metric(0, "committed_height");
-    cluster.release_jobs(0);
-    cluster.run_heartbeats(3000);
-    cluster.assert_current(0);
-    height
-}
-
-#[test]
-fn replacement_that_began_before_a_recovery_is_installed_only_if_its_blocks_are_committed() {
-    for has_restart in [false, true] {
-        for (variants, expected_height) in
-            [(&[][..], 2), (&[0, 0, 1], 2), (&[1; 5], 2), (&[0; 3], 305)]
-        {
-            assert_eq!(
-                recover_during_replacement(has_restart, variants),
-                expected_height,
-                "{has_restart}, {variants:?}"
-            );
-        }
-    }
 }
 
 #[test]
@@ -454,10 +374,10 @@ fn unverified_peers_serve_after_a_restart_of_the_whole_cluster() {
     cluster.run_heartbeats(200);
     assert_eq!(cluster.get_voting_status(1), VotingStatus::Unverified);
     assert_eq!(cluster.probe_versions(0), [(uncommitted.version, true)]);
-    assert_eq!(cluster.probe_status(0).log_epoch, 0);
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), 0);
     cluster.leader.is_admitting = true;
     cluster.publish_live_attempts();
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(4));
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), create_epoch(4));
 }
 
 #[test]
@@ -609,15 +529,14 @@ fn catch_up_ends_although_every_reply_arrives_after_its_timeout() {
 }
 
 #[test]
-fn empty_one_of_two_replicas_copies_its_peer_without_a_leader() {
+fn empty_one_of_two_replicas_copies_its_peer() {
     let mut cluster = Cluster::create_voting(2);
     cluster.commit_blocks(5);
     cluster.advance_time(100);
     cluster.nodes[0].disk.wipe_contents();
     (0..2).for_each(|index| cluster.restart_node(index));
-    cluster.advance_time(2000);
-    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
-    assert_eq!(cluster.get_metric(0, "committed_height"), 5);
+    cluster.run_heartbeats(2000);
+    cluster.assert_current(0);
 }
 
 #[test]

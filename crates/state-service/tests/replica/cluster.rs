@@ -18,8 +18,6 @@ pub(crate) struct Node {
     pub(crate) endpoint: Option<Endpoint<Replica>>,
     pub(crate) disk: MemoryDisk,
     pub(crate) incarnation: u64,
-    /// Loaded at the next start.
-    pub(crate) generations: kiroa_protocol::Generations,
     /// Jobs of these classes wait in `deferred_jobs`.
     pub(crate) deferred_classes: Vec<JobClass>,
     pub(crate) deferred_jobs: Vec<Job<Replica>>,
@@ -126,7 +124,6 @@ impl Cluster {
         let replica = Replica::new(self.topology, node.incarnation, disk, self.options);
         let (id, options) = (get_node_id(index), LinkOptions::default());
         let mut endpoint = Endpoint::new(id, replica, options, node.incarnation);
-        endpoint.set_generations(node.generations.clone());
         node.endpoint.insert(endpoint).handle_timeout(self.now);
         self.run_until_idle();
     }

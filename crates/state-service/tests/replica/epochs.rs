@@ -62,7 +62,7 @@ fn p3_election_is_answered_after_the_promise_and_pending_blocks_are_durable() {
     let statuses = cluster.take_statuses(0);
     assert_eq!(statuses.len(), 1);
     assert_eq!(
-        (statuses[0].promised_epoch, statuses[0].log_epoch),
+        (statuses[0].promised_epoch, statuses[0].get_log_epoch()),
         (create_epoch(3), create_epoch(2))
     );
     cluster.restart_node(0);
@@ -163,7 +163,7 @@ fn alignment_truncates_only_the_records_above_start() {
     cluster.execute_block(adopted.version, 0, true);
     cluster.start_epoch(create_epoch(3), adopted.version);
     cluster.restart_node(0);
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(3));
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), create_epoch(3));
     assert_eq!(cluster.probe_versions(0), [(adopted.version, true)]);
     cluster.commit_block(&adopted);
     let rival = cluster.execute_block(adopted.version, 1, true);
@@ -185,13 +185,13 @@ fn conflicting_records_stay_until_their_replacement_is_fetched() {
     cluster.peer_filter = Box::new(|_, message| *message = None);
     cluster.start_epoch(create_epoch(4), second.version);
     cluster.run_heartbeats(500);
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(2));
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), create_epoch(2));
     assert_eq!(cluster.probe_versions(0), [(loser.version, true)]);
 
     cluster.peer_filter = Box::new(|_, _| ());
     cluster.run_heartbeats(3000);
     cluster.restart_node(0);
-    assert_eq!(cluster.probe_status(0).log_epoch, create_epoch(4));
+    assert_eq!(cluster.probe_status(0).get_log_epoch(), create_epoch(4));
     let expected = [(first.version, true), (second.version, true)];
     assert_eq!(cluster.probe_versions(0), expected);
 }
@@ -218,7 +218,7 @@ fn p5_leader_whose_start_conflicts_with_a_commit_is_not_followed() {
     cluster.start_epoch(create_epoch(3), base.derive_child(&Hash::ZERO));
     let status = cluster.probe_status(0);
     assert_eq!(
-        (status.log_epoch, status.headers[0].version.height),
+        (status.get_log_epoch(), status.headers[0].version.height),
         (create_epoch(2), 1)
     );
 }

@@ -76,14 +76,11 @@ pub(crate) struct Leader {
     pub(crate) live_attempts: LiveAttempts,
     pub(crate) start: StateVersion,
     pub(crate) best_log_epoch: u64,
-    pub(crate) known_version: Option<StateVersion>,
     pub(crate) headers: Vec<Header>,
     /// Whether heartbeats have the model's root at each header.
     pub(crate) is_sending_roots: bool,
     /// The build of new attempts.
     pub(crate) build: BuildId,
-    pub(crate) token_holders: Vec<u16>,
-    pub(crate) are_holders_pending: bool,
     pub(crate) adopted_builds: Vec<kiroa_protocol::AdoptedBuild>,
     pub(crate) is_admitting: bool,
     pub(crate) heartbeat_sequence: u64,
@@ -97,14 +94,11 @@ impl Leader {
             live_attempts: LiveAttempts::default(),
             start: base.version,
             best_log_epoch: 0,
-            known_version: None,
             headers: vec![base],
             is_sending_roots: false,
             build: BuildId(1),
             is_admitting: true,
             adopted_builds: Vec::new(),
-            token_holders: Vec::new(),
-            are_holders_pending: false,
             heartbeat_sequence: 0,
             counters: [(base.version, (0..KEY_COUNT).collect())].into(),
         }
@@ -245,15 +239,7 @@ impl Cluster {
             ),
             is_removed: false,
             is_lease_withheld: false,
-            known_version: leader.known_version,
-            are_holders_pending: leader.are_holders_pending,
             adopted_builds: leader.adopted_builds.clone(),
-            token_holders: leader
-                .token_holders
-                .iter()
-                .copied()
-                .filter(|&holder| usize::from(holder) != index)
-                .collect(),
             live_attempts: leader.live_attempts.clone(),
         }
     }
@@ -407,7 +393,7 @@ impl Cluster {
         assert_eq!(self.nodes[index].error, None);
         let status = self.probe_status(index);
         assert_eq!(status.voting_status, VotingStatus::Voting);
-        assert_eq!(status.log_epoch, self.leader.live_attempts.epoch);
+        assert_eq!(status.get_log_epoch(), self.leader.live_attempts.epoch);
         assert_eq!(status.headers.last(), self.leader.headers.last());
         let expected_root = self.leader.compute_root(self.leader.get_committed());
         assert_eq!(status.committed_root, expected_root);

@@ -1,8 +1,6 @@
 //! Coordinators' queries and clients' requests.
 
-use kiroa_protocol::{
-    AncestorReport, JobClass, Message, Query, QueryAnswer, ReadRefusal, VotingStatus,
-};
+use kiroa_protocol::{JobClass, Message, Query, QueryAnswer, ReadRefusal};
 use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
 use kiroa_storage::{Disk, TransferPiece, TransferRequest};
 use kiroa_trie::{PartialProof, assemble_proof, decode_records, fold_roots, verify_proof};
@@ -177,32 +175,6 @@ fn client_gets_roots_and_snapshot_pieces() {
             .count();
     }
     assert_eq!(record_count as u64, cluster.get_metric(0, "record_count"));
-}
-
-#[test]
-fn unverified_replica_reports_whether_a_version_is_an_ancestor() {
-    let mut cluster = Cluster::create_voting(3);
-    cluster.commit_blocks(2);
-    let committed = cluster.leader.get_committed();
-    cluster.commit_blocks(4);
-    cluster.run_heartbeats(500);
-    cluster.leader.is_admitting = false;
-    cluster.restart_node(0);
-    let status = cluster.probe_status(0);
-    assert_eq!(status.voting_status, VotingStatus::Unverified);
-    for height in [committed.height, 3, 100] {
-        let version = StateVersion {
-            height,
-            ..committed
-        };
-        let expected = QueryAnswer::Ancestor(AncestorReport {
-            version,
-            log_epoch: status.log_epoch,
-            is_committed: version == committed,
-        });
-        let answer = send_query(&mut cluster, Query::Ancestor(version));
-        assert_eq!(answer, Some(Ok(expected)));
-    }
 }
 
 #[test]

@@ -20,7 +20,7 @@ fn replica_reports_loading_and_refuses_reads_until_it_is_admitted() {
     let status = cluster.take_statuses(0).pop().unwrap();
     assert_eq!(status.voting_status, VotingStatus::Unverified);
     assert_eq!(
-        (status.promised_epoch, status.log_epoch),
+        (status.promised_epoch, status.get_log_epoch()),
         (create_epoch(2), 0)
     );
     cluster.send_read(0, &attempt, 1, &list_keys());
@@ -32,19 +32,16 @@ fn replica_reports_loading_and_refuses_reads_until_it_is_admitted() {
     cluster.publish_live_attempts();
     let status = cluster.take_statuses(0).pop().unwrap();
     assert_eq!(
-        (status.voting_status, status.log_epoch),
+        (status.voting_status, status.get_log_epoch()),
         (VotingStatus::Voting, create_epoch(2))
     );
 }
 
 #[test]
-fn restarted_replica_is_unverified_unless_its_disk_is_trusted() {
+fn restarted_replica_is_unverified() {
     let mut cluster = Cluster::create_voting(1);
     cluster.restart_node(0);
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
-    cluster.options.is_disk_trusted = true;
-    cluster.restart_node(0);
-    assert_eq!(cluster.get_voting_status(0), VotingStatus::Voting);
 }
 
 #[test]
@@ -78,7 +75,7 @@ fn p3_power_loss_keeps_every_block_that_was_reported_durable() {
         cluster.leader.headers
     );
     assert_eq!(
-        (after.promised_epoch, after.log_epoch),
+        (after.promised_epoch, after.get_log_epoch()),
         (create_epoch(2), create_epoch(2))
     );
 }
