@@ -123,7 +123,7 @@ impl Cluster {
         };
         let replica = Replica::new(self.topology, node.incarnation, disk, self.options);
         let (id, options) = (get_node_id(index), LinkOptions::default());
-        let mut endpoint = Endpoint::new(id, replica, options, node.incarnation);
+        let endpoint = Endpoint::new(id, replica, options, node.incarnation);
         node.endpoint.insert(endpoint).handle_timeout(self.now);
         self.run_until_idle();
     }

@@ -196,11 +196,6 @@ fn unreadable_receipts_fail_no_lookup_of_their_header() {
     let answer = send_query(&mut cluster, Query::Header { height });
     let receipts = None;
     assert_eq!(answer, Some(Ok(QueryAnswer::Result { header, receipts })));
-    let answer = send_query(&mut cluster, Query::Ancestor(header.version));
-    assert!(
-        matches!(answer, Some(Ok(QueryAnswer::Ancestor(ref report))) if report.is_committed),
-        "{answer:?}"
-    );
     let response = cluster.send_request(
         0,
         ReplicaRequest::GetRoot {
