@@ -495,9 +495,6 @@ define_request!(proto::ForwardRunRequest, |message| Self::ForwardRun {
 define_request!(proto::TakeOverRequest, |message| Self::TakeOver {
     epoch: message.epoch
 });
-define_request!(proto::ReportStoppedRequest, |message| Self::ReportStopped {
-    nodes: parse_nodes(&message.nodes)?
-});
 define_request!(proto::FinalizeRequest, |message| Self::Finalize {
     version: parse_required("version", message.version)?,
     acknowledged_height: message.acknowledged_height,
@@ -544,7 +541,6 @@ define_response!(proto::ClusterStatus, Response::Status(status) => status.into()
 define_response!(proto::Placement, Response::Placement(placement) => placement.into());
 define_response!(proto::ForwardRunResponse, Response::Accepted => Self {});
 define_response!(proto::TakeOverResponse, Response::Accepted => Self {});
-define_response!(proto::ReportStoppedResponse, Response::Accepted => Self {});
 define_response!(proto::AbandonResponse, Response::Abandoned(count) => Self {
     abandoned_count: count as u64,
 });

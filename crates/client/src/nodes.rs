@@ -71,15 +71,6 @@ impl Client {
         best.unwrap_or(Err(ApiError::NotActive.into()))
     }
 
-    /// Ends the wait of coordinator `index` for those of [`ClusterStatus::awaited_nodes`] that are
-    /// in `nodes`. If one of them still runs, committed blocks can be lost.
-    pub async fn report_stopped(&self, index: u16, nodes: &[NodeId]) -> Result<(), ClientError> {
-        let mut coordinator = self.connect_coordinator(index, Connection::Control)?;
-        let nodes = nodes.iter().map(NodeId::to_string).collect();
-        let call = coordinator.report_stopped(proto::ReportStoppedRequest { nodes });
-        (call_node(NodeId::Coordinator(index), CALL_TIMEOUT, call).await).map(drop)
-    }
-
     /// Returns the metrics and resource usage of `node`, and its trace events from `trace_index`.
     pub async fn get_diagnostics(
         &self,
@@ -127,50 +118,15 @@ impl Client {
         ))
     }
 
-    /// Returns what the state node `node` can tell about its disk.
-    pub async fn get_disk_evidence(
-        &self,
-        node: NodeId,
-    ) -> Result<proto::DiskEvidence, ClientError> {
-        self.wait_for_lookup(node).await;
-        // It is read before the address, so a new generation never goes to an old address.
-        let generation = Some(
-            self.get_config()
-                .get_credential_record(&node.to_string())
-                .generation,
-        );
-        let mut service = StateClient::new(self.get_channel(node)?);
-        call_node(
-            node,
-            CALL_TIMEOUT,
-            service.get_disk_evidence(proto::GetDiskEvidenceRequest { generation }),
-        )
-        .await
-    }
-
-    /// Lets `incarnation` of the state node `node` vote. If its disk is an old copy, committed
-    /// blocks can be lost.
-    pub async fn trust_disk(&self, node: NodeId, incarnation: u64) -> Result<(), ClientError> {
-        self.wait_for_lookup(node).await;
-        let mut service = StateClient::new(self.get_channel(node)?);
-        call_node(
-            node,
-            CALL_TIMEOUT,
-            service.trust_disk(proto::TrustDiskRequest { incarnation }),
-        )
-        .await
-        .map(drop)
-    }
-
     /// Sends an encoded snapshot request to the state node `node` and returns the encoded piece.
     pub async fn get_snapshot_piece(
         &self,
         node: NodeId,
-        payload: bytes::Bytes,
+        request: proto::GetSnapshotPieceRequest,
     ) -> Result<bytes::Bytes, ClientError> {
         let mut service = StateClient::new(self.connect_node(node, Connection::Bulk(0))?)
             .max_decoding_message_size(kiroa_types::limits::MAX_OUTPUT_BYTES);
-        let call = service.get_snapshot_piece(proto::GetSnapshotPieceRequest { payload });
+        let call = service.get_snapshot_piece(request);
         let response = call_node(node, self.shared.options.timeout, call).await?;
         Ok(response.payload)
     }

@@ -10,6 +10,7 @@ use std::{
 };
 
 pub use credentials::AUTHORITY_NAME;
+use kiroa_types::HistoryId;
 pub use membership::StatelessRole;
 
 use crate::{
@@ -59,6 +60,13 @@ impl ClusterEditor {
     /// Returns the configuration with the changes so far.
     pub fn config(&self) -> &ClusterConfig {
         &self.cluster.config
+    }
+
+    /// Publishes the history of a recovery, whose first records have at least `min_tolerance`. Every
+    /// voter of those records must have installed it.
+    pub fn start_history(&mut self, history_id: HistoryId, min_tolerance: u16) {
+        self.cluster.config.history_id = history_id;
+        self.cluster.config.min_tolerance = min_tolerance;
     }
 
     fn write_new_files(&mut self) -> Result<(), ConfigError> {

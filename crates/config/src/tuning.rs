@@ -29,6 +29,21 @@ impl Tuning {
         Ok(())
     }
 
+    /// Adds the settings of `overrides`, which replace those of the same name.
+    pub fn apply_overrides(&mut self, overrides: Self) {
+        for (section, table) in overrides.0 {
+            self.0.entry(section).or_default().extend(table);
+        }
+    }
+
+    /// Removes the setting `key`, which has the form `section.name`.
+    pub fn remove_setting(&mut self, key: &str) {
+        self.0.retain(|section, table| {
+            table.retain(|name, _| format!("{section}.{name}") != key);
+            !table.is_empty()
+        });
+    }
+
     /// Iterates over the settings as `section.name` and the value's text, without quotes.
     pub fn iter_settings(&self) -> impl Iterator<Item = (String, String)> {
         self.0.iter().flat_map(|(section, table)| {

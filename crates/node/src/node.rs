@@ -62,6 +62,9 @@ pub struct NodeOptions {
 /// reads it. Any signal that ends the process is a safe way to stop the node; a state node delays
 /// SIGTERM and SIGINT by up to 2 s to record a clean stop. A panic on any thread
 /// aborts the process, because a node without one of its threads would stall instead of failing.
+///
+/// When `cluster.toml` names another history, the process executes its program again with the same
+/// arguments and process id.
 pub fn run_node(
     directory: &Path,
     node: NodeId,
@@ -88,7 +91,15 @@ pub fn run_node(
         let _context = node.api_runtime.handle.enter();
         stop_on_signal(clean_stop).map_err(NodeError::Resource)?;
     }
-    Err(node.wait_for_failure())
+    let error = node.wait_for_failure();
+    if let NodeError::Stopped(cause) = &error
+        && let Some(crate::reload::Departure::NewHistory(_)) = cause.downcast_ref()
+    {
+        // No connection, cache or queued message of the old history may survive.
+        let cause = crate::supervisor::restart_process();
+        tracing::error!(%cause, "cannot restart the process");
+    }
+    Err(error)
 }
 
 /// Raises this process's soft limit on file descriptors to its hard limit.

@@ -12,7 +12,7 @@ use kiroa_config::{
     NodeAddress, RELOAD_INTERVAL,
 };
 use kiroa_protocol::{DRAIN_TIME, Machine};
-use kiroa_types::NodeId;
+use kiroa_types::{HistoryId, NodeId};
 
 use crate::{check_tuning, driver::Driver};
 
@@ -26,6 +26,8 @@ pub(crate) enum Departure {
     /// A restart from a directory that has the new key would give the node a second process.
     #[error("the node was moved to {0}; start it only on that host")]
     MovedToOtherHost(NodeAddress),
+    #[error("cluster.toml names the new history {0}")]
+    NewHistory(HistoryId),
 }
 
 pub(crate) struct Reloader<M: Machine> {
@@ -127,6 +129,9 @@ impl<M: Machine> Reloader<M> {
                 true => Departure::MovedToOtherHost(address.clone()),
                 false => Departure::Moved(address.clone()),
             });
+        }
+        if address.is_some() && config.history_id != self.config.history_id {
+            return Err(Departure::NewHistory(config.history_id));
         }
         // Addresses change first, so that no moved peer's new generation is sent to its old address.
         if config.nodes != self.config.nodes || config.list_members() != self.config.list_members()

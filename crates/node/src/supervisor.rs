@@ -46,6 +46,16 @@ pub(crate) fn restore_process_name() {
     }
 }
 
+/// Replaces this process with a new start of its program. Returns only after a failure.
+pub(crate) fn restart_process() -> io::Error {
+    let mut arguments = env::args_os();
+    let program = arguments.next().unwrap_or_default();
+    Command::new(EXECUTABLE_PATH)
+        .arg0(program)
+        .args(arguments)
+        .exec()
+}
+
 /// How a [`Supervisor`] starts nodes.
 #[derive(Clone, Debug, Default)]
 pub struct SupervisorOptions {

@@ -24,6 +24,20 @@ pub enum Objection {
     /// A node neither answers nor refuses connections.
     #[error("{0} is not known to be stopped, and may know later blocks")]
     SilentNode(NodeId),
+    /// Durable blocks may have been acknowledged, although no node knows their headers.
+    #[error(
+        "blocks up to height {durable_height} may have been acknowledged, but only height \
+         {committed_height} is known to be committed"
+    )]
+    UndecidedBlocks {
+        /// The highest height that is known to be committed.
+        committed_height: u64,
+        /// The highest height that is durable in every partition.
+        durable_height: u64,
+    },
+    /// The replicas of this partition that answer may all have old disks.
+    #[error("no replica of partition {0} is verified, and too few answer for a quorum")]
+    NoQuorum(u16),
     /// A node runs a history that may have replaced the surveyed one.
     #[error("{node} runs history {history_id}, so this cluster.toml may be out of date")]
     OtherHistory {
@@ -80,6 +94,9 @@ pub enum PlanError {
         /// That watermark.
         committed_height: u64,
     },
+    /// The height precedes the base, or its header is damaged.
+    #[error("no replica that answers has the header of height {0}")]
+    MissingHeader(u64),
     /// The only replica with the selected version cannot write.
     #[error("a log write of {0} does not finish, and no peer has its blocks; restart or stop it")]
     StalledLog(NodeId),

@@ -71,13 +71,7 @@ pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError>
     let mut headers = Vec::from_iter(heights.map_while(|height| selection.find_header(height)));
     headers.reverse();
     let mut objections = selection.list_objections();
-    objections.extend(
-        survey
-            .silent_nodes
-            .iter()
-            .copied()
-            .map(Objection::SilentNode),
-    );
+    objections.extend(survey.list_silence_objections());
     objections.extend(other_histories);
     Ok(Plan {
         header,
@@ -149,6 +143,23 @@ impl PartitionPlan {
 }
 
 impl Plan {
+    /// Returns whether an operator who has accepted `confirmed` has accepted this plan too.
+    pub fn is_covered_by(&self, confirmed: &Self) -> bool {
+        // Which node reports a loss may change.
+        let is_accepted = |objection: &Objection| {
+            confirmed.objections.iter().any(|it| match (objection, it) {
+                (
+                    Objection::LostVersion { height, .. },
+                    Objection::LostVersion { height: limit, .. },
+                ) => height <= limit,
+                _ => objection == it,
+            })
+        };
+        self.header.version.height >= confirmed.header.version.height
+            && self.get_min_tolerance() >= confirmed.get_min_tolerance()
+            && self.objections.iter().all(is_accepted)
+    }
+
     /// Returns the highest `min_tolerance` under which every first record has a quorum.
     pub fn get_min_tolerance(&self) -> u16 {
         let tolerances = self.partitions.iter().map(|it| it.record.set.tolerance);

@@ -184,6 +184,7 @@ impl<'a> Selection<'a> {
     pub(crate) fn find_header(&self, height: u64) -> Option<Header> {
         match height.checked_sub(self.committed.version.height + 1) {
             Some(index) => self.computed_headers.get(index as usize).copied(),
+            None if height == self.committed.version.height => Some(self.committed),
             None => self.survey.find_committed_header(height),
         }
     }
@@ -193,6 +194,15 @@ impl<'a> Selection<'a> {
         let lineages = self.find_header(known.height).zip(known.lineage_prefix);
         known.height <= self.get_header().version.height
             && lineages.is_none_or(|(header, prefix)| header.version.get_lineage_prefix() == prefix)
+    }
+
+    /// Returns the highest height of the chain that some node knows to be committed.
+    pub(crate) fn find_committed_height(&self) -> u64 {
+        let known_versions = self.survey.known_versions.iter();
+        known_versions
+            .filter(|known| known.lineage_prefix.is_some() && self.contains_version(known))
+            .map(|known| known.height)
+            .fold(self.committed.version.height, u64::max)
     }
 
     /// Lists the evidence of committed blocks that the chain lacks.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::VotingStatus;
 use kiroa_state_service::ReplicaEvidence;
-use kiroa_types::{Header, HistoryId, NodeId, StateVersion, VoterAnswer};
+use kiroa_storage::CommittedHeader;
+use kiroa_types::{Header, HistoryId, MembershipRecord, NodeId, StateVersion, VoterAnswer};
 
 use crate::{Objection, PlanError};
 
@@ -85,6 +86,14 @@ impl Survey {
         }
     }
 
+    /// Discards the evidence of the replica `node` above `committed`, which is one of its headers.
+    pub fn truncate_evidence(&mut self, node: NodeId, committed: CommittedHeader) {
+        if let Some(mut evidence) = self.find_evidence(node).cloned() {
+            (evidence.headers, evidence.blocks) = (vec![committed], Vec::new());
+            self.add_evidence(node, evidence);
+        }
+    }
+
     /// Returns the surveyed history.
     pub fn history_id(&self) -> HistoryId {
         self.history_id
@@ -153,12 +162,34 @@ impl Survey {
             .collect()
     }
 
+    fn find_latest_record(&self, partition: u16) -> Option<&MembershipRecord> {
+        let replicas = self.partitions[usize::from(partition)].values();
+        let records = replicas.filter_map(|evidence| evidence.record.as_ref());
+        records.max_by_key(|record| record.get_position())
+    }
+
+    /// Lists the silent coordinators and shards, and the silent replicas that could still commit.
+    pub(crate) fn list_silence_objections(&self) -> Vec<Objection> {
+        let is_relevant = |node: &NodeId| match *node {
+            NodeId::State { partition, .. } => {
+                self.find_latest_record(partition).is_none_or(|it| {
+                    it.has_majority(|replica| {
+                        self.silent_nodes
+                            .contains(&NodeId::State { partition, replica })
+                    })
+                })
+            }
+            _ => true,
+        };
+        let nodes = self.silent_nodes.iter().copied().filter(is_relevant);
+        nodes.map(Objection::SilentNode).collect()
+    }
+
     /// Returns whether the replicas of `partition` that can promise an epoch are a quorum of its
     /// latest record, with a member of every majority among those that have state.
     pub fn has_quorum(&self, partition: u16) -> bool {
         let replicas = &self.partitions[usize::from(partition)];
-        let records = replicas.values().filter_map(|it| it.record.as_ref());
-        let Some(record) = records.max_by_key(|record| record.get_position()) else {
+        let Some(record) = self.find_latest_record(partition) else {
             return false;
         };
         let find_voter = |replica| {

@@ -84,9 +84,9 @@ pub enum SnapshotError {
         /// The cluster's height.
         committed_height: u64,
     },
-    /// The logs that an export may select from lack committed blocks.
+    /// The source refuses to select a height.
     #[error("{0}")]
-    Behind(String),
+    Selection(String),
     /// The path of an export is taken.
     #[error("{} already exists; an export never overwrites a file", .0.display())]
     AlreadyExists(PathBuf),

@@ -1,12 +1,8 @@
 //! `kiroa snapshot`.
 
-mod calls;
-mod confirmation;
 mod export;
-mod heights;
-mod histories;
 mod import;
-mod replicas;
+mod settings;
 mod summary;
 mod trusted;
 

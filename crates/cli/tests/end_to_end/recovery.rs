@@ -2,6 +2,7 @@
 
 mod copies;
 mod full_disk;
+mod new_history;
 mod old_disks;
 mod quorum;
 mod releases;

@@ -6,6 +6,7 @@ use std::{
     process::Command,
 };
 
+use kiroa_api::proto::GetSnapshotPieceRequest;
 use kiroa_config::Cluster;
 use kiroa_storage::{TransferPiece, TransferRequest};
 use kiroa_types::NodeId;
@@ -221,6 +222,62 @@ fn repeated_backup_keeps_the_first_one_and_its_runtime_is_restored() {
         (&*restored.runtime, restored.base.version.height),
         ("custom-rules", 3)
     );
+}
+
+/// Follows "Repartition" in docs/operations.md.
+#[test]
+fn restore_starts_a_new_history_with_the_tuning_and_the_added_clients() {
+    let tuning = "--set storage.is_feed_enabled=true --set storage.retained_block_count=77 \
+        --set coordinator.halt_height=4";
+    let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {tuning}"));
+    fixture.submit_prefix(3);
+    for step in [
+        "add indexer --role query",
+        "add former --role query",
+        "revoke former",
+    ] {
+        run_successfully(&mut fixture.create_command(&format!("credentials {step}")));
+    }
+    let header_path = fixture.directory.path().join("header.json");
+    let exported =
+        ExportedFile::export_with(&fixture, &format!("--header {}", header_path.display()));
+    let create_import = |flags: &str| {
+        let mut command = create_command(&format!("snapshot import {flags} --file"));
+        command
+            .arg(&exported.path)
+            .arg("--header")
+            .arg(&header_path);
+        command
+    };
+    let mut import_without_file = exported.create_command("import");
+    import_without_file
+        .arg("--settings-from")
+        .arg(&fixture.cluster.directory);
+    let layout = "--shards 1 --partitions 2 --set storage.retained_block_count=99";
+    for command in [create_import(""), import_without_file] {
+        let mut restored = Fixture::create_with_command(Vector::load("dense"), command, layout);
+        let config = &restored.cluster.config;
+        assert_ne!(config.history_id, fixture.cluster.config.history_id);
+        assert!(
+            config
+                .tuning
+                .format_assignments()
+                .contains("retained_block_count=99")
+        );
+        assert!(!config.credentials.contains_key("former"));
+        restored.start_all_nodes();
+        let blocks = encode_block_file(&restored.vector.blocks[3..5]);
+        run_successfully(&mut restored.create_submit(&blocks));
+        let mut feed = create_command("feed --from 4 --to 5 --dir");
+        feed.arg(restored.cluster.get_client_bundle("indexer"));
+        let lines = parse_lines(&run_successfully(&mut feed));
+        assert_eq!(lines.last().unwrap()["height"], 5);
+    }
+    let import = create_import("--default-settings");
+    let restored = Fixture::create_with_command(Vector::load("dense"), import, layout);
+    let config = &restored.cluster.config;
+    assert!(!config.tuning.format_assignments().contains("feed"));
+    assert!(!config.credentials.contains_key("indexer"));
 }
 
 #[test]
@@ -444,16 +501,18 @@ async fn start_with_lagging_replicas(settings: &str) -> Fixture {
         {}
     }
     (3..=10).for_each(|height| fixture.submit_prefix(height));
-    let request = postcard::to_stdvec(&TransferRequest::Headers { first_height: 10 }).unwrap();
+    let payload = postcard::to_stdvec(&TransferRequest::Headers { first_height: 10 }).unwrap();
+    let request = GetSnapshotPieceRequest {
+        payload: payload.into(),
+        is_unverified_accepted: false,
+    };
     let has_header = |payload: &[u8]| matches!(postcard::from_bytes(payload), Ok(TransferPiece::Headers { headers, .. }) if !headers.is_empty());
     for partition in 0..2 {
         let node = NodeId::State {
             partition,
             replica: 2,
         };
-        while !(client
-            .get_snapshot_piece(node, request.clone().into())
-            .await)
+        while !(client.get_snapshot_piece(node, request.clone()).await)
             .is_ok_and(|it| has_header(&it))
         {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -463,7 +522,7 @@ async fn start_with_lagging_replicas(settings: &str) -> Fixture {
 }
 
 #[test]
-fn export_is_refused_below_the_height_of_a_restarted_replica() {
+fn export_beside_lagging_voters_reaches_the_height_of_a_restarted_replica() {
     let mut fixture = start_with_lagging_replicas(SHORT_LOG);
     let replicas = [(0, 1), (0, 2), (1, 1), (1, 2)]
         .map(|(partition, replica)| NodeId::State { partition, replica });
@@ -475,16 +534,8 @@ fn export_is_refused_below_the_height_of_a_restarted_replica() {
     for node in replicas {
         fixture.supervisor.start_node(node).unwrap();
     }
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = runtime.block_on(async { fixture.open_client() });
-    wait_until("the restarted replica has loaded its state", || {
-        let evidence = runtime.block_on(client.get_disk_evidence(replicas[1]));
-        evidence.is_ok_and(|evidence| evidence.committed_height > 2)
-    });
-    assert_refused(&mut create_export_command(&fixture), "but does not vote");
-    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
-    assert!(exported.get_height() <= 2);
-    fs::remove_file(exported.path).unwrap();
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 10);
+    fs::remove_file(fixture.directory.path().join("state.snapshot")).unwrap();
     // The restarts end the isolation of the lagging voters, which the election needs.
     for partition in 0..2 {
         let node = NodeId::State {

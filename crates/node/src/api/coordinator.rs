@@ -342,13 +342,6 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         convert_answer(self.run_command(convert_request(request)?, 0).await?).map(Response::new)
     }
 
-    async fn report_stopped(
-        &self,
-        request: Request<proto::ReportStoppedRequest>,
-    ) -> Result<Response<proto::ReportStoppedResponse>, Status> {
-        convert_answer(self.run_command(convert_request(request)?, 0).await?).map(Response::new)
-    }
-
     async fn abandon(
         &self,
         request: Request<proto::AbandonRequest>,

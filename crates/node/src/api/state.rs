@@ -2,6 +2,7 @@
 
 mod changes;
 
+use bytes::Bytes;
 use kiroa_api::{
     encode_status,
     proto::{
@@ -11,12 +12,10 @@ use kiroa_api::{
 };
 use kiroa_protocol::{ReadRefusal, api::ApiError};
 use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
+use serde::{Serialize, de::DeserializeOwned};
 use tonic::{Request, Response, Status, service::Routes};
 
 use super::{Role, Service};
-
-/// The time that a replica gets to hear from its peers after it has begun to dial them.
-const PEER_CONNECTION_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
 
 impl Role for Replica {
     /// Every request is small, so the default size limit applies.
@@ -40,6 +39,19 @@ fn report_mismatch() -> Status {
     Status::internal("the replica's response does not match the request")
 }
 
+fn decode_payload<T: DeserializeOwned>(payload: &[u8], kind: &str) -> Result<T, Status> {
+    postcard::from_bytes(payload).map_err(|error| {
+        let detail = format!("payload is not a {kind} request: {error}");
+        encode_status(ApiError::InvalidRequest(detail))
+    })
+}
+
+fn encode_payload(value: &impl Serialize) -> Result<Bytes, Status> {
+    let payload =
+        postcard::to_stdvec(value).map_err(|error| Status::internal(error.to_string()))?;
+    Ok(payload.into())
+}
+
 #[tonic::async_trait]
 impl State for Service<Replica> {
     /// The payloads are a `TransferRequest` and a `TransferPiece` in the postcard encoding.
@@ -47,23 +59,18 @@ impl State for Service<Replica> {
         &self,
         request: Request<proto::GetSnapshotPieceRequest>,
     ) -> Result<Response<proto::GetSnapshotPieceResponse>, Status> {
-        let request = postcard::from_bytes(&request.get_ref().payload).map_err(|error| {
-            encode_status(ApiError::InvalidRequest(format!(
-                "payload is not a transfer request: {error}"
-            )))
-        })?;
-        let response = self
-            .run_command(ReplicaRequest::Transfer(request), 0)
-            .await?;
+        let transfer = decode_payload(&request.get_ref().payload, "transfer")?;
+        let request = match request.get_ref().is_unverified_accepted {
+            true => ReplicaRequest::Export(transfer),
+            false => ReplicaRequest::Transfer(transfer),
+        };
+        let response = self.run_command(request, 0).await?;
         let ReplicaResponse::Piece(piece) = response.map_err(convert_refusal)? else {
             return Err(report_mismatch());
         };
-        let payload =
-            postcard::to_stdvec(&piece).map_err(|error| Status::internal(error.to_string()))?;
-        Ok(proto::GetSnapshotPieceResponse {
-            payload: payload.into(),
-        }
-        .into())
+        Ok(Response::new(proto::GetSnapshotPieceResponse {
+            payload: encode_payload(&piece)?,
+        }))
     }
 
     /// The node keeps nothing for a subscriber, so a stalled one costs at most one response.
@@ -74,60 +81,25 @@ impl State for Service<Replica> {
         self.read_changes(request.into_inner()).await
     }
 
-    async fn get_disk_evidence(
-        &self,
-        request: Request<proto::GetDiskEvidenceRequest>,
-    ) -> Result<Response<proto::DiskEvidence>, Status> {
-        // A recovery may run without a coordinator, so behind NAT no peer would dial this replica.
-        let transport = &self.driver.resources.transport;
-        if !transport.is_address_confirmed()
-            && let Some(generation) = request.get_ref().generation
-            && transport.check_dialed_generation(generation).is_ok()
-        {
-            tokio::time::sleep(PEER_CONNECTION_DELAY).await;
-        }
-        let response = self.run_command(ReplicaRequest::GetEvidence, 0).await?;
-        let ReplicaResponse::Evidence(evidence) = response.map_err(convert_refusal)? else {
-            return Err(report_mismatch());
-        };
-        Ok(Response::new(proto::DiskEvidence {
-            incarnation: evidence.incarnation,
-            standing: proto::Standing::from(Some(evidence.voting_status)).into(),
-            has_initial_disk: evidence.has_initial_disk,
-            promised_epoch: evidence.promised_epoch,
-            log_epoch: evidence.log_epoch,
-            committed_height: evidence.committed_height,
-            durable_height: evidence.durable_height,
-            is_log_stalled: evidence.is_log_stalled,
-            token_holders: evidence.token_holders.into_iter().map(u32::from).collect(),
-            min_generations: evidence.min_generations,
-            uninformed_peers: Vec::from_iter(evidence.uninformed_peers.into_iter().map(u32::from)),
-            is_incomplete_copy: evidence.is_incomplete_copy,
-            versions: evidence.versions.into_iter().map(Into::into).collect(),
-        }))
-    }
-
-    async fn trust_disk(
-        &self,
-        request: Request<proto::TrustDiskRequest>,
-    ) -> Result<Response<proto::TrustDiskResponse>, Status> {
-        let incarnation = request.get_ref().incarnation;
-        match self
-            .run_command(ReplicaRequest::TrustDisk { incarnation }, 0)
-            .await?
-        {
-            Ok(_) => Ok(Response::new(proto::TrustDiskResponse {})),
-            Err(_) => Err(Status::failed_precondition(
-                "the replica has restarted since it gave its evidence, or its state is a peer's copy",
-            )),
-        }
-    }
-
+    /// The payloads are a `RecoveryRequest` and a `ReplicaEvidence` in the postcard encoding.
     async fn recover(
         &self,
-        _: Request<proto::RecoverRequest>,
+        request: Request<proto::RecoverRequest>,
     ) -> Result<Response<proto::RecoverResponse>, Status> {
-        Err(Status::unimplemented("the replica cannot be recovered yet"))
+        let request = request.into_inner();
+        let step = ReplicaRequest::Recovery(decode_payload(&request.payload, "recovery")?);
+        // A recovery may run without a coordinator, so behind NAT no peer would dial this replica.
+        let transport = &self.driver.resources.transport;
+        drop(transport.check_dialed_generation(request.generation));
+        match self.run_command(step, 0).await? {
+            Ok(ReplicaResponse::Evidence(evidence)) => Ok(Response::new(proto::RecoverResponse {
+                payload: encode_payload(&evidence)?,
+            })),
+            Ok(_) => Err(report_mismatch()),
+            Err(_) => Err(Status::failed_precondition(
+                "the replica has restarted or changed since it gave its evidence",
+            )),
+        }
     }
 
     async fn get_subtree_root(

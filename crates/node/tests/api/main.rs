@@ -174,17 +174,11 @@ async fn query_credentials_change_nothing() {
         })
         .await,
         expect_refusal(async || shard.upload_run(proto::UploadRunRequest::default()).await).await,
-        expect_refusal(async || {
-            state
-                .get_disk_evidence(proto::GetDiskEvidenceRequest::default())
-                .await
-        })
-        .await,
-        expect_refusal(async || state.trust_disk(proto::TrustDiskRequest::default()).await).await,
+        expect_refusal(async || state.recover(proto::RecoverRequest::default()).await).await,
     ];
     assert_eq!(
         errors.map(|error| error.code()),
-        [Code::PermissionDenied; 13]
+        [Code::PermissionDenied; 12]
     );
     assert_eq!(cluster.get_committed_height().await, 0);
     cluster

@@ -11,10 +11,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kiroa_config::Cluster;
 use kiroa_harness::OutputFile;
+use kiroa_recovery::{ExportOptions, ExportSource};
 use kiroa_storage::{Export, ExportLayout, Progress, Snapshot, SnapshotError};
 
 use super::{
-    replicas::{ReplicaOptions, Replicas},
+    settings::{ClusterSettings, HeaderFile},
     summary::Summary,
 };
 
@@ -45,8 +46,8 @@ pub(super) struct Arguments {
     /// The number of partitions to hold in memory and write at a time
     #[arg(long, default_value = "4", requires = "split")]
     jobs: NonZeroUsize,
-    /// Without an active coordinator, export the trusted replicas' logs even if they end below a
-    /// height that a running node knows to be committed
+    /// Without an active coordinator, export what the replicas that answer have, even if
+    /// they may lack acknowledged blocks
     #[arg(long, conflicts_with = "height")]
     accept_data_loss: bool,
     /// Fail once no replica of a partition has answered usefully for this long
@@ -86,7 +87,8 @@ impl Arguments {
         let config = Cluster::open(&self.directory)?.config;
         let partitioning = config.topology.partitioning;
         let layout = self.build_layout(partitioning.partition_count())?;
-        let options = ReplicaOptions {
+        let options = ExportOptions {
+            report_line: |line| eprintln!("{line}"),
             timeout: self.timeout,
             exact_height: self.height,
             is_loss_accepted: self.accept_data_loss,
@@ -95,8 +97,9 @@ impl Arguments {
                 ExportLayout::SingleFile => (0..partitioning.partition_count()).collect(),
             },
         };
+        let runtime = tokio::runtime::Runtime::new()?;
         let export = Export {
-            source: &Replicas::open(&self.directory, options)?,
+            source: &ExportSource::open(runtime.handle().clone(), &self.directory, options)?,
             partitioning,
             runtime: &config.runtime,
             path: &self.file,
@@ -111,7 +114,11 @@ impl Arguments {
         export.write_snapshot()?;
         let summary = Summary::from_snapshot(&Snapshot::open(&self.file)?);
         if let Some(mut output) = header_file {
-            let result = output.file.write_all(summary.to_json().as_bytes());
+            let content = serde_json::to_string(&HeaderFile {
+                summary: &summary,
+                settings: Some(ClusterSettings::from_config(&config)),
+            })?;
+            let result = writeln!(output.file, "{content}");
             (result.and_then(|()| output.file.as_file().sync_all()))
                 .with_context(|| format!("cannot write {}", output.path.display()))?;
             output.finish()?;

@@ -11,13 +11,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kiroa_config::{Cluster, ClusterSpec};
+use kiroa_config::{Cluster, ClusterEditor, ClusterSpec};
 use kiroa_ledger::{ChainConfig, Ledger, RecordId};
 use kiroa_storage::{BASE_SNAPSHOT_NAME, FileDisk, Progress, Snapshot};
 use kiroa_types::{Hash, NodeId, Partitioning, Runtime};
 use rayon::prelude::*;
 
 use super::{
+    settings::SettingsArguments,
     summary::Summary,
     trusted::{OpenedSnapshot, TrustedSnapshot},
 };
@@ -29,8 +30,9 @@ const STAGING_DIRECTORY: &str = "data/import";
 
 /// Verify a snapshot and create a new cluster that continues from it
 ///
-/// This is `kiroa init` with a snapshot in place of a genesis file: the cluster gets new
-/// credentials, and no existing cluster is overwritten.
+/// This is `kiroa init` with a snapshot in place of a genesis file: the cluster gets a new history
+/// and new credentials, and no existing cluster is overwritten. It keeps the exported cluster's
+/// tuning and added clients.
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     /// The directory to create the cluster in
@@ -40,6 +42,8 @@ pub(super) struct Arguments {
     snapshot: TrustedSnapshot,
     #[command(flatten)]
     layout: LayoutArguments,
+    #[command(flatten)]
+    settings: SettingsArguments,
 }
 
 /// Returns the runtime of a snapshot of format 1, which does not record it.
@@ -129,10 +133,23 @@ impl Arguments {
             "a partial import needs the snapshot's partition count: --partitions {}",
             partitioning.partition_count()
         );
+        let mut settings = self
+            .settings
+            .read_settings(self.snapshot.header.as_deref())?;
+        settings.tuning.apply_overrides(spec.tuning);
+        spec.tuning = settings.tuning;
+        kiroa_node::check_tuning(&spec.tuning)?;
         spec.check_preconditions(&self.directory)?;
         snapshot.verify(&trusted_header, report_progress)?;
         spec.runtime = (summary.runtime.take()).map_or_else(|| infer_runtime(&snapshot), Ok)?;
         self.create_cluster(&spec, &snapshot, report_progress)?;
+        if !settings.clients.is_empty() {
+            let mut editor = ClusterEditor::open(&self.directory)?;
+            for (name, &role) in &settings.clients {
+                editor.add_client(name, role)?;
+            }
+            editor.commit_changes()?;
+        }
         summary.runtime = Some(spec.runtime);
         Ok(summary)
     }

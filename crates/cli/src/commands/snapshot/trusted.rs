@@ -24,7 +24,7 @@ pub(super) struct TrustedSnapshot {
         conflicts_with = "HeaderArguments",
         required_unless_present = "HeaderArguments"
     )]
-    header: Option<PathBuf>,
+    pub(super) header: Option<PathBuf>,
     #[command(flatten)]
     values: Option<HeaderArguments>,
     /// The chain's runtime. A snapshot that names another one is refused

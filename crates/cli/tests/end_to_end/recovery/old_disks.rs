@@ -1,8 +1,5 @@
 //! Replicas have old disks, and a running node knows more than they do. Every test proves P3.
 
-use futures::StreamExt;
-use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
-use kiroa_node::STARTUP_EXIT_CODE;
 use kiroa_types::{Block, BlockContext, NodeId};
 
 use super::{Files, REPLICATED, name_replica};
@@ -44,14 +41,8 @@ fn restart_with_old_disks(select_witness: fn(&Fixture) -> NodeId) -> (Fixture, N
     fixture.stop_and_replace_files(RESTORED, &copy);
     nodes.retain(|&node| node != MISSING);
     fixture.supervisor.start_nodes(nodes).unwrap();
-    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
+    fixture.wait_for_refusal("state-0-2 does not answer");
     (fixture, witness)
-}
-
-fn wait_until_unverified(fixture: &Fixture, nodes: [NodeId; 2]) {
-    for node in nodes {
-        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
-    }
 }
 
 fn find_standby(fixture: &Fixture) -> NodeId {
@@ -62,14 +53,10 @@ fn find_standby(fixture: &Fixture) -> NodeId {
 #[test]
 fn election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby_knows() {
     for select_witness in [|_: &Fixture| SHARD, find_standby] {
-        let (mut fixture, witness) = restart_with_old_disks(select_witness);
+        let (mut fixture, _) = restart_with_old_disks(select_witness);
         fixture.restart_with_files(MISSING, &Files::new());
         fixture.wait_for_refusal(STALE_CAUSE);
-        // The operator accepts the loss.
-        let mut nodes = Vec::from(COORDINATORS);
-        nodes.extend((witness == SHARD).then_some(SHARD));
-        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
-        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.recover_cluster("--accept-data-loss");
         fixture.wait_until_healthy();
         fixture.submit_prefix(10);
     }
@@ -85,14 +72,14 @@ fn empty_replica_and_recover_wait_for_a_silent_shard_unless_the_loss_is_accepted
         fixture.restart_with_files(MISSING, &Files::new());
         fixture.wait_for_refusal("shard-0 may know later blocks");
         assert_refused(&mut fixture.create_command("recover --yes"), cause);
-        let mut recover = fixture.create_command("recover --yes --accept-data-loss");
         if is_loss_accepted {
-            run_successfully(&mut recover);
+            fixture.recover_cluster("--accept-data-loss");
             fixture.wait_for_admission(MISSING);
         } else {
             fixture.supervisor.resume_node(SHARD).unwrap();
             fixture.wait_for_refusal(STALE_CAUSE);
-            assert_refused(&mut recover, "the cluster refuses blocks");
+            let cause = "knows that height 8 is committed";
+            assert_refused(&mut fixture.create_command("recover --yes"), cause);
         }
     }
 }
@@ -129,43 +116,15 @@ fn election_after_one_of_two_replicas_copied_an_old_disk_stays_above_the_height_
 }
 
 #[test]
-fn recover_names_the_height_that_any_node_knows_and_passes_it_only_with_its_flag() {
+fn recover_names_the_height_that_any_node_knows_and_changes_nothing() {
     for select_witness in [|_: &Fixture| SHARD, find_standby] {
         let (mut fixture, witness) = restart_with_old_disks(select_witness);
         let cause = format!("nothing was changed: {witness} knows that height 8 is committed");
         assert_refused(&mut fixture.create_command("recover --yes"), &cause);
-        let mut recover = fixture.create_command("recover --yes --accept-data-loss");
-        assert_refused(&mut recover, "the cluster refuses blocks");
-        fixture.wait_for_refusal(STALE_CAUSE);
         fixture.supervisor.start_node(MISSING).unwrap();
         fixture.wait_until_healthy();
         fixture.assert_height(8);
     }
-}
-
-#[test]
-fn recover_ignores_the_height_that_a_shard_heard_before_an_earlier_recovery() {
-    let (mut fixture, _) = restart_with_old_disks(|_| SHARD);
-    fixture.supervisor.pause_node(SHARD).unwrap();
-    // An open connection could buffer a later heartbeat for the shard.
-    let mut nodes = fixture.list_nodes();
-    nodes.retain(|&node| node != SHARD);
-    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
-    fixture.stop_and_replace_files(MISSING, &Files::new());
-    fixture.supervisor.start_nodes(nodes.clone()).unwrap();
-    fixture.wait_for_refusal("shard-0 may know later blocks");
-    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
-    for node in [RESTORED, LAGGING] {
-        fixture.wait_for_admission(node);
-    }
-    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
-    nodes.retain(|&node| node != MISSING);
-    fixture.supervisor.start_nodes(nodes).unwrap();
-    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
-    fixture.supervisor.resume_node(SHARD).unwrap();
-    wait_for_known_height(&fixture, SHARD, 8);
-    run_successfully(&mut fixture.create_command("recover --yes"));
-    fixture.submit_prefix(4);
 }
 
 /// Commits empty blocks at `heights`. Each `chain_id` gives other blocks.
@@ -208,25 +167,10 @@ fn give_up_blocks(last_height: u64) -> (Fixture, NodeId) {
     }
     nodes.retain(|&node| node != MISSING);
     fixture.supervisor.start_nodes(nodes).unwrap();
-    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
-    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    fixture.recover_cluster("--accept-data-loss");
     fixture.submit_prefix(3);
     submit_empty_blocks(&fixture, 2, 4..=6);
     (fixture, standby)
-}
-
-/// Waits until `MISSING`, and no other node, exits because of its history.
-fn wait_for_foreign_history_exit(fixture: &mut Fixture) {
-    wait_until("the replica refuses its directory", || {
-        let exits = fixture.supervisor.collect_exits().unwrap();
-        let codes = Vec::from_iter(exits.iter().map(|(node, it)| (*node, it.code())));
-        codes == [(MISSING, Some(STARTUP_EXIT_CODE.into()))]
-    });
-    assert!(
-        fixture
-            .read_log(MISSING)
-            .contains("belongs to another history")
-    );
 }
 
 #[test]
@@ -247,14 +191,8 @@ fn replica_with_given_up_blocks_exits_and_the_recovered_cluster_continues() {
             fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
         }
         fixture.supervisor.start_nodes([MISSING, standby]).unwrap();
-        if is_cluster_restarted {
-            // The standby hears of the given-up blocks first.
-            wait_until("the standby has the replica's watermark", || {
-                fixture.read_metric(standby, "committed_height") >= Some(last_height)
-            });
-        }
         fixture.supervisor.start_nodes(nodes).unwrap();
-        wait_for_foreign_history_exit(&mut fixture);
+        fixture.wait_for_history_refusal(MISSING);
         submit_empty_blocks(&fixture, 2, new_height..=new_height + 1);
         wait_for_known_height(&fixture, standby, new_height + 1);
     }
@@ -268,14 +206,22 @@ fn replica_with_given_up_blocks_of_earlier_recoveries_exits_and_the_cluster_cont
         for node in [RESTORED, LAGGING, MISSING] {
             fixture.wait_for_logged_header(node, 3);
         }
-        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-        let copy = fixture.stop_and_read_files(RESTORED);
+        let mut copies = Vec::new();
         for _ in 0..recovery_count {
             fixture.recover_without_replica(LAGGING);
+            fixture.restart_with_files(LAGGING, &Files::new());
+            fixture.wait_until_healthy();
         }
+        for node in [RESTORED, LAGGING] {
+            copies.push((node, fixture.stop_and_read_files(node)));
+        }
+        fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
         fixture.submit_prefix(8);
         fixture.wait_for_logged_header(MISSING, 8);
-        fixture.stop_and_replace_files(RESTORED, &copy);
+        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+        for (node, copy) in &copies {
+            fixture.stop_and_replace_files(*node, copy);
+        }
         fixture.recover_without_replica(MISSING);
         submit_empty_blocks(&fixture, 2, 4..=4);
         let mut nodes = vec![MISSING];
@@ -284,56 +230,9 @@ fn replica_with_given_up_blocks_of_earlier_recoveries_exits_and_the_cluster_cont
             fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
         }
         fixture.supervisor.start_nodes(nodes).unwrap();
-        wait_for_foreign_history_exit(&mut fixture);
+        fixture.wait_for_history_refusal(MISSING);
         submit_empty_blocks(&fixture, 2, 4..=5);
         assert_eq!(fixture.get_status()["committed_height"], 5);
-    }
-}
-
-#[test]
-fn feed_passes_a_resumed_replica_with_given_up_blocks() {
-    let layout = format!("{REPLICATED} --set storage.is_feed_enabled=true");
-    let mut fixture = Fixture::start("dense", &layout);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = runtime.block_on(async { fixture.open_client() });
-    let wait_for_changes = |node| {
-        wait_until("the replica serves height 4", || {
-            runtime.block_on(async {
-                let mut service = StateClient::new(client.get_channel(node).unwrap());
-                let response = service.get_changes(GetChangesRequest {
-                    start_height: 4,
-                    ..Default::default()
-                });
-                (response.await).is_ok_and(|it| !it.get_ref().blocks.is_empty())
-            })
-        })
-    };
-    fixture.submit_prefix(3);
-    let copies = [RESTORED, LAGGING].map(|node| (node, fixture.stop_and_read_files(node)));
-    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
-    fixture.submit_prefix(8);
-    wait_for_changes(MISSING);
-    fixture.supervisor.pause_node(MISSING).unwrap();
-    let mut nodes = fixture.list_nodes();
-    nodes.retain(|&node| node != MISSING);
-    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
-    for (node, copy) in &copies {
-        fixture.stop_and_replace_files(*node, copy);
-    }
-    fixture.supervisor.start_nodes(nodes).unwrap();
-    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
-    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
-    fixture.submit_prefix(3);
-    submit_empty_blocks(&fixture, 2, 4..=5);
-    wait_for_changes(RESTORED);
-    wait_for_changes(LAGGING);
-    fixture.supervisor.kill_node(COORDINATORS[0]).unwrap();
-    fixture.supervisor.resume_node(MISSING).unwrap();
-    wait_for_changes(MISSING);
-    // Each feed starts at a random replica. Only the given-up block has transactions.
-    for _ in 0..40 {
-        let block = runtime.block_on(async { Box::pin(client.stream_changes(4)).next().await });
-        assert!(block.unwrap().unwrap().receipts.is_empty());
     }
 }
 
@@ -349,15 +248,22 @@ fn coordinator_that_knows_given_up_blocks_follows_the_recovered_cluster() {
 }
 
 #[test]
-fn status_fails_while_every_voter_is_below_the_leaders_height() {
+fn recover_gives_up_the_blocks_of_a_running_leader_only_with_its_flag() {
     let (fixture, _) = restart_with_old_disks(Fixture::find_active_coordinator);
-    let mut recover = fixture.create_command("recover --yes --accept-data-loss");
-    assert_refused(&mut recover, "height 8 is committed");
-    wait_until("the status names the committed height", || {
-        let output = fixture.create_command("status").output().unwrap();
-        let problem = String::from_utf8_lossy(&output.stderr);
-        problem.contains("height 8 is committed") && !problem.contains("not verified")
-    });
+    assert_refused(
+        &mut fixture.create_command("recover --yes"),
+        "height 8 is committed",
+    );
+    fixture.recover_cluster("--accept-data-loss");
+    fixture.submit_prefix(3);
+    submit_empty_blocks(&fixture, 2, 4..=5);
+}
+
+#[test]
+fn status_fails_while_every_replica_is_below_the_leaders_height() {
+    let (mut fixture, _) = restart_with_old_disks(Fixture::find_active_coordinator);
+    fixture.restart_with_files(MISSING, &Files::new());
+    fixture.wait_for_refusal("height 8 is committed");
 }
 
 #[test]
@@ -366,61 +272,6 @@ fn recover_reports_denied_calls_instead_of_unreachable_replicas() {
     fixture.remove_admin_key();
     let output = assert_refused(&mut fixture.create_command("recover"), "admin credentials");
     assert!(output.stdout.is_empty());
-}
-
-/// Stops `LAGGING`, and then `RESTORED` with a token of `MISSING`, which it pauses.
-fn stop_with_paused_holder() -> Fixture {
-    let mut fixture = Fixture::start("dense", REPLICATED);
-    fixture.supervisor.kill_node(LAGGING).unwrap();
-    wait_until("the leader has lost the replica", || {
-        fixture.get_status()["replicas"][1]["standing"] == "unreachable"
-    });
-    fixture.submit_prefix(4);
-    fixture.supervisor.stop_nodes([RESTORED]).unwrap();
-    assert!(fixture.get_data_path(RESTORED, "shutdown").exists());
-    fixture.supervisor.pause_node(MISSING).unwrap();
-    fixture
-}
-
-#[test]
-fn trust_disk_waits_until_the_holder_of_a_token_is_stopped() {
-    let mut fixture = stop_with_paused_holder();
-    for node in [RESTORED, LAGGING] {
-        (fixture.supervisor.start_node_with(node, &["--trust-disk"])).unwrap();
-    }
-    fixture.wait_for_refusal("state-0-0 has restarted and is not verified, state-0-1 is up");
-    fixture.supervisor.kill_node(MISSING).unwrap();
-    fixture.submit_prefix(8);
-}
-
-#[test]
-fn recover_refuses_a_disk_with_a_token_until_its_holder_is_stopped() {
-    let mut fixture = stop_with_paused_holder();
-    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
-    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
-    let cause = "state-0-2 is not known to be stopped, and may hold a token";
-    assert_refused(&mut fixture.create_command("recover --yes"), cause);
-    fixture.supervisor.kill_node(MISSING).unwrap();
-    run_successfully(&mut fixture.create_command("recover --yes"));
-    fixture.submit_prefix(8);
-}
-
-#[test]
-fn recover_refuses_a_replica_with_a_revoked_key_until_the_silent_peer_is_stopped() {
-    let mut fixture = Fixture::start("dense", REPLICATED);
-    fixture.submit_prefix(4);
-    fixture.supervisor.pause_node(MISSING).unwrap();
-    fixture.supervisor.kill_nodes([RESTORED, LAGGING]).unwrap();
-    for step in ["rotate", "revoke --previous"] {
-        run_successfully(&mut fixture.create_command(&format!("credentials {step} {RESTORED}")));
-    }
-    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
-    wait_until_unverified(&fixture, [RESTORED, LAGGING]);
-    let cause = "state-0-2 is not known to be stopped, and may accept a process of state-0-0";
-    assert_refused(&mut fixture.create_command("recover --yes"), cause);
-    fixture.supervisor.kill_node(MISSING).unwrap();
-    run_successfully(&mut fixture.create_command("recover --yes"));
-    fixture.submit_prefix(8);
 }
 
 #[test]

@@ -4,8 +4,8 @@ use kiroa_types::NodeId;
 
 use super::{Files, REPLICATED, name_replica};
 use crate::{
-    fixture::{Fixture, wait_until},
-    snapshot::ExportedFile,
+    fixture::{Fixture, assert_refused, wait_until},
+    snapshot::{ExportedFile, create_export_command},
 };
 
 const SURVIVORS: [NodeId; 2] = [name_replica(0, 0), name_replica(0, 1)];
@@ -22,31 +22,8 @@ fn restart_without_one_replica() -> Fixture {
     fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
     nodes.retain(|&node| node != MISSING_NODE);
     fixture.supervisor.start_nodes(nodes).unwrap();
-    fixture.wait_for_refusal(
-        "state-0-0 has restarted and is not verified, state-0-1 has restarted and is not \
-         verified, state-0-2 does not answer",
-    );
+    fixture.wait_for_refusal("state-0-2 does not answer");
     fixture
-}
-
-fn restart_trusted(fixture: &mut Fixture, node: NodeId) {
-    fixture.supervisor.kill_node(node).unwrap();
-    fixture
-        .supervisor
-        .start_node_with(node, &["--trust-disk"])
-        .unwrap();
-}
-
-#[test]
-fn trusted_majority_continues_without_the_missing_replica_which_may_return_later() {
-    let mut fixture = restart_without_one_replica();
-    restart_trusted(&mut fixture, SURVIVORS[1]);
-    fixture.wait_for_refusal("state-0-0 has restarted and is not verified, state-0-1 is up");
-    restart_trusted(&mut fixture, SURVIVORS[0]);
-    fixture.assert_height(8);
-    fixture.submit_prefix(10);
-    fixture.supervisor.start_node(MISSING_NODE).unwrap();
-    fixture.assert_replica_rejoins(MISSING_NODE, SURVIVORS[0]);
 }
 
 #[test]
@@ -58,7 +35,7 @@ fn empty_replacement_of_the_missing_replica_completes_the_quorum() {
 }
 
 #[test]
-fn two_lost_disks_stop_the_cluster_and_the_third_exports_a_snapshot() {
+fn two_lost_disks_stop_the_cluster_until_the_third_is_recovered() {
     let mut fixture = Fixture::start("dense", REPLICATED);
     fixture.submit_prefix(8);
     fixture.wait_for_logged_header(SURVIVORS[0], 8);
@@ -70,11 +47,17 @@ fn two_lost_disks_stop_the_cluster_and_the_third_exports_a_snapshot() {
         .supervisor
         .start_nodes(fixture.list_nodes())
         .unwrap();
-    restart_trusted(&mut fixture, SURVIVORS[0]);
-    fixture.wait_for_refusal("state-0-0 is up, state-0-1 has no state, state-0-2 has no state");
+    fixture.wait_for_refusal("state-0-1 has no state, state-0-2 has no state");
+    assert_refused(
+        &mut create_export_command(&fixture),
+        "too few answer for a quorum",
+    );
+    fixture.recover_cluster("");
     let exported = ExportedFile::export_from(&fixture);
     assert_eq!(exported.get_height(), 8);
     exported.assert_import_continues(REPLICATED);
+    fixture.wait_until_healthy();
+    fixture.assert_replica_rejoins(MISSING_NODE, SURVIVORS[0]);
 }
 
 #[test]
@@ -107,9 +90,8 @@ fn intact_partitions_join_the_export_after_a_restart_with_two_lost_disks() {
     for replica in [0, 1] {
         fixture.stop_and_replace_files(name_replica(1, replica), &Files::new());
     }
-    for node in sources {
-        restart_trusted(&mut fixture, node);
-    }
+    fixture.supervisor.start_nodes(sources).unwrap();
+    fixture.recover_cluster("");
     let exported = ExportedFile::export_from(&fixture);
     assert_eq!(exported.get_height(), 8);
     exported.assert_import_continues(layout);
@@ -161,9 +143,7 @@ fn export_without_a_coordinator_reaches_the_highest_header_of_any_partition() {
         fixture.wait_for_logged_header(ahead, 8);
         fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
         fixture.stop_and_replace_files(behind, &files);
-        for node in nodes {
-            restart_trusted(&mut fixture, node);
-        }
+        fixture.supervisor.start_nodes(nodes).unwrap();
         assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
     }
 }
@@ -184,42 +164,33 @@ fn export_after_a_crash_in_mid_run_has_every_block_that_the_surviving_disks_hold
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     drop(submit);
     // Partition 0 keeps every disk, and partition 1 only that of its last replica.
-    for (partition, replica) in [(0, 0), (0, 1), (0, 2), (1, 2)] {
-        let node = name_replica(partition, replica);
-        let count_loads =
-            |fixture: &Fixture| fixture.read_log(node).matches("loaded state").count();
-        let load_count = count_loads(&fixture);
-        restart_trusted(&mut fixture, node);
-        wait_until("the replica has loaded", || {
-            count_loads(&fixture) > load_count
-        });
-    }
+    let survivors = [(0, 0), (0, 1), (0, 2), (1, 2)];
+    let survivors = survivors.map(|(partition, replica)| name_replica(partition, replica));
+    fixture.supervisor.start_nodes(survivors).unwrap();
+    let cause = "blocks up to height 8 may have been acknowledged";
+    assert_refused(&mut create_export_command(&fixture), cause);
+    fixture.recover_cluster("");
     let exported = ExportedFile::export_from(&fixture);
     assert_eq!(exported.get_height(), 8);
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     exported.assert_import_continues(REPLICATED);
 }
 
-/// Only the operator's `--trust-disk` lets an export select a block that has no header.
 #[test]
-fn export_from_untrusted_replicas_without_a_coordinator_ends_at_a_logged_header() {
+fn export_without_a_coordinator_reaches_a_header_that_no_replica_has_logged() {
     let layout = "--shards 1 --partitions 1 --set replica.watermark_flush_delay=1h";
     let mut fixture = Fixture::start("dense", layout);
     fixture.submit_prefix(7);
     fixture.submit_prefix(8);
     fixture.wait_for_logged_header(SURVIVORS[0], 7);
-    crate::fixture::wait_until("the replica has the last header in memory", || {
+    wait_until("the replica has the last header in memory", || {
         fixture.read_metric(SURVIVORS[0], "committed_height") == Some(8)
     });
     fixture
         .supervisor
         .kill_node(NodeId::Coordinator(0))
         .unwrap();
-    let mut export = crate::snapshot::create_export_command(&fixture);
-    let cause = "a running node knows that height 8 is committed";
-    crate::fixture::assert_refused(export.args(["--timeout", "8s"]), cause);
-    let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
-    assert_eq!(exported.get_height(), 7);
+    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
 }
 
 #[test]
@@ -238,133 +209,14 @@ fn export_from_an_old_disk_reaches_the_height_that_a_shard_knows_or_fails() {
         .kill_node(NodeId::Coordinator(0))
         .unwrap();
     fixture.stop_and_replace_files(node, &copy);
-    restart_trusted(&mut fixture, node);
-    let mut export = crate::snapshot::create_export_command(&fixture);
-    crate::fixture::assert_refused(&mut export, "height 8 was committed, but");
+    fixture.supervisor.start_node(node).unwrap();
+    let mut export = create_export_command(&fixture);
+    assert_refused(&mut export, "shard-0 knows that height 8 is committed");
     fixture.supervisor.pause_node(shard).unwrap();
-    crate::fixture::assert_refused(&mut export, "shard-0 is not known to be stopped");
+    assert_refused(&mut export, "shard-0 is not known to be stopped");
     fixture.supervisor.resume_node(shard).unwrap();
     let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert_eq!(exported.get_height(), 3);
-}
-
-#[test]
-fn export_leaves_out_the_disk_with_given_up_blocks() {
-    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
-    let [current, lost, superseded] = [0, 1, 2].map(|replica| name_replica(0, replica));
-    fixture.submit_prefix(3);
-    for node in [current, lost] {
-        fixture.wait_for_logged_header(node, 3);
-    }
-    let copies = [current, lost].map(|node| (node, fixture.stop_and_read_files(node)));
-    fixture.supervisor.start_nodes([current, lost]).unwrap();
-    // The header of a block reaches the disk with the next block at the latest.
-    for height in 4..=8 {
-        fixture.submit_empty_blocks(height..=height);
-        wait_until("the replica has the block", || {
-            ["committed_height", "durable_height"]
-                .iter()
-                .all(|name| fixture.read_metric(superseded, name) == Some(height))
-        });
-    }
-    let mut nodes = fixture.list_nodes();
-    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
-    for (node, files) in &copies {
-        fixture.stop_and_replace_files(*node, files);
-    }
-    nodes.retain(|&node| node != superseded);
-    fixture.supervisor.start_nodes(nodes.clone()).unwrap();
-    for node in [current, lost] {
-        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
-    }
-    crate::fixture::run_successfully(
-        &mut fixture.create_command("recover --yes --accept-data-loss"),
-    );
-    fixture.submit_prefix(6);
-    fixture.supervisor.kill_nodes(nodes).unwrap();
-    for node in [current, superseded] {
-        restart_trusted(&mut fixture, node);
-        wait_until("the replica has loaded", || {
-            fixture.read_metric(node, "durable_height") >= Some(6)
-        });
-    }
-    let exported = ExportedFile::export_from(&fixture);
-    assert_eq!(exported.get_height(), 6);
-}
-
-impl Fixture {
-    /// Restarts every node but `missing_node`, and trusts the disks even if that gives up blocks.
-    pub(super) fn recover_without_replica(&mut self, missing_node: NodeId) {
-        let mut nodes = self.list_nodes();
-        self.supervisor.kill_nodes(nodes.clone()).unwrap();
-        nodes.retain(|&node| node != missing_node);
-        self.supervisor.start_nodes(nodes.clone()).unwrap();
-        for node in nodes.iter().filter(|it| matches!(it, NodeId::State { .. })) {
-            self.wait_for_refusal(&format!("{node} has restarted and is not verified"));
-        }
-        let mut recover = self.create_command("recover --yes --accept-data-loss");
-        crate::fixture::run_successfully(&mut recover);
-    }
-}
-
-#[test]
-fn export_refuses_to_select_between_the_histories_of_different_recoveries() {
-    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
-    let [current, lost, rival] = [0, 1, 2].map(|replica| name_replica(0, replica));
-    fixture.submit_prefix(3);
-    for node in [current, lost, rival] {
-        fixture.wait_for_logged_header(node, 3);
-    }
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    let files = fixture.stop_and_read_files(current);
-    for height in 4..=5 {
-        fixture.recover_without_replica(lost);
-        fixture.submit_empty_blocks(height..=height);
-    }
-    fixture.stop_and_replace_files(current, &files);
-    fixture.recover_without_replica(rival);
-    fixture.submit_prefix(6);
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    for (node, height) in [(current, 6), (rival, 5)] {
-        restart_trusted(&mut fixture, node);
-        wait_until("the replica has loaded", || {
-            fixture.read_metric(node, "durable_height") >= Some(height)
-        });
-    }
-    let mut export = crate::snapshot::create_export_command(&fixture);
-    crate::fixture::assert_refused(&mut export, "follow different recoveries");
-    fixture.supervisor.kill_node(rival).unwrap();
-    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 6);
-}
-
-/// The disks equal those after two recoveries, of which the later one had a clock that was behind.
-#[test]
-fn higher_recovery_epoch_of_a_minority_replaces_no_acknowledged_block() {
-    let mut fixture = Fixture::start("dense", REPLICATED);
-    let [restored, current, rival] = [0, 1, 2].map(|replica| name_replica(0, replica));
-    fixture.submit_prefix(3);
-    for node in [restored, current, rival] {
-        fixture.wait_for_logged_header(node, 3);
-    }
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    let common_files = fixture.stop_and_read_files(restored);
-    fixture.recover_without_replica(rival);
-    fixture.submit_prefix(4);
-    let current_files = fixture.stop_and_read_files(restored);
-    fixture.stop_and_replace_files(restored, &common_files);
-    fixture.recover_without_replica(current);
-    fixture.submit_empty_blocks(4..=6);
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    fixture.stop_and_replace_files(restored, &current_files);
-    fixture
-        .supervisor
-        .start_nodes(fixture.list_nodes())
-        .unwrap();
-    fixture.wait_for_refusal("follow different recoveries");
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    fixture.stop_and_replace_files(rival, &Files::new());
-    fixture.start_all_nodes();
-    fixture.assert_height(4);
 }
 
 #[test]
@@ -382,9 +234,10 @@ fn stale_survivor_is_exported_beside_newer_checkpoints() {
         fixture.wait_for_filed_header(intact_node, height);
     }
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    for node in [intact_node, survivor] {
-        restart_trusted(&mut fixture, node);
-    }
+    fixture
+        .supervisor
+        .start_nodes([intact_node, survivor])
+        .unwrap();
     let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert_eq!(exported.get_height(), 2);
     exported.assert_import_continues(REPLICATED);
@@ -411,11 +264,14 @@ fn export_ends_at_the_last_block_of_a_stale_survivor() {
     fixture.wait_for_logged_header(intact_node, 8);
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     fixture.stop_and_replace_files(survivor, &files);
-    for node in [intact_node, survivor] {
-        restart_trusted(&mut fixture, node);
-    }
-    let mut export = crate::snapshot::create_export_command(&fixture);
-    crate::fixture::assert_refused(&mut export, "lack the blocks above height 5");
+    fixture
+        .supervisor
+        .start_nodes([intact_node, survivor])
+        .unwrap();
+    let mut export = create_export_command(&fixture);
+    assert_refused(&mut export, "they end at height 5");
+    let mut recover = fixture.create_command("recover --yes --accept-data-loss");
+    assert_refused(&mut recover, "partition 1 ends at height 5");
     let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert_eq!(exported.get_height(), 5);
     exported.assert_import_continues(REPLICATED);
@@ -437,7 +293,7 @@ fn run_recover(fixture: &Fixture, arguments: &str, answer: &str) -> (bool, Strin
 }
 
 #[test]
-fn recover_shows_the_evidence_and_trusts_the_survivors_only_after_a_confirmation() {
+fn recover_shows_the_evidence_and_starts_a_history_only_after_a_confirmation() {
     let mut fixture = restart_without_one_replica();
     for answer in ["", "no\n"] {
         let (is_success, output) = run_recover(&fixture, "", answer);
@@ -454,7 +310,7 @@ fn recover_shows_the_evidence_and_trusts_the_survivors_only_after_a_confirmation
     fixture.wait_for_refusal("state-0-0 has restarted and is not verified");
     let (is_success, output) = run_recover(&fixture, "", "YES\r\n");
     assert!(
-        is_success && output.contains("state-0-0 votes\nstate-0-1 votes"),
+        is_success && output.contains("empty data directories: state-0-2."),
         "{output}"
     );
     crate::fixture::run_successfully(&mut fixture.create_command("status --wait 60s"));
@@ -462,43 +318,25 @@ fn recover_shows_the_evidence_and_trusts_the_survivors_only_after_a_confirmation
     assert!(
         run_recover(&fixture, "", "")
             .1
-            .contains("no disk needs to be trusted")
+            .contains("nothing was changed")
     );
-    fixture.supervisor.start_node(MISSING_NODE).unwrap();
+    fixture.assert_start_refused(MISSING_NODE, "history");
+    fixture.restart_with_files(MISSING_NODE, &Files::new());
+    fixture.wait_until_healthy();
     fixture.assert_replica_rejoins(MISSING_NODE, SURVIVORS[0]);
 }
 
 #[test]
-fn recover_leaves_out_an_excluded_disk_and_prepares_an_export() {
+fn recover_leaves_out_an_excluded_disk_and_its_blocks() {
     let mut fixture = restart_without_one_replica();
     let (is_success, output) = run_recover(&fixture, "--exclude shard-0 --yes", "");
     assert!(
         !is_success && output.contains("not a state node"),
         "{output}"
     );
-    let (is_success, output) = run_recover(&fixture, "--exclude state-0-1 --yes", "");
-    assert!(
-        !is_success && output.contains("kiroa snapshot export"),
-        "{output}"
-    );
-    fixture.wait_for_refusal("state-0-0 is up, state-0-1 has restarted and is not verified");
-    assert_eq!(ExportedFile::export_from(&fixture).get_height(), 8);
-    fixture.supervisor.check_running().unwrap();
-}
-
-#[test]
-fn recover_of_a_minority_succeeds_only_while_no_coordinator_runs() {
-    let mut fixture = restart_without_one_replica();
-    fixture.supervisor.kill_node(SURVIVORS[1]).unwrap();
-    for is_coordinator_stopped in [false, true] {
-        let (is_success, output) = run_recover(&fixture, "--yes --accept-data-loss", "");
-        assert!(output.contains("too few disks remain"), "{output}");
-        assert_eq!(is_success, is_coordinator_stopped, "{output}");
-        fixture
-            .supervisor
-            .kill_node(NodeId::Coordinator(0))
-            .unwrap();
-    }
+    fixture.recover_cluster("--exclude state-0-0 --accept-data-loss");
+    assert!(fixture.get_status()["committed_height"].as_u64() <= Some(3));
+    fixture.wait_for_history_refusal(SURVIVORS[0]);
 }
 
 #[test]

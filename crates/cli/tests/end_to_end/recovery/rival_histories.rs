@@ -1,8 +1,12 @@
-//! The feed and the export beside a replica whose given-up history had a recovery of its own.
+//! The feed, the export and a recovery beside nodes that still run a given-up history.
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use futures::{StreamExt, future::join_all, stream::select_all};
+use futures::{StreamExt, future::join_all};
 use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_client::{BlockChanges, Client, ClientError, ClientOptions};
 use kiroa_types::NodeId;
@@ -12,29 +16,18 @@ use tokio::{
     sync::watch,
 };
 
-use super::{REPLICATED, name_replica};
+use super::{Files, REPLICATED, name_replica};
 use crate::{
-    fixture::{Fixture, TIMEOUT, assert_refused, create_command, wait_until},
+    fixture::{Fixture, Process, TIMEOUT, assert_refused, create_command, wait_until},
     snapshot::{ExportedFile, create_export_command},
     uploads::{create_cut_off_bundle, create_listener},
 };
 
-/// A member of the quorums of both histories.
-const RESTORED: NodeId = name_replica(0, 0);
-const CURRENT: NodeId = name_replica(0, 1);
+const CURRENT_REPLICAS: [NodeId; 2] = [name_replica(0, 0), name_replica(0, 1)];
 const RIVAL: NodeId = name_replica(0, 2);
-const REPLICAS: [NodeId; 3] = [RESTORED, CURRENT, RIVAL];
+const COORDINATOR: NodeId = NodeId::Coordinator(0);
+const SHARD: NodeId = NodeId::Shard(0);
 const COMMON_HEIGHT: u64 = 3;
-
-/// The epoch of the given-up history, relative to that of the current one.
-#[derive(Clone, Copy, PartialEq)]
-enum RivalEpoch {
-    Earlier,
-    /// As after a recovery on a coordinator whose clock was behind.
-    Later,
-    /// No recovery lies between the two epochs.
-    Equal,
-}
 
 #[tokio::main(flavor = "current_thread")]
 async fn count_changes(fixture: &Fixture, node: NodeId, start_height: u64) -> Option<usize> {
@@ -53,59 +46,84 @@ fn wait_for_changes(fixture: &Fixture, node: NodeId, height: u64) {
     });
 }
 
-/// Starts only the replicas, with `--trust-disk`. Above `COMMON_HEIGHT`, `RIVAL` has empty blocks
-/// up to `rival_height`, and the others have the vector's blocks up to `current_height`.
-fn start_with_two_histories(
-    rival_epoch: RivalEpoch,
-    current_height: u64,
-    rival_height: u64,
-) -> Fixture {
+/// Commits the vector up to `COMMON_HEIGHT`, and empty blocks up to `rival_height`. Then stops the
+/// coordinator, and stops `CURRENT_REPLICAS` and restores their disks from before the empty blocks.
+fn restore_majority(rival_height: u64, start_nodes: impl FnOnce(&mut Fixture)) -> Fixture {
     let layout = format!("{REPLICATED} --set storage.is_feed_enabled=true");
-    let mut fixture = Fixture::start("dense", &layout);
+    let mut fixture = Fixture::create("dense", &layout);
+    start_nodes(&mut fixture);
     fixture.submit_prefix(COMMON_HEIGHT as usize);
-    for node in REPLICAS {
+    for node in CURRENT_REPLICAS {
         fixture.wait_for_logged_header(node, COMMON_HEIGHT as usize);
     }
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-    let copies = REPLICAS.map(|node| (node, fixture.stop_and_read_files(node)));
-    let mut histories = [
-        (vec![RIVAL], CURRENT, rival_height),
-        (vec![RESTORED, CURRENT], RIVAL, current_height),
-    ];
-    if rival_epoch == RivalEpoch::Later {
-        histories.reverse();
-    }
-    let mut disks = Vec::new();
-    for (nodes, missing_node, height) in histories {
-        for (node, files) in &copies {
-            fixture.stop_and_replace_files(*node, files);
-        }
-        match rival_epoch {
-            RivalEpoch::Equal => fixture.start_all_nodes(),
-            _ => fixture.recover_without_replica(missing_node),
-        }
-        match missing_node {
-            RIVAL => fixture.submit_prefix(height as usize),
-            _ => fixture.submit_empty_blocks(COMMON_HEIGHT + 1..=height),
-        }
-        for &node in &nodes {
-            wait_for_changes(&fixture, node, height);
-        }
-        fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
-        disks.extend(
-            (nodes.into_iter()).map(|node| (node, fixture.stop_and_read_files(node), height)),
-        );
-    }
-    for (node, files, height) in disks {
-        fixture.stop_and_replace_files(node, &files);
-        let arguments = ["--trust-disk", "--enable-fault-control"];
-        fixture
-            .supervisor
-            .start_node_with(node, &arguments)
-            .unwrap();
-        wait_for_changes(&fixture, node, height);
+    let copies = CURRENT_REPLICAS.map(|node| (node, fixture.stop_and_read_files(node)));
+    fixture.supervisor.start_nodes(CURRENT_REPLICAS).unwrap();
+    fixture.submit_empty_blocks(COMMON_HEIGHT + 1..=rival_height);
+    wait_for_changes(&fixture, RIVAL, rival_height);
+    fixture.supervisor.kill_node(COORDINATOR).unwrap();
+    for (node, files) in &copies {
+        fixture.stop_and_replace_files(*node, files);
     }
     fixture
+}
+
+/// A recovered cluster, and a host that the new history was never published to.
+struct TwoHistories {
+    /// `RIVAL`, which still votes in the old history and has empty blocks at heights 4 to 6.
+    _rival: Process,
+    /// The cluster directory of that host.
+    old_directory: PathBuf,
+    fixture: Fixture,
+}
+
+fn start_node_from(directory: &Path, node: NodeId) -> Process {
+    let mut command = create_command(&format!("node --name {node} --dir"));
+    Process(command.arg(directory).spawn().unwrap())
+}
+
+/// Returns a directory with a copy of `cluster.toml`, which shares everything else with `fixture`.
+fn copy_configuration(fixture: &Fixture) -> PathBuf {
+    let (original, copy) = (
+        &fixture.cluster.directory,
+        fixture.directory.path().join("old"),
+    );
+    fs::create_dir(&copy).unwrap();
+    fs::copy(original.join("cluster.toml"), copy.join("cluster.toml")).unwrap();
+    for name in ["credentials", "genesis.json", "data"] {
+        std::os::unix::fs::symlink(original.join(name), copy.join(name)).unwrap();
+    }
+    copy
+}
+
+impl TwoHistories {
+    /// The new history has the vector's blocks up to `current_height`.
+    fn start(current_height: u64) -> Self {
+        let mut old_host = None;
+        let mut fixture = restore_majority(6, |fixture| {
+            let directory = copy_configuration(fixture);
+            old_host = Some((start_node_from(&directory, RIVAL), directory));
+            fixture.supervisor.start_nodes(CURRENT_REPLICAS).unwrap();
+            fixture
+                .supervisor
+                .start_nodes([COORDINATOR, SHARD])
+                .unwrap();
+            fixture.wait_until_healthy();
+        });
+        fixture.supervisor.start_nodes(CURRENT_REPLICAS).unwrap();
+        fixture.recover_cluster(&format!("--accept-data-loss --exclude {RIVAL}"));
+        fixture.supervisor.start_node(COORDINATOR).unwrap();
+        fixture.submit_prefix(current_height as usize);
+        for node in CURRENT_REPLICAS {
+            wait_for_changes(&fixture, node, current_height);
+        }
+        wait_for_changes(&fixture, RIVAL, 6);
+        let (rival, old_directory) = old_host.unwrap();
+        Self {
+            _rival: rival,
+            old_directory,
+            fixture,
+        }
+    }
 }
 
 fn open_client(fixture: &Fixture, timeout: Duration) -> Client {
@@ -150,23 +168,40 @@ fn assert_export_refused(fixture: &Fixture, arguments: &str, cause: &str) {
 }
 
 #[test]
-fn feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one() {
-    for rival_epoch in [RivalEpoch::Later, RivalEpoch::Earlier] {
-        let mut fixture = start_with_two_histories(rival_epoch, 8, 6);
-        for result in read_first_blocks(&fixture, 4, TIMEOUT) {
-            assert!(!result.unwrap().receipts.is_empty());
-        }
-        fixture.supervisor.kill_node(CURRENT).unwrap();
-        // `RIVAL` answers without blocks at height 7.
+fn feed_returns_no_given_up_block_even_if_no_current_replica_runs() {
+    let mut histories = TwoHistories::start(8);
+    let fixture = &mut histories.fixture;
+    fixture.supervisor.kill_node(COORDINATOR).unwrap();
+    for node in CURRENT_REPLICAS {
         for height in [4, 7] {
-            for result in read_first_blocks(&fixture, height, Duration::from_secs(5)) {
-                assert!(
-                    matches!(result, Err(ClientError::Timeout { .. })),
-                    "{result:?}"
-                );
+            for result in read_first_blocks(fixture, height, TIMEOUT) {
+                assert!(!result.unwrap().receipts.is_empty());
             }
         }
+        fixture.supervisor.kill_node(node).unwrap();
     }
+    for result in read_first_blocks(fixture, 4, Duration::from_secs(5)) {
+        assert!(result.is_err(), "{result:?}");
+    }
+}
+
+/// The wait is long enough for the feed to ask every replica, and then to reach a timeout of 5 s.
+#[tokio::main]
+async fn assert_feed_waits(fixture: &Fixture, height: u64, timeout: Duration) {
+    let mut feed = Box::pin(open_client(fixture, timeout).stream_changes(height));
+    let result = tokio::time::timeout(Duration::from_secs(10), feed.next()).await;
+    assert!(result.is_err(), "{result:?}");
+}
+
+#[test]
+fn feed_waits_at_a_height_that_only_the_old_history_has() {
+    let mut histories = TwoHistories::start(COMMON_HEIGHT);
+    let fixture = &mut histories.fixture;
+    fixture
+        .supervisor
+        .kill_nodes([COORDINATOR, CURRENT_REPLICAS[1]])
+        .unwrap();
+    assert_feed_waits(fixture, 4, TIMEOUT);
 }
 
 /// Forwards each connection of `listener` to `port`. After a change of `resets`, it closes each
@@ -207,10 +242,11 @@ fn peers_whose_connections_are_silent_are_asked_on_new_ones() {
 }
 
 fn check_feed_after_connection_loss(is_silent: bool) {
-    let fixture = start_with_two_histories(RivalEpoch::Earlier, 4, 6);
-    let listeners = [RESTORED, CURRENT].map(create_listener);
+    let histories = TwoHistories::start(4);
+    let fixture = &histories.fixture;
+    let listeners = CURRENT_REPLICAS.map(create_listener);
     let (bundle, resets) = (
-        create_cut_off_bundle(&fixture, &listeners),
+        create_cut_off_bundle(fixture, &listeners),
         watch::Sender::new(()),
     );
     tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -226,7 +262,7 @@ fn check_feed_after_connection_loss(is_silent: bool) {
         // Each feed starts at a random replica.
         let clients = [(); 16].map(|()| Client::open(&bundle, ClientOptions::default()).unwrap());
         for client in &clients {
-            for node in [RESTORED, CURRENT] {
+            for node in CURRENT_REPLICAS {
                 client.get_diagnostics(node, None).await.ok();
             }
         }
@@ -239,205 +275,109 @@ fn check_feed_after_connection_loss(is_silent: bool) {
 }
 
 #[test]
-fn client_and_connection_timeouts_do_not_shorten_the_wait_for_peers() {
-    let layout = "--shards 1 --partitions 1 --replicas 3 --set storage.is_feed_enabled=true";
-    let fixture = Fixture::start("tiny", layout);
-    fixture.submit_prefix(1);
-    wait_for_changes(&fixture, RIVAL, 1);
-    for node in [RESTORED, CURRENT] {
-        fixture.supervisor.pause_node(node).unwrap();
-    }
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let started_at = Instant::now();
-        // Each feed starts at a random replica, and has connections of its own.
-        let feeds = (0..10)
-            .map(|_| Box::pin(open_client(&fixture, Duration::from_secs(2)).stream_changes(1)));
-        let has_block = select_all(feeds).any(async |result| result.is_ok());
-        assert!(tokio::time::timeout(TIMEOUT, has_block).await.unwrap());
-        let duration = started_at.elapsed();
-        assert!(duration >= Duration::from_secs(5), "{duration:?}");
-    });
-}
-
-#[test]
-fn export_of_one_of_two_recovered_histories_needs_a_majority_or_a_common_height() {
-    for rival_epoch in [RivalEpoch::Later, RivalEpoch::Earlier] {
-        // At height 300, the evidence of `RIVAL` no longer lists `COMMON_HEIGHT`.
-        for (current_height, rival_height) in [(3, 6), (4, 300)] {
-            let mut fixture = start_with_two_histories(rival_epoch, current_height, rival_height);
-            if rival_epoch == RivalEpoch::Earlier {
-                for arguments in ["", &format!("--height {current_height}")] {
-                    assert_exported(&fixture, arguments, current_height as usize);
-                }
-                fixture.supervisor.kill_node(CURRENT).unwrap();
-            }
-            for arguments in ["", "--height 4"] {
-                assert_export_refused(&fixture, arguments, "follow different recoveries");
-            }
-            assert_exported(&fixture, "--height 3", 3);
+fn export_reads_only_the_history_of_its_directory_however_few_of_its_nodes_run() {
+    for current_height in [3, 4] {
+        let mut histories = TwoHistories::start(current_height as u64);
+        let fixture = &mut histories.fixture;
+        for node in [COORDINATOR, CURRENT_REPLICAS[0], CURRENT_REPLICAS[1]] {
+            assert_exported(fixture, "", current_height);
+            assert_exported(
+                fixture,
+                &format!("--height {current_height}"),
+                current_height,
+            );
+            assert_export_refused(fixture, "--height 5", "above the committed height");
+            fixture.supervisor.kill_node(node).unwrap();
+        }
+        fixture.supervisor.kill_node(SHARD).unwrap();
+        for flags in ["", "--accept-data-loss", "--height 5"] {
+            let arguments = format!("--timeout 2s {flags}");
+            assert_export_refused(fixture, &arguments, "no replica of partition 0");
         }
     }
 }
 
 #[test]
-fn export_compares_the_lineages_of_replicas_with_equal_epochs() {
-    for rival_height in [6, 300] {
-        let mut fixture = start_with_two_histories(RivalEpoch::Equal, 4, rival_height);
-        for arguments in ["", "--height 4", "--height 5"] {
-            assert_export_refused(&fixture, arguments, "another committed block at height 4");
-        }
-        // The error does not name `--accept-data-loss`, which conflicts with `--height`.
-        assert_export_refused(&fixture, "--height 4", "left out\n");
-        assert_exported(&fixture, "--height 3", 3);
-        fixture.supervisor.kill_node(RIVAL).unwrap();
-        assert_exported(&fixture, "--height 4", 4);
-    }
-}
-
-/// Starts a leader of the current history, which ends at height 4. It does not reach `RIVAL`.
-fn start_with_leader() -> Fixture {
-    let mut fixture = start_with_two_histories(RivalEpoch::Earlier, 4, 6);
-    let (runtime, nodes) = (
-        tokio::runtime::Runtime::new().unwrap(),
-        fixture.list_nodes(),
-    );
-    wait_until("the replica is cut off", || {
-        let call = async {
-            fixture
-                .open_client()
-                .block_peers(RIVAL, &nodes, &nodes)
-                .await
-        };
-        runtime.block_on(call).is_ok()
-    });
-    fixture
-        .supervisor
-        .start_nodes([NodeId::Coordinator(0), NodeId::Shard(0)])
-        .unwrap();
-    fixture.assert_height(4);
-    fixture
-}
-
-#[test]
-fn export_beside_a_leader_leaves_out_a_cut_off_replica_with_given_up_blocks() {
-    let fixture = start_with_leader();
-    for arguments in ["", "--height 4"] {
-        assert_exported(&fixture, arguments, 4);
-    }
-}
-
-#[test]
-fn export_reads_nothing_from_a_rival_that_answers_only_after_the_survey() {
-    let fixture = start_with_leader();
-    // The export reaches the leader, but no current replica.
-    let listeners = [RESTORED, CURRENT].map(create_listener);
-    let mut command = create_command("snapshot export --timeout 12s --dir");
-    command.arg(create_cut_off_bundle(&fixture, &listeners));
+fn export_beside_a_leader_reads_nothing_from_the_only_replica_that_it_reaches() {
+    let histories = TwoHistories::start(4);
+    let (fixture, listeners) = (&histories.fixture, CURRENT_REPLICAS.map(create_listener));
+    let mut command = create_command("snapshot export --timeout 4s --dir");
+    command.arg(create_cut_off_bundle(fixture, &listeners));
     command
         .arg("--file")
         .arg(fixture.directory.path().join("state.snapshot"));
-    fixture.supervisor.pause_node(RIVAL).unwrap();
-    let export = std::thread::spawn(move || command.output().unwrap());
-    std::thread::sleep(Duration::from_secs(3));
-    fixture.supervisor.resume_node(RIVAL).unwrap();
-    let output = export.join().unwrap();
-    assert!(!output.status.success(), "the export has given-up blocks");
-    assert!(
-        String::from_utf8_lossy(&output.stderr).contains("no usable answer"),
-        "{output:?}"
-    );
+    assert_refused(&mut command, "no usable answer");
 }
 
 #[test]
-fn feed_passes_over_a_given_up_history_with_an_equal_epoch() {
-    // At height 300, `RIVAL` has the header of height 4 only on its disk.
-    let mut fixture = start_with_two_histories(RivalEpoch::Equal, 4, 300);
-    for result in read_first_blocks(&fixture, 4, TIMEOUT) {
-        assert!(
-            !result.unwrap().receipts.is_empty(),
-            "the feed has a given-up block"
-        );
-    }
-    fixture.supervisor.kill_node(CURRENT).unwrap();
-    for result in read_first_blocks(&fixture, 4, Duration::from_secs(5)) {
-        assert!(
-            matches!(result, Err(ClientError::Timeout { .. })),
-            "{result:?}"
-        );
-    }
-    assert_feed_waits(&fixture, 6, TIMEOUT);
-}
-
-/// The wait is long enough for the feed to ask every replica, and then to reach a timeout of 5 s.
-#[tokio::main]
-async fn assert_feed_waits(fixture: &Fixture, height: u64, timeout: Duration) {
-    let mut feed = Box::pin(open_client(fixture, timeout).stream_changes(height));
-    let result = tokio::time::timeout(Duration::from_secs(10), feed.next()).await;
-    assert!(result.is_err(), "{result:?}");
-}
-
-#[test]
-fn feed_and_export_leave_out_a_given_up_continuation_with_an_equal_epoch() {
-    let mut fixture = start_with_two_histories(RivalEpoch::Equal, COMMON_HEIGHT, 6);
-    for arguments in ["", "--accept-data-loss", "--height 4"] {
-        assert_export_refused(&fixture, arguments, "a majority of its partition lacks");
-    }
-    assert_exported(&fixture, "--height 3", 3);
-    assert_feed_waits(&fixture, 4, TIMEOUT);
-    fixture.supervisor.kill_node(RIVAL).unwrap();
-    assert_exported(&fixture, "", 3);
-}
-
-#[test]
-fn refusal_of_a_given_up_height_does_not_end_the_wait_for_it() {
-    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1 --replicas 3");
-    let copies = [RESTORED, CURRENT].map(|node| (node, fixture.stop_and_read_files(node)));
-    fixture.start_all_nodes();
-    fixture.submit_prefix(1);
-    // `RIVAL` refuses height 1, because the feed is disabled.
-    fixture.wait_for_logged_header(RIVAL, 1);
-    fixture
-        .supervisor
-        .kill_node(NodeId::Coordinator(0))
-        .unwrap();
-    for (node, files) in copies {
-        fixture.stop_and_replace_files(node, &files);
-        fixture
+fn old_directory_is_neither_exported_nor_recovered_while_any_node_runs_the_new_history() {
+    let mut histories = TwoHistories::start(4);
+    for nodes in [&[COORDINATOR][..], &CURRENT_REPLICAS, &[SHARD]] {
+        for arguments in ["snapshot export --file state.snapshot", "recover --yes"] {
+            let mut command = create_command(&format!("{arguments} --accept-data-loss --dir ."));
+            command.current_dir(&histories.old_directory);
+            assert_refused(&mut command, "use the current cluster.toml");
+        }
+        histories
+            .fixture
             .supervisor
-            .start_node_with(node, &["--trust-disk"])
+            .kill_nodes(nodes.to_vec())
             .unwrap();
-        wait_until("the replica answers", || {
-            count_changes(&fixture, node, 1) == Some(0)
-        });
     }
-    assert_feed_waits(&fixture, 1, Duration::from_secs(5));
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "follow different recoveries")]
-fn export_without_a_majority_passes_over_a_disk_that_lags_since_an_earlier_recovery() {
-    let mut fixture = start_with_two_histories(RivalEpoch::Earlier, 6, COMMON_HEIGHT);
-    fixture.supervisor.kill_node(CURRENT).unwrap();
-    let output = create_export_command(&fixture).output().unwrap();
-    assert!(
-        output.status.success(),
-        "{}",
-        String::from_utf8_lossy(&output.stderr)
-    );
+fn recover_ignores_what_the_nodes_of_the_old_history_know() {
+    let mut histories = TwoHistories::start(COMMON_HEIGHT);
+    let fixture = &mut histories.fixture;
+    fixture.supervisor.kill_nodes(CURRENT_REPLICAS).unwrap();
+    fixture.supervisor.start_node(CURRENT_REPLICAS[0]).unwrap();
+    fixture.recover_cluster("");
+    fixture.assert_height(COMMON_HEIGHT as usize);
+    fixture.submit_prefix(4);
 }
 
-/// A known issue; see README.md.
 #[test]
-#[should_panic(expected = "the export has given-up blocks")]
-fn export_without_a_majority_leaves_out_a_given_up_continuation_with_an_equal_epoch() {
-    let mut fixture = start_with_two_histories(RivalEpoch::Equal, COMMON_HEIGHT, 6);
-    fixture.supervisor.kill_node(CURRENT).unwrap();
-    let output = create_export_command(&fixture).output().unwrap();
-    for summary in crate::fixture::parse_lines(&output.stdout) {
-        assert_eq!(
-            summary["height"], COMMON_HEIGHT,
-            "the export has given-up blocks"
+fn old_history_neither_outranks_nor_fills_the_replicas_after_a_current_disk_is_lost() {
+    for current_height in [COMMON_HEIGHT, 4] {
+        let mut histories = TwoHistories::start(current_height);
+        let fixture = &mut histories.fixture;
+        let nodes = fixture.supervisor.list_running_nodes();
+        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        fixture.stop_and_replace_files(CURRENT_REPLICAS[1], &Files::new());
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.wait_for_admission(CURRENT_REPLICAS[1]);
+        fixture.assert_height(current_height as usize);
+        fixture.submit_prefix(8);
+    }
+}
+
+/// Without a recovery, both chains have one history id.
+#[test]
+fn export_and_recover_refuse_two_chains_after_every_disk_was_restored() {
+    // At height 300, the evidence of `RIVAL` no longer lists height 4.
+    for rival_height in [6, 300] {
+        let mut fixture = restore_majority(rival_height, Fixture::start_all_nodes);
+        fixture.supervisor.kill_node(SHARD).unwrap();
+        let rival_files = fixture.stop_and_read_files(RIVAL);
+        fixture.stop_and_replace_files(RIVAL, &Files::new());
+        fixture.start_all_nodes();
+        fixture.submit_prefix(4);
+        for node in CURRENT_REPLICAS {
+            wait_for_changes(&fixture, node, 4);
+        }
+        fixture.supervisor.kill_node(COORDINATOR).unwrap();
+        fixture.restart_with_files(RIVAL, &rival_files);
+        let cause = "have committed different blocks at height 4";
+        for arguments in ["", "--accept-data-loss", "--height 4", "--height 5"] {
+            assert_export_refused(&fixture, arguments, cause);
+        }
+        assert_refused(
+            &mut fixture.create_command("recover --yes --accept-data-loss"),
+            cause,
         );
+        assert_exported(&fixture, "--height 3", 3);
+        fixture.supervisor.kill_node(RIVAL).unwrap();
+        assert_exported(&fixture, "--height 4", 4);
     }
 }

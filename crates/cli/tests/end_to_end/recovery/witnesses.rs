@@ -29,18 +29,12 @@ fn recover_and_export_respect_the_height_that_only_a_lagging_replica_knows() {
     fixture.supervisor.kill_nodes(others).unwrap();
     fixture.restart_with_files(restored, &copy);
     fixture.supervisor.start_nodes(others).unwrap();
-    for node in [lagging, restored] {
-        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
-    }
     let cause = "state-0-0 knows that height 8 is committed";
     assert_refused(&mut fixture.create_command("recover --yes"), cause);
-    let mut recover = fixture.create_command("recover --yes --accept-data-loss");
-    assert_refused(&mut recover, "height 8 is committed");
-
     let mut export = create_command("snapshot export --dir");
     export.arg(&fixture.cluster.directory).arg("--file");
     export.arg(fixture.directory.path().join("state.snapshot"));
-    assert_refused(&mut export, "height 8 was committed");
+    assert_refused(&mut export, cause);
     run_successfully(export.arg("--accept-data-loss"));
 }
 
@@ -74,8 +68,6 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     fixture.submit_prefix(8);
     wait_for_result(fixture.open_client(), 8);
     submit_rivals(&fixture, &[8, 9]);
-    // The coordinator stops following commits two request timeouts after its last waiter.
-    thread::sleep(Duration::from_secs(11));
     let mut nodes = fixture.list_nodes();
     fixture.supervisor.pause_node(survivor).unwrap();
     nodes.retain(|&node| node != survivor);
@@ -83,10 +75,7 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     fixture.stop_and_replace_files(replicas[0], &copy);
     nodes.retain(|&node| node != replicas[2]);
     fixture.supervisor.start_nodes(nodes.clone()).unwrap();
-    for node in &replicas[..2] {
-        fixture.wait_for_refusal(&format!("{node} has restarted and is not verified"));
-    }
-    run_successfully(&mut fixture.create_command("recover --yes --accept-data-loss"));
+    fixture.recover_cluster("--accept-data-loss");
     fixture.supervisor.resume_node(survivor).unwrap();
     nodes.retain(|node| matches!(node, NodeId::Coordinator(_)));
     fixture.supervisor.kill_nodes(nodes).unwrap();

@@ -20,10 +20,9 @@ impl ReplicaHeights {
         replicas.map(|(&(_, replica), &range)| (replica, range))
     }
 
-    /// Returns the highest committed height, and a partition that has logged its header.
-    pub(super) fn find_highest_header(&self) -> Option<(u64, u16)> {
-        let headers = self.0.iter();
-        (headers.map(|(&(partition, _), range)| (range.committed_height, partition))).max()
+    /// Returns the height of the highest logged header.
+    pub(super) fn find_highest_height(&self) -> Option<u64> {
+        self.0.values().map(|range| range.committed_height).max()
     }
 
     /// Returns the most current replica of `partition`, among those that have `height` if any does.

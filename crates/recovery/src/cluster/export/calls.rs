@@ -3,23 +3,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
-use kiroa_client::{Client, ClientError};
-use kiroa_storage::{TransferPiece, TransferRequest};
-use kiroa_types::NodeId;
-
-pub(super) async fn request_piece(
-    client: &Client,
-    node: NodeId,
-    request: TransferRequest,
-) -> Result<TransferPiece, ClientError> {
-    let payload = postcard::to_stdvec(&request).expect("a request has a known length");
-    let call = client.get_snapshot_piece(node, payload.into());
-    postcard::from_bytes(&call.await?).map_err(|error| {
-        ClientError::InvalidResponse(format!(
-            "{error}; if {node} runs another version than this program, export with that version"
-        ))
-    })
-}
 
 /// At most one unanswered call for each replica.
 pub(super) struct PendingCalls<'a, T> {

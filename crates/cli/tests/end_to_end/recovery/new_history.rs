@@ -1,0 +1,220 @@
+//! `kiroa recover`: its interruption, its publication, and the growth of its first record.
+
+use std::{fs, process::Stdio};
+
+use kiroa_api::proto::{RecoverRequest, state_client::StateClient};
+use kiroa_client::{ApiError, ClientError};
+use kiroa_config::{Cluster, ClusterConfig};
+use kiroa_node::STARTUP_EXIT_CODE;
+use kiroa_recovery::{Survey, plan_recovery};
+use kiroa_state_service::{RecoveryRequest, ReplicaEvidence};
+use kiroa_types::NodeId;
+
+use super::{Files, REPLICATED, name_replica};
+use crate::fixture::{Fixture, Process, assert_refused, run_successfully, wait_until};
+
+const REPLICAS: [NodeId; 3] = [name_replica(0, 0), name_replica(0, 1), name_replica(0, 2)];
+
+impl Fixture {
+    fn read_config(&self) -> ClusterConfig {
+        Cluster::open(&self.cluster.directory).unwrap().config
+    }
+
+    /// Runs `kiroa recover --yes` with `flags`, which must start a new history.
+    #[track_caller]
+    pub(super) fn recover_cluster(&self, flags: &str) {
+        let old_id = self.read_config().history_id;
+        let output = run_successfully(&mut self.create_command(&format!("recover --yes {flags}")));
+        let output = String::from_utf8_lossy(&output);
+        assert!(
+            self.read_config().history_id.is_child_of(old_id),
+            "{output}"
+        );
+    }
+
+    /// Restarts every node but `missing_node`, and recovers even if that gives up blocks.
+    pub(super) fn recover_without_replica(&mut self, missing_node: NodeId) {
+        self.restart_without_nodes(&[missing_node]);
+        self.recover_cluster("--accept-data-loss");
+    }
+
+    fn restart_without_nodes(&mut self, missing_nodes: &[NodeId]) {
+        let mut nodes = self.list_nodes();
+        self.supervisor.kill_nodes(nodes.clone()).unwrap();
+        nodes.retain(|node| !missing_nodes.contains(node));
+        self.supervisor.start_nodes(nodes).unwrap();
+    }
+
+    /// Waits until `node`, and no other, exits because its disk has another history.
+    pub(super) fn wait_for_history_refusal(&mut self, node: NodeId) {
+        wait_until("the replica exits", || {
+            let exits = self.supervisor.collect_exits().unwrap();
+            let codes = Vec::from_iter(exits.iter().map(|(node, it)| (*node, it.code())));
+            codes == [(node, Some(STARTUP_EXIT_CODE.into()))]
+        });
+        let log = self.read_log(node);
+        assert!(log.lines().last().unwrap().contains("history"), "{log}");
+    }
+
+    #[tokio::main(flavor = "current_thread")]
+    async fn send_step(&self, node: NodeId, step: &RecoveryRequest) -> Option<ReplicaEvidence> {
+        let client = self.open_client();
+        let request = RecoverRequest {
+            payload: postcard::to_stdvec(step).unwrap().into(),
+            generation: 0,
+        };
+        let mut service = StateClient::new(client.get_channel(node).unwrap());
+        let response = service.recover(request).await.ok()?;
+        Some(postcard::from_bytes(&response.get_ref().payload).unwrap())
+    }
+
+    /// Repeats `step` until the evidence of `node` satisfies `is_finished`, and returns it.
+    fn run_step(
+        &self,
+        node: NodeId,
+        step: &RecoveryRequest,
+        is_finished: impl Fn(&ReplicaEvidence) -> bool,
+    ) -> ReplicaEvidence {
+        let mut evidence = None;
+        wait_until(&format!("{node} finishes {step:?}"), || {
+            evidence = self.send_step(node, step).filter(&is_finished);
+            evidence.is_some()
+        });
+        evidence.unwrap()
+    }
+
+    /// Detaches `replicas` as `kiroa recover` does, and stops after `installation_count` of them.
+    fn interrupt_recovery(&self, replicas: &[NodeId], installation_count: usize) {
+        let config = self.read_config();
+        let partition_count = config.topology.partitioning.partition_count();
+        let mut survey = Survey::new(config.history_id, partition_count);
+        for &node in replicas {
+            let ReplicaEvidence { incarnation, .. } =
+                self.run_step(node, &RecoveryRequest::GetEvidence, |it| {
+                    !it.headers.is_empty()
+                });
+            let step = RecoveryRequest::Detach { incarnation };
+            survey.add_evidence(node, self.run_step(node, &step, |it| it.is_detached));
+        }
+        let history_id = config.history_id.derive_child(rand::random());
+        let stages = plan_recovery(&survey, 1)
+            .unwrap()
+            .list_installations(history_id);
+        for (node, installation) in stages.into_iter().flatten().take(installation_count) {
+            let step = RecoveryRequest::Install(installation.into());
+            self.run_step(node, &step, |it| {
+                it.history_id == history_id && it.record.is_some()
+            });
+        }
+    }
+}
+
+#[test]
+fn recovery_is_repeated_after_an_interruption_at_any_step_p3() {
+    let layout = "--shards 1 --partitions 2 --replicas 3";
+    let [sources, lagging_nodes, missing_nodes] =
+        [0, 1, 2].map(|replica| [0, 1].map(|partition| name_replica(partition, replica)));
+    for (installation_count, is_restarted) in [(0, false), (1, true), (3, false), (4, true)] {
+        let mut fixture = Fixture::start("dense", layout);
+        fixture.submit_prefix(3);
+        fixture.supervisor.kill_nodes(lagging_nodes).unwrap();
+        fixture.submit_prefix(8);
+        fixture.restart_without_nodes(&missing_nodes);
+        fixture.interrupt_recovery(&[sources, lagging_nodes].concat(), installation_count);
+        if is_restarted {
+            fixture.restart_without_nodes(&missing_nodes);
+        }
+        fixture.recover_cluster("");
+        fixture.assert_height(8);
+        fixture.submit_prefix(10);
+        fixture.supervisor.check_running().unwrap();
+    }
+}
+
+#[test]
+fn sole_survivor_continues_and_its_copy_cannot_elect_after_the_partition_has_grown_p3() {
+    let [survivor, lost_nodes @ ..] = REPLICAS;
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    fixture.wait_for_logged_header(survivor, 4);
+    fixture.supervisor.kill_nodes(lost_nodes).unwrap();
+    fixture.recover_cluster("");
+    fixture.submit_prefix(6);
+    let copy = fixture.stop_and_read_files(survivor);
+    fixture.supervisor.start_node(survivor).unwrap();
+    for node in lost_nodes {
+        fixture.restart_with_files(node, &Files::new());
+    }
+    run_successfully(&mut fixture.create_command("cluster wait"));
+    assert_eq!(fixture.read_config().min_tolerance, 1);
+    fixture.supervisor.kill_node(survivor).unwrap();
+    fixture.submit_prefix(8);
+    fixture.stop_and_replace_files(survivor, &copy);
+    fixture.restart_without_nodes(&lost_nodes);
+    fixture.wait_for_refusal("has no quorum");
+    fixture.supervisor.start_nodes(lost_nodes).unwrap();
+    fixture.assert_height(8);
+}
+
+#[test]
+fn three_of_five_replicas_continue_after_a_restart() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 5");
+    fixture.submit_prefix(4);
+    fixture.restart_without_nodes(&REPLICAS[..2]);
+    fixture.recover_cluster("");
+    fixture.assert_height(4);
+    fixture.submit_prefix(6);
+}
+
+#[test]
+fn recover_refuses_a_majority_that_is_only_paused_p3() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    fixture.wait_for_logged_header(REPLICAS[0], 4);
+    for &node in &REPLICAS[1..] {
+        fixture.supervisor.pause_node(node).unwrap();
+    }
+    let cause = "state-0-1 is not known to be stopped";
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    fixture.supervisor.resume_node(REPLICAS[1]).unwrap();
+    fixture.submit_prefix(6);
+}
+
+#[test]
+fn client_and_unused_data_directory_of_the_old_history_are_refused() {
+    let mut fixture = Fixture::create("dense", REPLICATED);
+    let unused_files = fixture.stop_and_read_files(REPLICAS[2]);
+    fixture.start_all_nodes();
+    fixture.submit_prefix(4);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { fixture.open_client() });
+    runtime.block_on(client.get_result(4)).unwrap();
+    fixture.recover_without_replica(REPLICAS[2]);
+    let result = runtime.block_on(client.get_result(4));
+    assert!(
+        matches!(result, Err(ClientError::Api(ApiError::OtherHistory { .. }))),
+        "{result:?}"
+    );
+    fixture.stop_and_replace_files(REPLICAS[2], &unused_files);
+    fixture.assert_start_refused(REPLICAS[2], "history");
+}
+
+#[test]
+fn up_follows_a_recovery_and_starts_the_excluded_replica_once_it_is_empty() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    for node in REPLICAS {
+        fixture.wait_for_logged_header(node, 4);
+    }
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let child = fixture.create_command("up").stdout(Stdio::null()).spawn();
+    let mut up = Process(child.unwrap());
+    fixture.wait_until_healthy();
+    fixture.interrupt_recovery(&REPLICAS[..2], 0);
+    fixture.recover_cluster("--exclude state-0-2");
+    fixture.submit_prefix(6);
+    let directory = fixture.cluster.get_data_directory(REPLICAS[2]);
+    fs::rename(directory, fixture.directory.path().join("old-data")).unwrap();
+    fixture.wait_until_healthy();
+    assert_eq!(up.0.try_wait().unwrap(), None);
+}

@@ -1,0 +1,41 @@
+//! The calls to a running cluster.
+
+mod export;
+mod procedure;
+mod surveyor;
+
+use kiroa_client::ClientError;
+use kiroa_config::ConfigError;
+use kiroa_types::NodeId;
+
+pub use self::{
+    export::{ExportOptions, ExportSource},
+    procedure::{Recovery, wait_for_leader},
+};
+use crate::PlanError;
+
+/// The reason that a recovery fails.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The cluster directory cannot be changed.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// A call failed.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The replicas refuse the client's credentials.
+    #[error("this command needs valid admin credentials: {0}")]
+    PermissionDenied(ClientError),
+    /// The evidence permits no recovery.
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    /// The operator has excluded a node that has no disk to leave out.
+    #[error("cannot exclude {0}, which is not a state node of this cluster")]
+    UnknownReplica(NodeId),
+    /// A replica may have later blocks than its peers.
+    #[error("{0} is still loading its disk; run this command again when it has finished")]
+    Loading(NodeId),
+    /// The plan for the detached replicas is worse than the confirmed one.
+    #[error("the cluster has changed since its evidence was shown")]
+    Changed,
+}

@@ -1,0 +1,209 @@
+//! The steps of a recovery: survey, detach, install and publish.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use futures::future::try_join_all;
+use kiroa_client::{ApiError, Client, ClientError, ClientOptions};
+use kiroa_config::ClusterEditor;
+use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
+use kiroa_types::{HistoryId, NodeId};
+
+use super::surveyor::{POLL_INTERVAL, Surveyor, send_recovery_request};
+use crate::{Plan, PlanError, RecoveryError, Survey, plan_recovery};
+
+/// Limit on the wait for a majority of each partition to start.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// An election that has not ended by then is catching up, or waits for nodes.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Timeout of a request that may wait for a disk write.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The recovery of the history that a cluster directory names.
+pub struct Recovery {
+    directory: PathBuf,
+    client: Client,
+    excluded_nodes: Vec<NodeId>,
+}
+
+impl Recovery {
+    /// Opens `directory`. The recovery neither reads nor changes the replicas `excluded_nodes`.
+    pub fn open(directory: &Path, excluded_nodes: &[NodeId]) -> Result<Self, RecoveryError> {
+        let client = Client::open(directory, ClientOptions::default())?;
+        for &node in excluded_nodes {
+            let is_listed = client.get_config().nodes.contains_key(&node);
+            if !(is_listed && matches!(node, NodeId::State { .. })) {
+                return Err(RecoveryError::UnknownReplica(node));
+            }
+        }
+        Ok(Self {
+            directory: directory.to_owned(),
+            client,
+            excluded_nodes: excluded_nodes.to_vec(),
+        })
+    }
+
+    /// Returns the client of the history that is being recovered.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    fn create_surveyor(&self, timeout: Duration) -> Surveyor<'_> {
+        Surveyor {
+            client: &self.client,
+            excluded_nodes: &self.excluded_nodes,
+            timeout,
+            is_majority_awaited: true,
+        }
+    }
+
+    /// Collects the evidence. Calls `report_wait` whenever it waits for replicas that may be starting.
+    pub async fn survey_cluster(&self, report_wait: impl FnMut()) -> Result<Survey, RecoveryError> {
+        let surveyor = self.create_surveyor(STARTUP_TIMEOUT);
+        surveyor.survey_cluster(report_wait).await
+    }
+
+    /// Returns the highest tolerance that `cluster.toml` sets as the target of a partition.
+    pub fn get_target_tolerance(&self) -> u16 {
+        let targets = self.client.get_config().list_members().targets;
+        targets.iter().map(|it| it.set.tolerance).fold(0, u16::max)
+    }
+
+    /// Returns [`plan_recovery`] for the target tolerance.
+    pub fn create_plan(&self, survey: &Survey) -> Result<Plan, PlanError> {
+        plan_recovery(survey, self.get_target_tolerance())
+    }
+
+    /// Returns whether the history cannot continue with the nodes of `survey`. It may wait for an
+    /// election.
+    pub async fn is_necessary(&self, survey: &Survey) -> bool {
+        let has_quorums = (0..survey.partitions().len() as u16).all(|it| survey.has_quorum(it));
+        let is_interrupted = survey.iter_replicas().any(|(_, it)| it.is_detached);
+        let has_objections = || {
+            !self
+                .create_plan(survey)
+                .is_ok_and(|it| it.objections.is_empty())
+        };
+        let Ok((_, status)) = self.client.get_status().await else {
+            return !has_quorums || is_interrupted || has_objections();
+        };
+        match has_quorums {
+            // The coordinator may reach replicas that this process does not.
+            false => is_interrupted || status.problem.is_some_and(|it| prevents_election(&it)),
+            true => {
+                wait_for_leader(&self.client).await.is_err() && (is_interrupted || has_objections())
+            }
+        }
+    }
+
+    async fn send_request(
+        &self,
+        node: NodeId,
+        request: RecoveryRequest,
+    ) -> Result<ReplicaEvidence, ClientError> {
+        send_recovery_request(&self.client, node, &request, STEP_TIMEOUT).await
+    }
+
+    /// Returns a plan whose voters were all detached when they gave their evidence.
+    async fn detach_voters(&self, confirmed: &Plan) -> Result<Plan, RecoveryError> {
+        loop {
+            let surveyor = self.create_surveyor(Duration::ZERO);
+            let survey = surveyor.survey_cluster(|| {}).await?;
+            let plan = self.create_plan(&survey)?;
+            if !plan.is_covered_by(confirmed) {
+                return Err(RecoveryError::Changed);
+            }
+            let mut voters = plan.list_voters();
+            voters
+                .retain(|&(node, _)| survey.find_evidence(node).is_some_and(|it| !it.is_detached));
+            if voters.is_empty() {
+                return Ok(plan);
+            }
+            try_join_all(voters.into_iter().map(|(node, incarnation)| {
+                self.send_request(node, RecoveryRequest::Detach { incarnation })
+            }))
+            .await?;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Repeats `installations` until all have finished. A copy of a large state can take any time,
+    /// so only the failure of a replica ends the wait.
+    async fn install_history(
+        &self,
+        installations: &[(NodeId, Installation)],
+    ) -> Result<(), ClientError> {
+        loop {
+            let calls = installations.iter().map(async |(node, installation)| {
+                let request = RecoveryRequest::Install(installation.clone().into());
+                let evidence = self.send_request(*node, request).await?;
+                Ok::<_, ClientError>(
+                    evidence.history_id == installation.history_id
+                        && evidence.record.as_ref() == Some(&installation.record),
+                )
+            });
+            if !try_join_all(calls).await?.contains(&false) {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Installs a new history, and then writes its id to `cluster.toml` and the bundles. Returns that
+    /// id and the executed plan, which has at least the blocks of `confirmed` and no other objection.
+    ///
+    /// After a failure or an interruption, replicas may be detached until a repetition succeeds.
+    pub async fn start_history(self, confirmed: &Plan) -> Result<(HistoryId, Plan), RecoveryError> {
+        // The editor's lock excludes a concurrent recovery.
+        let mut editor = ClusterEditor::open(&self.directory)?;
+        if editor.config().history_id != self.client.history_id() {
+            return Err(RecoveryError::Changed);
+        }
+        let plan = self.detach_voters(confirmed).await?;
+        let history_id = self.client.history_id().derive_child(rand::random());
+        // Each stage repeats the earlier ones, so that it notices the loss of a source.
+        let mut installations = Vec::new();
+        for stage in plan.list_installations(history_id) {
+            installations.extend(stage);
+            self.install_history(&installations).await?;
+        }
+        editor.start_history(history_id, plan.get_min_tolerance());
+        editor.commit_changes()?;
+        Ok((history_id, plan))
+    }
+}
+
+/// Returns whether `problem` shows that no coordinator leads with a majority of every partition.
+pub(super) fn prevents_election(problem: &ApiError) -> bool {
+    matches!(
+        problem,
+        ApiError::NotActive
+            | ApiError::PartitionUnavailable { .. }
+            | ApiError::StalePartition { .. }
+            | ApiError::Divergence { .. }
+    )
+}
+
+/// Waits up to 10 s until a coordinator leads the history of `client`, or returns the last cause.
+pub async fn wait_for_leader(client: &Client) -> Result<(), ClientError> {
+    let deadline = Instant::now() + ELECTION_TIMEOUT;
+    loop {
+        let cause = match client.get_status().await {
+            Ok((_, status)) => match status.problem.filter(prevents_election) {
+                Some(problem) => problem.into(),
+                None => return Ok(()),
+            },
+            Err(error) => error,
+        };
+        let is_final = matches!(
+            cause,
+            ClientError::Api(ApiError::StalePartition { .. } | ApiError::Divergence { .. })
+        );
+        if is_final || Instant::now() >= deadline {
+            return Err(cause);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,243 @@
+//! Collects a [`Survey`].
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use kiroa_api::proto::{self, state_client::StateClient};
+use kiroa_client::{ApiError, Client, ClientError};
+use kiroa_node::is_node_stopped;
+use kiroa_protocol::VotingStatus;
+use kiroa_state_service::{RecoveryRequest, ReplicaEvidence};
+use kiroa_storage::{CommittedHeader, TransferPiece, TransferRequest};
+use kiroa_types::{HistoryId, NodeId};
+use serde::de::DeserializeOwned;
+
+use crate::{KnownVersion, RecoveryError, Survey};
+
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Timeout of a request for evidence, which a replica answers from memory.
+pub(super) const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica that was just started refuses connections like a stopped one. A survey waits this long
+/// for every replica, and longer only for those that it needs.
+const STARTUP_GRACE: Duration = Duration::from_secs(2);
+
+fn decode_payload<T: DeserializeOwned>(node: NodeId, payload: &[u8]) -> Result<T, ClientError> {
+    postcard::from_bytes(payload).map_err(|error| {
+        ClientError::InvalidResponse(format!(
+            "{error}; if {node} runs another version than this program, use that version"
+        ))
+    })
+}
+
+/// Sends `request` to the replica `node`, whichever history it runs.
+pub(super) async fn send_recovery_request(
+    client: &Client,
+    node: NodeId,
+    request: &RecoveryRequest,
+    timeout: Duration,
+) -> Result<ReplicaEvidence, ClientError> {
+    let payload = postcard::to_stdvec(request).expect("a request has a known length");
+    // It is read before the address, so a new generation never goes to an old address.
+    let generation = client
+        .get_config()
+        .get_credential_record(&node.to_string())
+        .generation;
+    let mut service = StateClient::new(client.get_channel(node)?);
+    let call = service.recover(proto::RecoverRequest {
+        payload: payload.into(),
+        generation,
+    });
+    match tokio::time::timeout(timeout, call).await {
+        Ok(Ok(response)) => decode_payload(node, &response.get_ref().payload),
+        Ok(Err(status)) => Err(ClientError::from_status(node, &status)),
+        Err(_) => Err(ClientError::Timeout {
+            timeout,
+            last_cause: format!("{node} does not answer"),
+        }),
+    }
+}
+
+/// Requests a piece from `node`, which must be verified unless `is_unverified_accepted`.
+pub(super) async fn request_piece(
+    client: &Client,
+    node: NodeId,
+    request: TransferRequest,
+    is_unverified_accepted: bool,
+) -> Result<TransferPiece, ClientError> {
+    let payload = postcard::to_stdvec(&request).expect("a request has a known length");
+    let request = proto::GetSnapshotPieceRequest {
+        payload: payload.into(),
+        is_unverified_accepted,
+    };
+    decode_payload(node, &client.get_snapshot_piece(node, request).await?)
+}
+
+/// Returns the consecutive logged headers of `node` from `first_height` on; none after a failure.
+pub(super) async fn fetch_headers(
+    client: &Client,
+    node: NodeId,
+    first_height: u64,
+) -> Vec<CommittedHeader> {
+    match request_piece(
+        client,
+        node,
+        TransferRequest::Headers { first_height },
+        true,
+    )
+    .await
+    {
+        Ok(TransferPiece::Headers { headers, .. }) => headers,
+        _ => Vec::new(),
+    }
+}
+
+/// What a node has heard of the committed version.
+enum Knowledge {
+    Version(KnownVersion),
+    OtherHistory(HistoryId),
+    Stopped,
+    Silent,
+}
+
+async fn request_known_version(client: &Client, node: NodeId) -> Result<Knowledge, ClientError> {
+    let diagnostics = client.get_diagnostics(node, None).await?;
+    let history_id = diagnostics.history_id.parse();
+    let history_id =
+        history_id.map_err(|error| ClientError::InvalidResponse(format!("{error}")))?;
+    if history_id != client.history_id() {
+        return Ok(Knowledge::OtherHistory(history_id));
+    }
+    let NodeId::Coordinator(index) = node else {
+        return Ok(Knowledge::Version(KnownVersion {
+            height: diagnostics.sum_values("announced_height"),
+            node,
+            lineage_prefix: Some(diagnostics.sum_values("announced_lineage")),
+        }));
+    };
+    let status = client.get_coordinator_status(index).await?;
+    Ok(Knowledge::Version(match status.problem {
+        // A coordinator keeps the version of a node that has become unreachable since.
+        Some(ApiError::StalePartition {
+            committed_height, ..
+        }) if committed_height > status.committed.version.height => KnownVersion {
+            height: committed_height,
+            node,
+            lineage_prefix: None,
+        },
+        _ => KnownVersion::new(node, status.committed.version),
+    }))
+}
+
+async fn inspect_node(client: &Client, node: NodeId) -> Knowledge {
+    if let Ok(knowledge) = request_known_version(client, node).await {
+        return knowledge;
+    }
+    match client.get_config().nodes.get(&node) {
+        Some(address) if !is_node_stopped(address).await => Knowledge::Silent,
+        _ => Knowledge::Stopped,
+    }
+}
+
+/// Asks each node but `excluded_nodes` once.
+async fn survey_nodes(client: &Client, excluded_nodes: &[NodeId]) -> Result<Survey, RecoveryError> {
+    let partition_count = client.topology().partitioning.partition_count();
+    let mut survey = Survey::new(client.history_id(), partition_count);
+    let mut nodes = client.get_config().list_nodes();
+    nodes.retain(|node| !excluded_nodes.contains(node));
+    // The logs are read last, so that a block which commits meanwhile does not appear to be lost.
+    let calls = nodes
+        .iter()
+        .map(async |&it| (it, inspect_node(client, it).await));
+    for (node, knowledge) in join_all(calls).await {
+        match knowledge {
+            Knowledge::Version(known) if known.height > 0 => survey.known_versions.push(known),
+            Knowledge::OtherHistory(id) => drop(survey.other_histories.insert(node, id)),
+            Knowledge::Silent => survey.silent_nodes.push(node),
+            Knowledge::Version(_) | Knowledge::Stopped => {}
+        }
+    }
+    nodes.retain(|node| matches!(node, NodeId::State { .. }));
+    let calls = nodes.into_iter().map(async |node| {
+        let request = RecoveryRequest::GetEvidence;
+        let answer = send_recovery_request(client, node, &request, EVIDENCE_TIMEOUT).await;
+        (node, answer)
+    });
+    for (node, answer) in join_all(calls).await {
+        match answer {
+            Ok(evidence) => survey.add_evidence(node, evidence),
+            Err(error) if error.is_permission_denied() => {
+                return Err(RecoveryError::PermissionDenied(error));
+            }
+            Err(error) if !error.is_retryable() => return Err(error.into()),
+            Err(_) => {}
+        }
+    }
+    Ok(survey)
+}
+
+/// Fetches the headers that `survey` needs beyond its evidence.
+pub(super) async fn add_older_headers(client: &Client, survey: &mut Survey) {
+    let Some((node, _)) = survey.find_highest_watermark() else {
+        return;
+    };
+    for height in survey.list_missing_heights() {
+        if !survey.older_headers.contains_key(&height) {
+            let headers = fetch_headers(client, node, height).await;
+            let entries = headers.iter().map(|it| (it.get_height(), it.header));
+            survey.older_headers.extend(entries);
+        }
+    }
+}
+
+/// Surveys a cluster whose replicas may be starting.
+pub(super) struct Surveyor<'a> {
+    pub(super) client: &'a Client,
+    pub(super) excluded_nodes: &'a [NodeId],
+    /// Limit on the wait for a replica that loads its disk, or for enough replicas.
+    pub(super) timeout: Duration,
+    /// Whether a partition needs a majority of its replicas, or only one with a state.
+    pub(super) is_majority_awaited: bool,
+}
+
+impl Surveyor<'_> {
+    /// Calls `report_wait` before each wait.
+    pub(super) async fn survey_cluster(
+        &self,
+        mut report_wait: impl FnMut(),
+    ) -> Result<Survey, RecoveryError> {
+        let start = Instant::now();
+        loop {
+            let mut survey = survey_nodes(self.client, self.excluded_nodes).await?;
+            let loading_node = survey.iter_replicas().find_map(|(node, evidence)| {
+                (evidence.voting_status == VotingStatus::Loading).then_some(node)
+            });
+            let mut partitions = 0..survey.partitions().len() as u16;
+            let is_complete = loading_node.is_none()
+                && partitions.all(|it| self.has_enough_replicas(&survey, it, start.elapsed()));
+            if is_complete || start.elapsed() >= self.timeout {
+                if let Some(node) = loading_node {
+                    return Err(RecoveryError::Loading(node));
+                }
+                add_older_headers(self.client, &mut survey).await;
+                return Ok(survey);
+            }
+            report_wait();
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn has_enough_replicas(&self, survey: &Survey, partition: u16, elapsed: Duration) -> bool {
+        let answers = &survey.partitions()[usize::from(partition)];
+        let members = self.client.get_config().list_members();
+        let mut voters = members.targets[usize::from(partition)].set.voters.clone();
+        voters.retain(|&replica| {
+            !self
+                .excluded_nodes
+                .contains(&NodeId::State { partition, replica })
+        });
+        let answer_count = voters.iter().filter(|it| answers.contains_key(it)).count();
+        let has_state = answers.values().any(|it| !it.headers.is_empty());
+        let lacks_majority = self.is_majority_awaited && 2 * answer_count <= voters.len();
+        answer_count == voters.len() || (elapsed >= STARTUP_GRACE && has_state && !lacks_majority)
+    }
+}
