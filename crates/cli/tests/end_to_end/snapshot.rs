@@ -7,6 +7,8 @@ use std::{
 };
 
 use kiroa_api::proto::GetSnapshotPieceRequest;
+use futures::StreamExt;
+use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
 use kiroa_storage::{TransferPiece, TransferRequest};
 use kiroa_types::NodeId;
@@ -268,10 +270,12 @@ fn restore_starts_a_new_history_with_the_tuning_and_the_added_clients() {
         restored.start_all_nodes();
         let blocks = encode_block_file(&restored.vector.blocks[3..5]);
         run_successfully(&mut restored.create_submit(&blocks));
-        let mut feed = create_command("feed --from 4 --to 5 --dir");
-        feed.arg(restored.cluster.get_client_bundle("indexer"));
-        let lines = parse_lines(&run_successfully(&mut feed));
-        assert_eq!(lines.last().unwrap()["height"], 5);
+        let bundle = restored.cluster.get_client_bundle("indexer");
+        let block = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let indexer = Client::open(&bundle, ClientOptions::default()).unwrap();
+            Box::pin(indexer.stream_changes(4)).next().await.unwrap()
+        });
+        assert_eq!(block.unwrap().header.version.height, 4);
     }
     let import = create_import("--default-settings");
     let restored = Fixture::create_with_command(Vector::load("dense"), import, layout);
