@@ -58,7 +58,7 @@ pub(crate) enum Fault {
     Throttle(String),
     /// Kills the node and restarts it at the end of the fault.
     Kill(String, Disk),
-    /// Like `Kill` with SIGTERM, so a copy of the disk can have shutdown tokens.
+    /// Like `Kill` with SIGTERM, so a voter first waits for a pending demotion.
     Stop(String, Disk),
     /// Kills `kiroa submit`, and repeats it at the end of the fault.
     KillSubmitter,

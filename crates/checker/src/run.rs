@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
     process::Stdio,
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -20,6 +20,9 @@ use crate::{
     observer::Observer,
     schedule::{Schedule, TimedFault},
 };
+
+/// Covers the restart of a voter that every commit needs.
+const DEGRADED_LATENCY_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 struct ClientArguments {
@@ -37,7 +40,7 @@ pub(crate) struct RunArguments {
     /// The seed of the faults and the blocks
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The number of episodes [default: 5 for short, status, restarts and interruptions, otherwise 20]
+    /// The number of episodes [default: 5 for short, status, restarts, degraded and interruptions, otherwise 20]
     #[arg(long)]
     episodes: Option<u64>,
     /// A workload of `kiroa generate`
@@ -279,11 +282,15 @@ impl RunArguments {
             cluster.apply_fault(fault, *duration).await
         };
         try_join_all(faults.iter().map(apply_fault)).await?;
-        let is_progress_required = matches!(self.schedule, Schedule::Single | Schedule::Progress);
+        let latency_limit = match self.schedule {
+            Schedule::Single | Schedule::Progress => Some(self.latency_limit),
+            Schedule::Degraded => Some(DEGRADED_LATENCY_LIMIT.into()),
+            _ => None,
+        };
         record_requirements(
             recorder,
             start,
-            is_progress_required.then_some(self.latency_limit),
+            latency_limit,
             self.schedule == Schedule::Status,
         )
     }

@@ -43,6 +43,8 @@ pub(crate) enum Schedule {
     Status,
     /// A clean restart in degraded partitions, and later a restart with the copy from that stop
     Restarts,
+    /// A replica crashes after a minority has been silent for 5 s; blocks must commit within 3 s
+    Degraded,
     /// `kiroa submit` is killed and repeated, while the shards lose its uploads
     Interruptions,
 }
@@ -90,7 +92,7 @@ struct Generator {
 impl Schedule {
     pub(crate) fn get_default_episode_count(self) -> u64 {
         match self {
-            Self::Short | Self::Status | Self::Restarts | Self::Interruptions => 5,
+            Self::Short | Self::Status | Self::Restarts | Self::Degraded | Self::Interruptions => 5,
             Self::Random | Self::Single | Self::Progress => 20,
         }
     }
@@ -105,7 +107,10 @@ impl Schedule {
     ) -> Episode {
         let mut generator = Generator::new(seed, index, layout, leader);
         let faults = self.draw_timed_faults(&mut generator, index);
-        let is_lasting = matches!(self, Self::Single | Self::Progress | Self::Status);
+        let is_lasting = matches!(
+            self,
+            Self::Single | Self::Progress | Self::Status | Self::Degraded
+        );
         // Only the product's client has a promised failover time.
         let clients: &[_] = match is_lasting || self == Self::Interruptions {
             true => &[Client::Command, Client::Preload],
@@ -131,6 +136,7 @@ impl Schedule {
             Self::Progress => generator.draw_partial_faults(index),
             Self::Status => generator.list_stalling_faults(index),
             Self::Restarts => return generator.list_restart_faults(index),
+            Self::Degraded => return generator.list_degraded_faults(index),
             Self::Interruptions => return generator.draw_interruption(index),
         };
         let mut draw_duration = |range| Duration::from_millis(generator.rng.random_range(range));
@@ -282,7 +288,7 @@ impl Generator {
         };
         for replicas in &self.partitions {
             let (majority, minority) = replicas.split_at(replicas.len() / 2 + 1);
-            let (restarted, holders) = (&majority[0], &majority[1..]);
+            let (restarted, other_voters) = (&majority[0], &majority[1..]);
             for name in minority {
                 add_fault(Fault::Pause(name.clone()), 0, 5500);
             }
@@ -292,13 +298,32 @@ impl Generator {
                 _ => Fault::Stop(restarted.clone(), Disk::Old),
             };
             add_fault(restoration, 4000, 4100);
-            // The holders still answer the copy's tokens, but are paused before the next election.
-            for name in holders {
+            // The other voters still answer the copy, but are paused before the next election.
+            for name in other_voters {
                 add_fault(Fault::Pause(name.clone()), 5200, 8500);
             }
         }
         for name in &self.coordinators {
             add_fault(Fault::Kill(name.clone(), Disk::Current), 4000, 5500);
+        }
+        faults
+    }
+
+    /// In each partition, a minority is paused until it has been demoted. Another replica then
+    /// crashes, and returns with its disk or with a copy whose record still has all voters.
+    fn list_degraded_faults(&self, index: u64) -> Vec<TimedFault> {
+        let disk = [Disk::Current, Disk::Old][index as usize / 2 % 2];
+        let mut faults = Vec::new();
+        for replicas in &self.partitions {
+            for name in &replicas[replicas.len() / 2 + 1..] {
+                faults.push((
+                    Fault::Pause(name.clone()),
+                    Duration::ZERO,
+                    Duration::from_secs(10),
+                ));
+            }
+            let crash = Fault::Kill(replicas[0].clone(), disk);
+            faults.push((crash, Duration::from_secs(5), Duration::from_millis(100)));
         }
         faults
     }

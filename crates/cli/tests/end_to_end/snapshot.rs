@@ -6,8 +6,8 @@ use std::{
     process::Command,
 };
 
-use kiroa_api::proto::GetSnapshotPieceRequest;
 use futures::StreamExt;
+use kiroa_api::proto::GetSnapshotPieceRequest;
 use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
 use kiroa_storage::{TransferPiece, TransferRequest};

@@ -1,0 +1,40 @@
+# Recovery as a new history
+
+## Problem
+
+`kiroa recover` trusted disks and let a coordinator revoke commits under the cluster's one identity. Every reader
+then had to rank rival histories: by an epoch drawn from a clock, by majorities, and by comparing lineages. The export
+alone had three such checks. Ten known issues remained, because two histories with equal epochs cannot be told apart.
+
+## Decision
+
+A recovery surveys the nodes, detaches the replicas, installs a version and a first record under a new id, and then
+publishes that id in `cluster.toml`. `plan_recovery` and `plan_export` share one selection and perform no I/O, so the
+simulator runs the real decisions.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Where does a recovery commit? | On the voters' disks, and then in `cluster.toml`. | Only in `cluster.toml`, with each replica installing at its next start. That needs no call and cannot be interrupted. But the old history can resume while the bundles are being copied, and commit above the published version. |
+| Why detach first? | Evidence from a replica that still follows a leader is stale at once. | A conditional installation. It detects a block that committed meanwhile, but another partition may have truncated that block by then. |
+| How does a repetition recognize an unpublished installation? | Half of a new id is a digest of its parent. | A stored parent id, which changes two formats. Accepting any first record, which revives blocks that a later recovery gave up. The relation only selects sources and error messages: no history wins by it. |
+| How does a node switch? | It executes its own program again. | Rebuilding the node inside the process, where one surviving reference keeps the disk lock or a second copy of the state. Exiting, which stops a `kiroa node` that has no supervisor. |
+| What does an absent replica do? | It exits, and the operator empties it. | Moving its files aside by itself. They may be the only copy of the given-up blocks, and a wrong `cluster.toml` would empty every replica. |
+| Who votes first? | Every replica with state, and empty ones up to twice the tolerance. | All configured replicas, which would need the lost hosts. Only those that hold the version, which lowers `min_tolerance` in the ordinary case of one lagging survivor. |
+| What if too few replicas run? | The recovery lowers `min_tolerance`, and `kiroa cluster wait` raises it. | Keeping it. All voters of a first record are unverified, so they would never be a quorum. |
+| How is a silent node given up? | By a new history. | The call that ended the coordinator's wait. It could revoke commits within a history. |
+| May an export include a block that is only durable? | No; a recovery commits it first. | Selecting it in the export. A later election of the same history may drop it. |
+
+## What stays
+
+A replica never undoes a commit. If one partition's survivor lacks a block whose header another partition has logged,
+the recovery refuses, and the operator exports and restores. Undoing in place would need the export's reversal of
+write sets inside the storage engine, for a case that the export already covers.
+
+Until `kiroa cluster wait` has raised a lowered `min_tolerance`, a copy of the first record can elect alone, as after a
+change from one replica to three.
+
+## Settings of a restore
+
+An import dropped `[tuning]` and the added clients, which turned the feed off. A flag alone would leave the released
+procedure wrong, and a snapshot's bytes must be equal on all validators. The header file therefore carries the settings.
+The halt height is left out, because going back from a wrong block sets it just before the export.
