@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md`.
 
 mod copies;
+mod demotion;
 mod full_disk;
 mod old_disks;
 mod quorum;
