@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md`.
 
 mod copies;
+mod demotion;
 mod full_disk;
 mod new_history;
 mod old_disks;
