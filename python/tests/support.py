@@ -16,6 +16,7 @@ import grpc
 from blake3 import blake3
 
 import kiroa
+from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("KIROA_PROGRAM", REPOSITORY / "target/debug/kiroa")).resolve()
@@ -36,6 +37,18 @@ def wait_until(description: str, is_satisfied: Callable[[], object]) -> None:
     while not is_satisfied():
         assert time.monotonic() < deadline, f"timeout while waiting until {description}"
         time.sleep(0.05)
+
+
+def wait_for_changes(client: kiroa.Client, node: str, height: int) -> None:
+    def has_changes() -> bool:
+        request = kiroa_pb2.GetChangesRequest(start_height=height)
+        with client.open_channel(node) as channel:
+            try:
+                return kiroa_pb2_grpc.StateStub(channel).GetChanges(request, TIMEOUT_SECONDS).blocks
+            except grpc.RpcError:
+                return False
+
+    wait_until(f"{node} serves height {height}", has_changes)
 
 
 def derive_synthetic_key(seed: int, index: int) -> kiroa.SigningKey:
@@ -101,8 +114,16 @@ class Cluster:
         run_command("init", "--genesis", genesis, *arguments, *flags.split())
         self.nodes = sorted(path.stem for path in directory.glob("credentials/*-*.crt"))
 
-    def start_node(self, node: str, *flags: str) -> None:
-        command = [PROGRAM, "node", "--log-json", "--dir", self.directory, "--name", node]
+    def start_node(self, node: str, *flags: str, directory: Path | None = None) -> None:
+        command = [
+            PROGRAM,
+            "node",
+            "--log-json",
+            "--dir",
+            directory or self.directory,
+            "--name",
+            node,
+        ]
         command += flags
         environment = os.environ | {"KIROA_LOG": "info,kiroa_node::telemetry=debug"}
         log_path = self.directory / f"{node}.log"

@@ -78,19 +78,6 @@ def test_client_refuses_revoked_nodes_on_open_and_new_connections(start_cluster,
         CoordinatorStub(channel).GetStatus(GetStatusRequest())
 
 
-def test_client_uses_no_coordinator_that_lacks_a_move(start_cluster, dense, tmp_path, monkeypatch):
-    monkeypatch.setattr("kiroa._cluster._RELOAD_INTERVAL_SECONDS", 0)
-    cluster = start_cluster()
-    directory = cluster.copy_client_directory("client")
-    client = cluster.resources.enter_context(kiroa.Client(directory, timeout=3))
-    client.get_config()
-    run_command("cluster", "--dir", directory, "move", "state-0-0", "--host", "127.0.0.2")
-    new_client = cluster.resources.enter_context(kiroa.Client(directory, timeout=3))
-    for submitter in (client, new_client):
-        with pytest.raises(kiroa.ClusterTimeoutError, match="has move_count 0 for state-0-0"):
-            submitter.submit_block(dense.blocks[0])
-
-
 def test_client_refuses_a_revoked_authority_that_its_file_still_has(start_cluster, tmp_path):
     cluster = start_cluster()
     directory = cluster.copy_client_directory("client")

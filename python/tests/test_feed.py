@@ -5,26 +5,25 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from itertools import islice
 
-import grpc
 import pytest
-from given_up_blocks import (
-    FLAGS,
-    OLD_HEIGHT,
-    RECOVERED_REPLICAS,
-    give_up_blocks,
-    start_with_two_histories,
+from support import (
+    PROGRAM,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    Cluster,
+    run_command,
+    start_process,
     wait_for_changes,
+    wait_until,
 )
-from support import PROGRAM, REPOSITORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until
 
 import kiroa
-from kiroa.v1.kiroa_pb2 import GetChangesRequest
-from kiroa.v1.kiroa_pb2_grpc import StateStub
+from kiroa.v1.kiroa_pb2 import SetFaultsRequest
+from kiroa.v1.kiroa_pb2_grpc import AdminStub
 
 FEED = "--set storage.is_feed_enabled=true"
 # The log is truncated after every few blocks.
@@ -49,12 +48,14 @@ def test_changes_are_the_proven_values_after_every_replica_was_replaced(start_cl
         node = f"state-0-{replica}"
         cluster.kill_node(node)
         shutil.rmtree(cluster.directory / "data" / node)
-        (cluster.directory / f"{node}.log").unlink()
         client.submit_block(dense.blocks[6 + replica])
         blocks.append(next(live))
         cluster.start_node(node)
-        log_path = cluster.directory / f"{node}.log"
-        wait_until(f"{node} votes", lambda path=log_path: "admitted as a" in path.read_text())
+        wait_for_changes(client, node, 7 + replica)
+        wait_until(
+            f"{node} votes",
+            lambda: set(client.get_status().replica_standings.values()) == {"voting"},
+        )
     dense.assert_results(blocks, range(1, 10))
     assert list(islice(cluster.open_client(role="query").stream_changes(1), 9)) == blocks
 
@@ -94,110 +95,20 @@ def test_feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal(start
             refusal.result()
 
 
-def test_feed_passes_a_resumed_replica_with_given_up_blocks(dense, tmp_path):
-    with ExitStack() as resources:
-        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
-        header = give_up_blocks(cluster, dense)
-        client = cluster.open_client()
-        # Each feed starts at a random replica.
-        for _ in range(40):
-            assert next(client.stream_changes(OLD_HEIGHT + 1)).header == header
-
-
-@pytest.mark.parametrize(
-    ("is_rival_later", "has_recoveries"), [(True, True), (False, True), (False, False)]
-)
-def test_feed_follows_the_majority_of_two_recovered_histories_and_fails_without_one(
-    dense, tmp_path, is_rival_later, has_recoveries
-):
-    with ExitStack() as resources:
-        executor = resources.enter_context(ThreadPoolExecutor(20))
-        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
-        start_with_two_histories(cluster, dense, is_rival_later, has_recoveries)
-        client, height = cluster.open_client(), OLD_HEIGHT + 1
-        # Each feed starts at a random replica.
-        for _ in range(30):
-            dense.assert_results([next(client.stream_changes(height))], range(height, height + 1))
-        cluster.kill_node("state-0-1")
-        client = cluster.open_client(timeout=5)
-        # The rival answers without blocks at `height + 1`.
-        heights = [height, height + 1] if has_recoveries else [height]
-        calls = [executor.submit(next, client.stream_changes(it)) for it in heights * 5]
-        for call in calls:
-            with pytest.raises(kiroa.ClusterTimeoutError):
-                call.result(TIMEOUT_SECONDS)
-
-
-def test_earlier_failures_do_not_extend_the_timeout_of_the_epoch_check(
-    start_cluster, dense, monkeypatch
-):
-    check_timeouts = set()
-
-    class TimeoutRecorder(grpc.UnaryUnaryClientInterceptor):
-        def intercept_unary_unary(self, continuation, details, request):
-            if request.start_height > 1:
-                check_timeouts.add(details.timeout)
-            return continuation(details, request)
-
-    cluster = start_cluster(f"--replicas 3 {FEED}")
+def test_feed_continues_while_every_replica_gets_another_name(start_cluster, dense):
+    cluster = start_cluster(f"--partitions 1 {FEED}")
     client = cluster.open_client()
-    client.submit_block(dense.blocks[0])
-    for node in "state-0-2", "state-1-0":
-        wait_for_changes(client, node, 1)
-    # The feed asks these two replicas first.
-    cluster.kill_node("state-0-0")
-    cluster.kill_node("state-0-1")
-    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
-    monkeypatch.setattr(
-        "kiroa._feed.StateStub",
-        lambda channel: StateStub(grpc.intercept_channel(channel, TimeoutRecorder())),
-    )
-    dense.assert_results([next(client.stream_changes(1))], range(1, 2))
-    assert check_timeouts == {5}
-
-
-def test_peers_that_were_silent_are_asked_about_the_next_answer(dense, tmp_path, monkeypatch):
-    calls = []
-
-    class CallRecorder(grpc.UnaryUnaryClientInterceptor):
-        def intercept_unary_unary(self, continuation, details, request):
-            calls.append(continuation(details, request))
-            return calls[-1]
-
-    with ExitStack() as resources:
-        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, FLAGS, resources)
-        start_with_two_histories(cluster, dense, is_rival_later=False)
-        # The feed starts at the rival, and each answer has at most one block.
-        monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes, reverse=True))
-        monkeypatch.setattr("kiroa._feed_download._MIN_RESPONSE_BYTES", 200)
-        monkeypatch.setattr("kiroa._feed_download._MAX_GROWTH_FACTOR", 0.5)
-        # The round trip to every peer exceeds the short timeout.
-        monkeypatch.setattr("kiroa._feed._SHORT_CHECK_TIMEOUT_SECONDS", -1)
-        monkeypatch.setattr(
-            "kiroa._feed.StateStub",
-            lambda channel: StateStub(grpc.intercept_channel(channel, CallRecorder())),
-        )
-        feed = cluster.open_client().stream_changes(OLD_HEIGHT)
-        for node in RECOVERED_REPLICAS:
-            cluster.pause_node(node)
-        blocks = [next(feed)]
-        for node in RECOVERED_REPLICAS:
-            cluster.resume_node(node)
-        wait_until("no call is pending", lambda: all(call.done() for call in calls))
-        blocks.append(next(feed))
-        dense.assert_results(blocks, range(OLD_HEIGHT, OLD_HEIGHT + 2))
-
-
-def test_client_timeout_does_not_shorten_the_wait_for_peers(start_cluster, dense, monkeypatch):
-    cluster = start_cluster(f"--replicas 3 {FEED}")
-    cluster.open_client().submit_block(dense.blocks[0])
-    wait_for_changes(cluster.open_client(), "state-0-0", 1)
-    cluster.pause_node("state-0-1")
-    cluster.pause_node("state-0-2")
-    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
-    started_at = time.monotonic()
-    next(cluster.open_client(timeout=3).stream_changes(1))
-    assert time.monotonic() - started_at > 4.9
+    feed = client.stream_changes(1)
+    changes = ["update", "move state-0-0", "set-replicas 3", "move state-0-1", "add-spare 0"]
+    for change, block in zip(changes, dense.blocks, strict=False):
+        output = run_command("cluster", "--dir", cluster.directory, *change.split())
+        for node in output.split():
+            cluster.start_node(node)
+        run_command("cluster", "--dir", cluster.directory, "wait", "--timeout", "120s")
+        assert client.submit_block(block).header == next(feed).header
+    # The spare has no state, and must not turn the refusal into a timeout.
+    with pytest.raises(kiroa.ApiError, match="height 0"):
+        next(client.stream_changes(0))
 
 
 def test_receipts_command_takes_the_silence_of_a_replica_for_no_refusal(start_cluster, dense):
@@ -215,63 +126,22 @@ def test_receipts_command_takes_the_silence_of_a_replica_for_no_refusal(start_cl
     assert "no answer from the cluster" in read_error()
 
 
-def test_empty_answers_of_a_lagging_replica_do_not_hide_a_refusal(dense, tmp_path):
-    with ThreadPoolExecutor(1) as executor, ExitStack() as resources:
-        flags = "--shards 1 --partitions 1 --replicas 3"
-        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
-        cluster.start_all_nodes()
-        cluster.kill_node("state-0-2")
-        for block in dense.blocks[:3]:
-            cluster.open_client().submit_block(block)
-        cluster.kill_node("coordinator-0")
-        cluster.start_node("state-0-2", "--trust-disk")
-        # The other replicas refuse height 1, because the feed is disabled.
-        call = executor.submit(next, cluster.open_client(timeout=5).stream_changes(1))
+def test_empty_answers_of_a_lagging_replica_do_not_hide_a_refusal(create_cluster, dense):
+    cluster = create_cluster("--shards 1 --partitions 1 --replicas 3")
+    for node in cluster.nodes:
+        cluster.start_node(node, "--enable-fault-control")
+    client = cluster.open_client()
+    wait_until(
+        "all vote", lambda: set(client.get_status().replica_standings.values()) == {"voting"}
+    )
+    with client.open_channel("state-0-2") as channel:
+        AdminStub(channel).SetFaults(SetFaultsRequest(blocked_inbound_peers=cluster.nodes))
+    list(client.submit_blocks(dense.blocks[:3]))
+    # The other replicas refuse height 1, because the feed is disabled.
+    with ThreadPoolExecutor(1) as executor, cluster.open_client(timeout=5) as reader:
+        call = executor.submit(next, reader.stream_changes(1))
         with pytest.raises(kiroa.ClusterTimeoutError):
             call.result(40)
-
-
-def test_refusal_of_a_given_up_height_does_not_end_the_wait_for_it(dense, tmp_path):
-    with ThreadPoolExecutor(1) as executor, ExitStack() as resources:
-        flags = "--shards 1 --partitions 1 --replicas 3"
-        cluster = Cluster(tmp_path / "cluster", dense.genesis_path, flags, resources)
-        data_directory = cluster.directory / "data"
-        shutil.copytree(data_directory, tmp_path / "unused")
-        cluster.start_all_nodes()
-        client = cluster.open_client()
-        client.submit_block(dense.blocks[0])
-
-        def wait_for_code(node: str, code: grpc.StatusCode) -> None:
-            def has_code() -> bool:
-                with client.open_channel(node) as channel:
-                    request = GetChangesRequest(start_height=1)
-                    call = StateStub(channel).GetChanges.future(request, TIMEOUT_SECONDS)
-                    return call.code() == code
-
-            wait_until(f"{node} answers {code}", has_code)
-
-        # It refuses height 1, because the feed is disabled.
-        wait_for_code("state-0-2", grpc.StatusCode.INVALID_ARGUMENT)
-        cluster.kill_node("coordinator-0")
-        for node in RECOVERED_REPLICAS:
-            cluster.kill_node(node)
-            shutil.rmtree(data_directory / node)
-            (tmp_path / "unused" / node).rename(data_directory / node)
-            cluster.start_node(node, "--trust-disk")
-            wait_for_code(node, grpc.StatusCode.OK)
-        call = executor.submit(next, cluster.open_client(timeout=5).stream_changes(1))
-        assert wait([call], 12).not_done, call.exception()
-
-
-def test_replica_at_its_query_limit_answers_every_check_of_a_feed(start_cluster, dense):
-    client = start_cluster(FEED).open_client()
-    header = client.submit_block(dense.blocks[0]).header
-    wait_for_changes(client, "state-0-0", 1)
-    with client.open_channel("state-0-0") as channel:
-        request = GetChangesRequest(start_height=2**64 - 1)
-        # The limit on a client's queries is 64 calls for blocks.
-        calls = [StateStub(channel).GetChanges.future(request, TIMEOUT_SECONDS) for _ in range(500)]
-        assert {call.result().version.lineage for call in calls} == {header.lineage}
 
 
 def test_feed_reads_the_only_running_replica(start_cluster, dense):

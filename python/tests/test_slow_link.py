@@ -52,7 +52,7 @@ def test_subscriber_with_a_backlog_gets_blocks_over_a_slow_link(
 def test_subscriber_with_a_backlog_leaves_a_slow_replica(start_with_blocks, monkeypatch):
     cluster = start_with_blocks(3, "--accounts 10000 --block-count 200 --transactions 200")
     bundle = create_slow_bundle(cluster, "state-0-0")
-    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    monkeypatch.setattr("random.choice", min)
     monkeypatch.setattr("kiroa._feed._SELECTION_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     create_request, nodes, requests = Download.create_request, [], []
 
@@ -168,7 +168,7 @@ def test_feed_continues_after_its_connection_has_stalled_at_a_proxy(
 ):
     cluster = start_cluster("--replicas 3 --set storage.is_feed_enabled=true")
     bundle, submitter = ProxiedBundle(cluster, "state-0-0"), cluster.open_client()
-    monkeypatch.setattr("random.sample", lambda nodes, _: sorted(nodes))
+    monkeypatch.setattr("random.choice", min)
     with kiroa.Client(bundle.directory, timeout=TIMEOUT_SECONDS) as client:
         feed = client.stream_changes(1)
         for block in dense.blocks[:2]:

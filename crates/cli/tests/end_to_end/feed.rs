@@ -126,21 +126,16 @@ async fn feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_answers_of_a_lagging_replica_do_not_hide_a_refusal() {
-    let mut fixture = Fixture::start("tiny", "--shards 1 --partitions 1 --replicas 3");
-    let node = NodeId::State {
-        partition: 0,
-        replica: 2,
-    };
-    fixture.supervisor.kill_node(node).unwrap();
+    let mut fixture = Fixture::create("tiny", "--shards 1 --partitions 1 --replicas 3");
+    let nodes = fixture.list_nodes();
+    for &node in &nodes {
+        let flags = ["--enable-fault-control"];
+        fixture.supervisor.start_node_with(node, &flags).unwrap();
+    }
+    fixture.wait_until_healthy();
+    let (admin, node) = (fixture.open_client(), "state-0-2".parse().unwrap());
+    while admin.block_peers(node, &nodes, &[]).await.is_err() {}
     (1..=3).for_each(|height| fixture.submit_prefix(height));
-    fixture
-        .supervisor
-        .kill_node(NodeId::Coordinator(0))
-        .unwrap();
-    fixture
-        .supervisor
-        .start_node_with(node, &["--trust-disk"])
-        .unwrap();
     let options = ClientOptions {
         timeout: Duration::from_secs(5),
         ..ClientOptions::default()
@@ -151,6 +146,39 @@ async fn empty_answers_of_a_lagging_replica_do_not_hide_a_refusal() {
     let result = tokio::time::timeout(Duration::from_secs(40), feed.next()).await;
     assert!(
         matches!(result, Ok(Some(Err(ClientError::Timeout { .. })))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_continues_while_every_replica_gets_another_name() {
+    let flags = "--shards 1 --partitions 1 --set storage.is_feed_enabled=true";
+    let mut fixture = Fixture::start("tiny", flags);
+    let client = fixture.open_client();
+    let mut feed = Box::pin(client.stream_changes(1));
+    let changes = [
+        "update",
+        "move state-0-0",
+        "set-replicas 3",
+        "move state-0-1",
+        "add-spare 0",
+    ];
+    for (change, block) in changes.into_iter().zip(fixture.vector.blocks.clone()) {
+        for arguments in [change, "wait --timeout 120s"] {
+            let mut command = create_command("cluster --dir");
+            command.arg(&fixture.cluster.directory);
+            let output = run_successfully(command.args(arguments.split(' ')));
+            let output = String::from_utf8(output).unwrap();
+            let new_nodes = output.lines().filter_map(|name| name.parse().ok());
+            fixture.supervisor.start_nodes(new_nodes).unwrap();
+        }
+        let header = client.commit_block(block).await.unwrap().header;
+        assert_eq!(feed.next().await.unwrap().unwrap().header, header);
+    }
+    // The spare has no state, and must not turn the refusal into a timeout.
+    let result = Box::pin(client.stream_changes(0)).next().await.unwrap();
+    assert!(
+        matches!(result, Err(ClientError::Api(ApiError::NotRetained { .. }))),
         "{result:?}"
     );
 }
