@@ -8,11 +8,11 @@ mod peers;
 mod serve;
 mod transfer;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, precedes_recovery};
+use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, VotingStatus};
 use kiroa_storage::{AcceptOutcome, Identity, StorageError, TransferReceiver, TransferRequest};
-use kiroa_types::{NodeId, StateVersion};
+use kiroa_types::{HistoryId, NodeId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
 use peers::Peers;
 use serve::DurableChain;
@@ -24,9 +24,10 @@ use crate::{
     epochs::Epochs,
     error::Result,
     options::ReplicaOptions,
-    read_failure::{PeerSurvey, ReadFailure, SurveyStep},
+    slot::StateSlot,
     startup::Loaded,
     state::LoadedState,
+    survey::{PeerState, PeerSurvey},
 };
 
 /// Bound on the number of requests that are served at once.
@@ -68,11 +69,13 @@ pub(crate) enum TransferProgress {
     None,
     /// The receiver's files hold the promise of this epoch.
     Promised(u64),
+    /// The directory of the empty replica belongs to this history.
+    Installed(HistoryId),
     Finished(Loaded),
 }
 
 pub(crate) struct CatchUp {
-    base: StateVersion,
+    identity: Identity,
     max_reply_bytes: usize,
     /// The replica's promise.
     epoch: u64,
@@ -94,22 +97,15 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub(crate) fn new(
-        identity: &Identity,
-        replica_count: u16,
-        incarnation: u64,
-        options: &ReplicaOptions,
-    ) -> Self {
-        let (partition, own_index) = (identity.partition, identity.replica);
-        let indexes = (own_index..replica_count).skip(1).chain(0..own_index);
-        let nodes = indexes.map(|replica| NodeId::State { partition, replica });
+    /// Returns a component without peers.
+    pub(crate) fn new(identity: &Identity, incarnation: u64, options: &ReplicaOptions) -> Self {
         Self {
-            base: identity.base.version,
+            identity: *identity,
             max_reply_bytes: options.catch_up_reply_bytes,
             epoch: 0,
-            repair_peers: nodes.clone().collect(),
+            repair_peers: Vec::new(),
             repair_indexes: [0; 2],
-            peers: Peers::new(nodes.collect(), incarnation, options.peer_timeout),
+            peers: Peers::new(Vec::new(), incarnation, options.peer_timeout),
             transfer: Transfer::default(),
             lateness: Duration::ZERO,
             serving_count: 0,
@@ -130,8 +126,17 @@ impl CatchUp {
         self.transfer.is_busy()
     }
 
-    pub(crate) fn is_peer(&self, node: NodeId) -> bool {
-        self.peers.contains_node(node)
+    /// Makes the other replicas among `indexes` the peers.
+    pub(crate) fn set_peers(&mut self, indexes: &BTreeSet<u16>) {
+        let partition = self.identity.partition;
+        let others = indexes
+            .iter()
+            .filter(|&&index| index != self.identity.replica);
+        self.repair_peers = others
+            .map(|&replica| NodeId::State { partition, replica })
+            .collect();
+        self.repair_indexes = [0; 2];
+        self.peers.set_nodes(self.repair_peers.clone());
     }
 
     pub(crate) fn set_reachability(&mut self, now: Timestamp, peer: NodeId, is_reachable: bool) {
@@ -148,9 +153,6 @@ impl CatchUp {
 
     /// Forgets the outstanding request, whose target `next_epoch` may not adopt.
     pub(crate) fn end_epoch(&mut self, next_epoch: u64) {
-        if precedes_recovery(self.epoch, next_epoch) {
-            self.transfer.record_recovery();
-        }
         self.epoch = next_epoch;
         self.peers.cancel_request();
     }
@@ -172,59 +174,74 @@ impl CatchUp {
         self.transfer.set_receiver(receiver, true);
     }
 
-    /// Begins to survey the peers of a replica whose load ended with `failure`.
-    pub(crate) fn start_survey(
-        &mut self,
-        now: Timestamp,
-        failure: ReadFailure,
-        replica_count: u16,
-    ) {
-        self.next_survey_id = self.next_survey_id.wrapping_add(1);
-        self.survey = Some(PeerSurvey::new(
-            now,
-            self.next_survey_id,
-            failure,
-            replica_count,
-        ));
+    /// Discards what an empty replica has received, and moves its directory to `history_id`.
+    pub(crate) fn install_history(&mut self, history_id: HistoryId) {
+        let job = self.transfer.poll_installation(history_id);
+        self.run_transfer_job(job);
     }
 
-    /// Returns the failure of [`Self::start_survey`] once the peers suffice, or its error at the timeout.
-    pub(crate) fn advance_survey(
-        &mut self,
-        deadlines: &mut Deadlines,
-    ) -> Result<Option<ReadFailure>> {
-        let Some(step) = (self.survey.as_mut()).and_then(|survey| survey.poll_step(deadlines))
-        else {
-            return Ok(None);
-        };
-        if let SurveyStep::Query(id) = step {
+    /// Returns the survey of the peers, which begins with the first call after [`Self::end_survey`].
+    pub(crate) fn advance_survey(&mut self, deadlines: &mut Deadlines) -> &PeerSurvey {
+        let survey = self
+            .survey
+            .get_or_insert_with(|| PeerSurvey::new(deadlines.now(), self.next_survey_id));
+        if let Some(id) = survey.poll_query(deadlines) {
             let create_query = |&peer| {
                 CatchUpAction::Send(peer, Box::new(CatchUpMessage::StateQuery { id }.into()))
             };
             self.actions
                 .extend(self.repair_peers.iter().map(create_query));
-            return Ok(None);
         }
-        match (step, self.survey.take().map(|survey| survey.failure)) {
-            (SurveyStep::TimedOut, Some(failure)) => Err(failure.error.into()),
-            (_, failure) => Ok(failure),
-        }
+        survey
     }
 
-    /// Handles a message from `peer`. Returns false if it is undecodable or not from a peer.
+    pub(crate) fn end_survey(&mut self) {
+        self.survey = None;
+        self.next_survey_id = self.next_survey_id.wrapping_add(1);
+    }
+
+    fn send_message(&mut self, peer: NodeId, message: CatchUpMessage) {
+        self.actions
+            .push(CatchUpAction::Send(peer, Box::new(message.into())));
+    }
+
+    /// Handles a message from `peer`. Returns false if it is undecodable or not from another replica
+    /// of the partition.
     pub(crate) fn handle_message(
         &mut self,
         now: Timestamp,
         peer: NodeId,
         bytes: &[u8],
         rules_fence: &mut RulesFence,
-        state: Option<&mut LoadedState>,
+        slot: &mut StateSlot,
+        is_stop_requested: bool,
     ) -> Result<bool> {
+        let peer_index = match peer {
+            NodeId::State { partition, replica }
+                if partition == self.identity.partition && replica != self.identity.replica =>
+            {
+                replica
+            }
+            _ => return Ok(false),
+        };
+        let is_empty = slot.get_voting_status() == VotingStatus::Empty;
+        let state = slot.get_loaded_mut();
+        let is_stalled = state
+            .as_ref()
+            .is_some_and(|state| state.log().is_stalled(now));
         match kiroa_types::decode_bounded(bytes) {
-            _ if !self.peers.contains_node(peer) => return Ok(false),
+            Ok(CatchUpMessage::Request { id, .. }) if is_empty => {
+                let (reply, source) = (Err(Refusal::Empty), None);
+                self.send_message(peer, CatchUpMessage::Reply { id, reply, source })
+            }
             Ok(CatchUpMessage::Request { id, target, body }) => {
+                // Commits may need the peer instead of this replica, so it must not await a timeout.
+                if is_stalled {
+                    self.send_message(peer, CatchUpMessage::Delayed { id });
+                }
                 self.serve_peer(peer, id, target, body, state.as_deref())
             }
+            Ok(CatchUpMessage::Delayed { id }) => self.peers.expire_request(now, peer, id),
             Ok(CatchUpMessage::Reply { id, reply, source }) => {
                 if let Some(source) = &source
                     && !rules_fence.admit_claim(peer, source.into())?
@@ -239,6 +256,8 @@ impl CatchUp {
                     Err(_) => false,
                 };
                 if let Some(target) = self.peers.accept_reply(now, peer, id, is_useful) {
+                    self.peers
+                        .set_empty(peer, matches!(reply, Err(Refusal::Empty)));
                     self.counters.byte_count += bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
                 } else if let (REPAIR_REQUEST_ID, Some(state)) = (id, state)
@@ -248,15 +267,20 @@ impl CatchUp {
                 }
             }
             Ok(CatchUpMessage::StateQuery { id }) => {
-                if let Some(state) = state {
-                    let is_voting = state.is_voting();
-                    let reply = Box::new(CatchUpMessage::StateReply { id, is_voting }.into());
-                    self.actions.push(CatchUpAction::Send(peer, reply));
+                if let Some(state) = state.filter(|_| !is_stalled)
+                    && let Some(record) = state.log().durable_record().cloned()
+                {
+                    let is_verified = state.is_voting() && !is_stop_requested;
+                    let state = PeerState {
+                        is_verified,
+                        record,
+                    };
+                    self.send_message(peer, CatchUpMessage::StateReply { id, state });
                 }
             }
-            Ok(CatchUpMessage::StateReply { id, is_voting }) => {
+            Ok(CatchUpMessage::StateReply { id, state }) => {
                 if let Some(survey) = &mut self.survey {
-                    survey.record_answer(id, peer, is_voting);
+                    survey.record_answer(id, peer_index, state);
                 }
             }
             Err(_) => return Ok(false),
@@ -332,7 +356,7 @@ impl CatchUp {
             Ok(Reply::Piece(piece)) => {
                 if !self
                     .transfer
-                    .push_piece(peer, self.repair_peers.len(), piece)
+                    .push_piece(peer, self.peers.count_sources(), piece)
                 {
                     self.peers.fail_request(now, false);
                 }
@@ -395,6 +419,10 @@ impl CatchUp {
                 }
                 TransferProgress::Promised(epoch)
             }
+            TransferStep::Installed(receiver, history_id) => {
+                self.start_empty(receiver);
+                TransferProgress::Installed(history_id)
+            }
             TransferStep::Discarded => {
                 self.transfer = Transfer::default();
                 TransferProgress::None
@@ -435,21 +463,13 @@ impl CatchUp {
 
     /// Continues the transfer of a replica without state.
     pub(crate) fn advance_empty(&mut self, deadlines: &mut Deadlines, epochs: &Epochs) {
-        let job = (epochs.leader().filter(|it| it.admission_height.is_some()))
-            .and_then(|leader| self.transfer.poll_restart(leader.get_target().height))
-            .or_else(|| self.transfer.poll_write(epochs.promise()))
-            .or_else(|| self.transfer.poll_finish(self.base.height));
+        let job = self.transfer.poll_write(epochs.promise());
+        let job = job.or_else(|| self.transfer.poll_finish(self.identity.base.version.height));
         self.run_transfer_job(job);
-        // A blank disk waits for a leader's target: any source could be an old disk, which would
-        // then count twice in an election. A transfer that has begun needs no leader, because an
-        // election may in turn need this replica's state.
-        // With two replicas, every commit needed the only peer, and no leader is elected without
-        // this replica.
+        // A blank disk waits for a leader's target, because any source could be an old disk. A
+        // transfer that has begun continues without a leader.
         let leader_target = epochs.leader().map(|leader| leader.get_target());
-        let pair_target = (self.repair_peers.len() == 1).then_some(self.base);
-        if let Some(target) = leader_target
-            .or(self.transfer.stored_version())
-            .or(pair_target)
+        if let Some(target) = leader_target.or(self.transfer.stored_version())
             && let Some(request) = self.transfer.find_next_request()
             && self.peers.poll_ready(deadlines)
         {

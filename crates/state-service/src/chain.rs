@@ -327,11 +327,6 @@ impl Chain {
         self.headers.insert_header(header, peer_root)
     }
 
-    /// See [`Headers::forget_announcements`].
-    pub(crate) fn forget_announcements(&mut self) {
-        self.headers.forget_announcements();
-    }
-
     /// Marks `version` and its ancestors as adopted.
     pub(crate) fn adopt_version(&mut self, mut version: StateVersion) {
         while let Some(staged) = self.versions.get_mut(&version) {

@@ -1,7 +1,7 @@
 //! The promised epoch, and what its leader has announced.
 
 use kiroa_protocol::AdoptedBuild;
-use kiroa_types::StateVersion;
+use kiroa_types::{MembershipRecord, RecordPosition, StateVersion};
 
 /// Work and progress further below the leader's watermark are not urgent: no commit waits for them.
 const MAX_URGENT_LAG_BLOCKS: u64 = 8;
@@ -12,22 +12,29 @@ pub(crate) struct Epochs {
     promise: u64,
     /// The promise that statuses report.
     durable_promise: u64,
-    /// Present once the owner of `promise` leads.
+    /// Present once the owner of `promise` leads, or while a recovery installs its version.
     leader: Option<Leader>,
-    /// The epoch and the watermark of the last leader, which outlast that epoch.
+    /// The highest watermark of any leader, with the last epoch that announced it.
     announced_version: Option<(u64, StateVersion)>,
     /// From the leader's last heartbeat.
     adopted_builds: Vec<AdoptedBuild>,
     best_log_epoch: u64,
 }
 
-#[derive(Clone, Copy)]
 pub(crate) struct Leader {
     pub(crate) start: StateVersion,
     pub(crate) committed: StateVersion,
-    /// The watermark of the first heartbeat that admitted this incarnation. Later commits do not
-    /// rely on an earlier incarnation, so the replica need not reach a moving watermark.
-    pub(crate) admission_height: Option<u64>,
+    /// The latest membership record that it has issued.
+    pub(crate) record: MembershipRecord,
+    pub(crate) admission: Option<Admission>,
+}
+
+/// What the first heartbeat that admitted this incarnation named. Later commits and records do not
+/// rely on an earlier incarnation, so the replica need not reach a moving target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Admission {
+    pub(crate) committed_height: u64,
+    pub(crate) record_position: RecordPosition,
 }
 
 impl Leader {
@@ -50,8 +57,8 @@ impl Epochs {
         self.durable_promise == self.promise
     }
 
-    pub(crate) fn leader(&self) -> Option<Leader> {
-        self.leader
+    pub(crate) fn leader(&self) -> Option<&Leader> {
+        self.leader.as_ref()
     }
 
     pub(crate) fn announced_version(&self) -> Option<(u64, StateVersion)> {
@@ -63,8 +70,8 @@ impl Epochs {
         let is_new = epoch > self.promise;
         if is_new {
             tracing::info!(epoch, "promised epoch");
-            (self.promise, self.leader) = (epoch, None);
-            self.adopted_builds.clear();
+            self.promise = epoch;
+            self.forget_leader();
         }
         is_new
     }
@@ -83,22 +90,43 @@ impl Epochs {
         &mut self,
         start: StateVersion,
         committed: StateVersion,
+        record: &MembershipRecord,
         is_admitted: bool,
     ) {
-        let leader = self.leader.get_or_insert(Leader {
+        let leader = self.leader.get_or_insert_with(|| Leader {
             start,
             committed,
-            admission_height: None,
+            record: record.clone(),
+            admission: None,
         });
         leader.committed = leader.committed.max(committed);
-        self.announced_version = Some((self.promise, leader.committed));
-        leader.admission_height =
-            is_admitted.then(|| leader.admission_height.unwrap_or(leader.committed.height));
+        if record.get_position() > leader.record.get_position() {
+            leader.record = record.clone();
+        }
+        if self
+            .announced_version
+            .is_none_or(|(_, version)| version.height <= committed.height)
+        {
+            self.announced_version = Some((self.promise, committed));
+        }
+        let admission = leader.admission.unwrap_or(Admission {
+            committed_height: leader.committed.height,
+            record_position: leader.record.get_position(),
+        });
+        leader.admission = is_admitted.then_some(admission);
     }
 
-    /// Records that the leader knows `version` to be committed, although it lacks its header.
-    pub(crate) fn record_known_version(&mut self, version: StateVersion) {
-        self.announced_version = self.announced_version.max(Some((self.promise, version)));
+    /// Follows a recovery as a leader that has committed `target` and admits this replica.
+    pub(crate) fn follow_installation(&mut self, target: StateVersion, record: &MembershipRecord) {
+        self.leader = Some(Leader {
+            start: target,
+            committed: target,
+            record: record.clone(),
+            admission: Some(Admission {
+                committed_height: target.height,
+                record_position: record.get_position(),
+            }),
+        });
     }
 
     pub(crate) fn adopted_builds(&self) -> &[AdoptedBuild] {
@@ -115,7 +143,7 @@ impl Epochs {
     /// An epoch executes each height with one build, and no epoch after the best log's has executed
     /// anything before this one. So all logs from that epoch on agree up to `start` (P1).
     pub(crate) fn get_confirmed_height(&self, log_epoch: u64) -> u64 {
-        match self.leader {
+        match &self.leader {
             _ if log_epoch == self.promise => u64::MAX,
             Some(leader) if log_epoch >= self.best_log_epoch => leader.start.height,
             _ => 0,
@@ -125,18 +153,19 @@ impl Epochs {
     /// Makes the replica wait for a further heartbeat that admits it.
     pub(crate) fn forget_admission(&mut self) {
         if let Some(leader) = &mut self.leader {
-            leader.admission_height = None;
+            leader.admission = None;
         }
     }
 
     pub(crate) fn forget_leader(&mut self) {
         self.leader = None;
+        self.adopted_builds.clear();
     }
 
     /// Returns by how many blocks the leader's watermark is above `height`.
     pub(crate) fn count_lag_blocks(&self, height: u64) -> u64 {
-        let count_lag = |leader: Leader| leader.committed.height.saturating_sub(height);
-        self.leader.map_or(0, count_lag)
+        let count_lag = |leader: &Leader| leader.committed.height.saturating_sub(height);
+        self.leader().map_or(0, count_lag)
     }
 
     /// Returns whether a commit may soon wait for this replica's progress at `height`.
@@ -148,20 +177,25 @@ impl Epochs {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::create_version;
+    use crate::testing::{create_membership, create_version};
 
     #[test]
     fn only_a_higher_promise_ends_the_leadership() {
         let mut epochs = Epochs::default();
         assert!(epochs.raise_promise(5));
-        epochs.follow_leader(create_version(1), create_version(0), false);
+        epochs.follow_leader(
+            create_version(1),
+            create_version(0),
+            &create_membership(0),
+            false,
+        );
         assert!(!epochs.raise_promise(5) && !epochs.raise_promise(4));
         assert_eq!(epochs.leader().unwrap().get_target(), create_version(1));
         assert!(epochs.raise_promise(6) && epochs.leader().is_none());
     }
 
     #[test]
-    fn admission_height_is_the_watermark_of_the_first_admission() {
+    fn admission_has_the_watermark_and_the_record_of_the_first_admitting_heartbeat() {
         let mut epochs = Epochs::default();
         for (height, is_admitted, expected) in [
             (3, false, None),
@@ -169,8 +203,18 @@ mod tests {
             (9, true, Some(5)),
             (9, false, None),
         ] {
-            epochs.follow_leader(create_version(0), create_version(height), is_admitted);
-            assert_eq!(epochs.leader().unwrap().admission_height, expected);
+            let record = create_membership(height);
+            epochs.follow_leader(
+                create_version(0),
+                create_version(height),
+                &record,
+                is_admitted,
+            );
+            let expected = expected.map(|committed_height| Admission {
+                committed_height,
+                record_position: create_membership(committed_height).get_position(),
+            });
+            assert_eq!(epochs.leader().unwrap().admission, expected);
         }
     }
 }

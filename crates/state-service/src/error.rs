@@ -37,16 +37,9 @@ pub enum ReplicaError {
         /// A version of the cluster that is neither `own` nor its descendant.
         other: StateVersion,
     },
-    /// The cluster has recovered from other disks, and is below this replica's watermark.
-    #[error(
-        "this replica committed height {own_height}, but the cluster was recovered without it and is at height {height}; its data directory belongs to another history (see docs/operations.md)"
-    )]
-    AbandonedHistory {
-        /// The replica's watermark.
-        own_height: u64,
-        /// The height of the cluster.
-        height: u64,
-    },
+    /// The replica is no longer a member of its partition. The node must not be started again.
+    #[error("this replica was removed from its partition; its data directory is no longer needed")]
+    Removed,
     /// The in-memory store refused an operation on a retained version.
     #[error("in-memory store failed: {0}")]
     Store(#[from] StoreError),

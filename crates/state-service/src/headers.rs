@@ -30,8 +30,6 @@ pub(crate) struct Headers {
     pending: BTreeMap<u64, (Header, Option<SubtreeRoot>)>,
     /// Every header up to this height is known.
     last_known_height: u64,
-    /// Whether the watermark's header was inserted since the load and the last recovery.
-    is_watermark_announced: bool,
 }
 
 /// Returns whether each of `headers` is the child of the one before it.
@@ -53,7 +51,6 @@ impl Headers {
             retained_count,
             pending: BTreeMap::new(),
             last_known_height,
-            is_watermark_announced: false,
         }
     }
 
@@ -101,21 +98,6 @@ impl Headers {
         self.find_committed_version(version.height) == Some(version)
     }
 
-    /// Returns whether an inserted header proves that the watermark is on the committed chain.
-    pub(crate) fn is_watermark_verified(&self) -> bool {
-        let watermark = self.get_watermark();
-        self.is_watermark_announced
-            || (self.pending.values().next())
-                .is_some_and(|(next, _)| watermark.derive_child(&next.block_hash) == next.version)
-    }
-
-    /// Forgets the inserted headers, whose blocks a recovery may have given up.
-    pub(crate) fn forget_announcements(&mut self) {
-        self.pending.clear();
-        self.last_known_height = self.get_watermark().height;
-        self.is_watermark_announced = false;
-    }
-
     /// Fails if another version than `version` is known to be committed at its height.
     pub(crate) fn check_history(&self, version: StateVersion) -> Result {
         match self.find_committed_version(version.height) {
@@ -157,7 +139,6 @@ impl Headers {
             let (own, other) = (self.get_watermark(), header.version);
             return Err(ReplicaError::ForeignHistory { own, other });
         }
-        self.is_watermark_announced |= header.version == self.get_watermark();
         if header.version.height > watermark_height {
             let (_, root) = self
                 .pending
@@ -200,7 +181,6 @@ impl Headers {
         if self.committed.len() > self.retained_count {
             self.committed.pop_front();
         }
-        self.is_watermark_announced = self.find_pending(header.header.version).is_some();
         self.pending.remove(&header.get_height());
         self.last_known_height = self.last_known_height.max(header.get_height());
         self.extend_known_heights();

@@ -14,7 +14,8 @@
 //! | `output`, `headers`, `chain` | the committed headers and the tree of versions above them |
 //! | `collected`, `fetched`, `staging`, `hashing`, `log`, `replay` | a block's way from its inputs to the disk |
 //! | `pruning`, `checkpoints`, `scrubber`, `maintenance` | the work that no block waits for |
-//! | `tokens`, `restart` | clean stops, and voting without an admission |
+//! | `survey`, `stop`, `read_failure` | decisions that depend on the peers and need no coordinator |
+//! | `recovery_request`, `installation` | what a recovery reads and writes |
 //! | `state` | owns `chain` and its pipeline while the replica has state |
 //! | `startup`, `slot` | loading the disk; whether the replica has state |
 //! | `reads`, `intake` | the shards' messages |
@@ -33,6 +34,7 @@ mod error;
 mod fetched;
 mod hashing;
 mod headers;
+mod installation;
 mod intake;
 mod lease;
 mod log;
@@ -48,20 +50,21 @@ mod recovery_request;
 mod replay;
 mod replica;
 mod report;
-mod restart;
 mod scrubber;
 mod slot;
 mod staging;
 mod startup;
 mod state;
 mod status;
+mod stop;
+mod survey;
 #[cfg(test)]
 mod testing;
-mod tokens;
 
 pub use error::ReplicaError;
 pub use options::ReplicaOptions;
-pub use queries::{DiskEvidence, ReplicaRequest, ReplicaResponse};
+pub use queries::{ReplicaRequest, ReplicaResponse};
 pub use recovery_request::{DurableBlock, Installation, RecoveryRequest, ReplicaEvidence};
 pub use replica::{Completion, Replica};
 pub use startup::ReplicaDisk;
+pub use stop::MAX_STOP_DELAY;

@@ -5,23 +5,25 @@ use std::time::Duration;
 
 use kiroa_protocol::Timestamp;
 use kiroa_storage::{CommittedHeader, LogEntry, Storage, StorageError};
-use kiroa_types::{StateVersion, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{MembershipRecord, StateVersion, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
-    attempts::Attempts, chain::Chain, deadlines::Deadlines, epochs::Epochs, output::BlockOutput,
+    attempts::Attempts,
+    chain::Chain,
+    deadlines::Deadlines,
+    epochs::{Epochs, Leader},
+    output::BlockOutput,
 };
 
 /// An append that has run for this long is reported as stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A log that follows a leader probes its disk after this long without an append. A disk that
-/// hangs is thus reported before a peer's clean stop needs it.
+/// hangs is thus reported before a commit or a peer's restart needs it.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Log {
-    /// The epoch with which the log is aligned, the batch in flight included.
-    aligned_epoch: u64,
-    /// The `log_epoch` that statuses report.
-    durable_epoch: u64,
+    /// The synced membership record. A peer's copy has none until it has caught up.
+    durable_record: Option<MembershipRecord>,
     /// The headers up to the watermark that are in no batch yet.
     unlogged_headers: Vec<CommittedHeader>,
     flush_delay: Duration,
@@ -37,6 +39,7 @@ struct InFlightBatch {
     /// `None` for a replay, which may take any time.
     started_at: Option<Timestamp>,
     promised_epoch: Option<u64>,
+    record: Option<MembershipRecord>,
     first_header_height: Option<u64>,
     /// The versions whose block or whose further build is in the batch.
     versions: Vec<StateVersion>,
@@ -71,10 +74,9 @@ impl Batch {
 }
 
 impl Log {
-    pub(crate) fn new(log_epoch: u64, flush_delay: Duration) -> Self {
+    pub(crate) fn new(durable_record: Option<MembershipRecord>, flush_delay: Duration) -> Self {
         Self {
-            aligned_epoch: log_epoch,
-            durable_epoch: log_epoch,
+            durable_record,
             unlogged_headers: Vec::new(),
             flush_delay,
             flush_deadline: Timestamp::ZERO,
@@ -83,12 +85,19 @@ impl Log {
         }
     }
 
-    pub(crate) fn aligned_epoch(&self) -> u64 {
-        self.aligned_epoch
+    pub(crate) fn durable_record(&self) -> Option<&MembershipRecord> {
+        self.durable_record.as_ref()
     }
 
-    pub(crate) fn durable_epoch(&self) -> u64 {
-        self.durable_epoch
+    /// Returns the epoch of the last record, the batch in flight included; 0 without a record.
+    pub(crate) fn get_aligned_epoch(&self) -> u64 {
+        let in_flight = self
+            .in_flight
+            .as_ref()
+            .and_then(|batch| batch.record.as_ref());
+        in_flight
+            .or(self.durable_record())
+            .map_or(0, |record| record.epoch)
     }
 
     pub(crate) fn is_appending(&self) -> bool {
@@ -149,7 +158,7 @@ impl Log {
         if self.is_appending() {
             return None;
         }
-        let (mut batch, mut versions) = (Batch::default(), Vec::new());
+        let (mut batch, mut versions, mut record) = (Batch::default(), Vec::new(), None);
         batch.epoch = epochs.promise();
         if !epochs.is_promise_durable() {
             batch
@@ -172,26 +181,24 @@ impl Log {
                 batch.leading_entries.push(LogEntry::Build(version, build));
                 versions.push(version);
             }
-            let is_aligned = self.aligned_epoch == batch.epoch;
+            let is_aligned = self
+                .durable_record()
+                .is_some_and(|record| record.epoch == leader.record.epoch);
             while let Some(version) = select_block(chain, is_aligned.then_some(attempts)) {
                 batch.blocks.push(chain.push_logged(version));
                 versions.push(version);
             }
-            // A `log_epoch` of 0 shows across restarts that a peer's copy has not caught up yet.
-            let may_align = self.aligned_epoch > 0
-                || (leader.admission_height).is_some_and(|it| it <= chain.get_watermark().height);
-            // Holding `start` proves nothing about committed blocks above it, which a recovery may
-            // have given up.
-            let is_prefix = chain.get_watermark().height <= leader.start.height
-                || chain.headers().is_watermark_verified();
-            if !is_aligned
-                && may_align
-                && is_prefix
-                && chain.is_logged(leader.start)
-                && !chain.is_unconfirmed(leader.start)
-                && (epochs.adopted_builds().iter()).all(|adopted| chain.has_build(adopted))
+            if self.is_record_due(chain, leader)
+                && (is_aligned || has_prefix(chain, leader, epochs))
             {
-                self.align_log(&mut batch, chain, leader.start);
+                if !is_aligned {
+                    truncate_unadopted(&mut batch, chain, leader.start);
+                }
+                tracing::info!(record = ?leader.record, start = %leader.start, "logging a membership record");
+                batch
+                    .trailing_entries
+                    .push(LogEntry::Record(leader.record.clone()));
+                record = Some(leader.record.clone());
             }
         }
         let is_empty = batch.leading_entries.is_empty()
@@ -216,6 +223,7 @@ impl Log {
         self.in_flight = Some(InFlightBatch {
             started_at: Some(deadlines.now()),
             promised_epoch,
+            record,
             first_header_height: self.get_first_unlogged_height(),
             versions,
         });
@@ -223,31 +231,20 @@ impl Log {
         Some(batch)
     }
 
-    /// Ends a log that holds `start` there, or at a later committed version, and records the epoch.
-    fn align_log(&mut self, batch: &mut Batch, chain: &mut Chain, start: StateVersion) {
-        assert!(
-            self.aligned_epoch < batch.epoch,
-            "the log follows an epoch that was not promised"
-        );
-        let last_adopted = (chain.iter_logged())
-            .rfind(|&last| chain.is_adopted(last) && !chain.is_unconfirmed(last));
-        let height = last_adopted
-            .unwrap_or(chain.get_watermark())
-            .height
-            .max(start.height);
-        if height < chain.get_last_logged().height {
-            chain.truncate_above(height);
-            batch.trailing_entries.push(LogEntry::TruncateAbove(height));
-        }
-        tracing::info!(epoch = batch.epoch, %start, "aligning the log");
-        batch
-            .trailing_entries
-            .push(LogEntry::Record(kiroa_types::MembershipRecord::new(
-                batch.epoch,
-                0,
-                kiroa_types::VoterSet::new([]),
-            )));
-        self.aligned_epoch = batch.epoch;
+    /// Returns whether the record of `leader` is new, and the log has the commits that must precede it.
+    fn is_record_due(&self, chain: &Chain, leader: &Leader) -> bool {
+        let watermark_height = chain.get_watermark().height;
+        // A missing record shows across restarts that a peer's copy has not caught up yet.
+        let has_caught_up = self.get_aligned_epoch() > 0
+            || leader
+                .admission
+                .is_some_and(|admission| admission.committed_height <= watermark_height);
+        // Without the blocks up to `required_height`, new voters could form a quorum that lacks
+        // committed blocks (P3). Those up to `start` precede every record of the epoch.
+        has_caught_up
+            && self.durable_record().map(MembershipRecord::get_position)
+                < Some(leader.record.get_position())
+            && leader.record.required_height <= watermark_height.max(leader.start.height)
     }
 
     /// Records that the batch in flight is durable, and returns the versions that it concerns.
@@ -260,12 +257,35 @@ impl Log {
         if let Some(epoch) = batch.promised_epoch {
             epochs.set_durable_promise(epoch);
         }
-        self.durable_epoch = self.aligned_epoch;
+        self.durable_record = batch.record.or(self.durable_record.take());
         batch
             .versions
             .iter()
             .for_each(|&version| chain.mark_durable(version));
         batch.versions
+    }
+}
+
+/// Returns whether the log holds the `start` of `leader` with the outcomes and builds of its epoch.
+fn has_prefix(chain: &Chain, leader: &Leader, epochs: &Epochs) -> bool {
+    let mut adopted_builds = epochs.adopted_builds().iter();
+    chain.is_logged(leader.start)
+        && !chain.is_unconfirmed(leader.start)
+        && adopted_builds.all(|adopted| chain.has_build(adopted))
+}
+
+/// Ends a log that holds `start` there, or at a later committed version.
+fn truncate_unadopted(batch: &mut Batch, chain: &mut Chain, start: StateVersion) {
+    let last_adopted = chain
+        .iter_logged()
+        .rfind(|&last| chain.is_adopted(last) && !chain.is_unconfirmed(last));
+    let height = last_adopted
+        .unwrap_or(chain.get_watermark())
+        .height
+        .max(start.height);
+    if height < chain.get_last_logged().height {
+        chain.truncate_above(height);
+        batch.trailing_entries.push(LogEntry::TruncateAbove(height));
     }
 }
 
@@ -283,7 +303,8 @@ fn select_block(chain: &Chain, attempts: Option<&Attempts>) -> Option<StateVersi
 mod tests {
     use super::*;
     use crate::testing::{
-        EPOCH, create_chain, create_header, create_live_attempts, create_version, stage_child,
+        EPOCH, create_chain, create_header, create_live_attempts, create_membership,
+        create_version, stage_child,
     };
 
     const FLUSH_DELAY: Duration = Duration::from_millis(20);
@@ -302,12 +323,17 @@ mod tests {
                 (create_chain(), Epochs::default(), Attempts::default());
             epochs.raise_promise(EPOCH);
             epochs.set_durable_promise(EPOCH);
-            epochs.follow_leader(create_version(0), create_version(0), true);
+            epochs.follow_leader(
+                create_version(0),
+                create_version(0),
+                &create_membership(0),
+                true,
+            );
             attempts
                 .install_live_attempts(Timestamp::ZERO, create_live_attempts(1..4), |_, _| false);
             (0..3).for_each(|height| _ = stage_child(&mut chain, create_version(height), 0, 0));
             Self {
-                log: Log::new(EPOCH, FLUSH_DELAY),
+                log: Log::new(Some(create_membership(0)), FLUSH_DELAY),
                 chain,
                 epochs,
                 attempts,

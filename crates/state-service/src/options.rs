@@ -7,11 +7,6 @@ use kiroa_protocol::RECENT_HEADER_COUNT;
 /// The settings of a [`Replica`](crate::Replica). They may change between runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaOptions {
-    /// Whether a replica with state starts as voting, without a coordinator's admission. It lets
-    /// a majority elect a coordinator after a full restart in which some replicas never return.
-    /// The vote waits until the evidence names no token holder and no uninformed peer.
-    /// It is off because an old copy of a disk would then vote and could lose committed blocks.
-    pub is_disk_trusted: bool,
     /// Number of versions below the watermark that stay available for queries.
     pub retained_version_count: usize,
     /// Bound on the approximate memory of those versions, of which uncommitted blocks take up to
@@ -42,7 +37,6 @@ pub struct ReplicaOptions {
 impl Default for ReplicaOptions {
     fn default() -> Self {
         Self {
-            is_disk_trusted: false,
             retained_version_count: 64,
             retained_version_bytes: 512 << 20,
             watermark_flush_delay: Duration::from_millis(20),

@@ -1,20 +1,17 @@
 //! Deciding whether a state that the device failed to read may be discarded.
 //!
 //! Unlike a wrong checksum, a read error can be transient and can affect several replicas at once.
-//! So the files stay unless the other replicas hold every committed block and can elect a leader:
-//! a majority votes, or all of them have a state.
+//! So the files stay unless the other replicas hold every committed block and can elect a leader.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use kiroa_protocol::Timestamp;
 use kiroa_storage::StorageError;
-use kiroa_types::{GenesisSource, NodeId};
+use kiroa_types::{GenesisSource, VoterSet};
 
-use crate::deadlines::Deadlines;
+use crate::survey::PeerSurvey;
 
-const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// Time after which the node exits with the read error, so that its supervisor repeats the load.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A load that failed with a read error, in a partition with peers.
 pub(crate) struct ReadFailure {
@@ -23,62 +20,18 @@ pub(crate) struct ReadFailure {
     pub(crate) genesis: Option<Arc<dyn GenesisSource>>,
 }
 
-/// The survey of the peers after a [`ReadFailure`].
-pub(crate) struct PeerSurvey {
-    /// Distinguishes the replies from those of earlier surveys and incarnations.
-    id: u64,
-    pub(crate) failure: ReadFailure,
-    replica_count: usize,
-    /// The peers that have a state, and whether each votes.
-    answers: BTreeMap<NodeId, bool>,
-    next_query_at: Timestamp,
-    deadline: Timestamp,
-}
-
-/// The next step of a [`PeerSurvey`].
-pub(crate) enum SurveyStep {
-    /// Send a query with this id to every peer.
-    Query(u64),
-    /// The partition does not depend on this replica's files.
-    Confirmed,
-    TimedOut,
-}
-
-impl PeerSurvey {
-    pub(crate) fn new(now: Timestamp, id: u64, failure: ReadFailure, replica_count: u16) -> Self {
-        Self {
-            id,
-            failure,
-            replica_count: replica_count.into(),
-            answers: BTreeMap::new(),
-            next_query_at: now,
-            deadline: now + SURVEY_TIMEOUT,
-        }
-    }
-
-    pub(crate) fn record_answer(&mut self, id: u64, peer: NodeId, is_voting: bool) {
-        if id == self.id {
-            self.answers.insert(peer, is_voting);
-        }
-    }
-
-    pub(crate) fn poll_step(&mut self, deadlines: &mut Deadlines) -> Option<SurveyStep> {
-        let voter_count = self
-            .answers
-            .values()
-            .filter(|&&is_voting| is_voting)
-            .count();
-        if voter_count > self.replica_count / 2 || self.answers.len() + 1 == self.replica_count {
-            return Some(SurveyStep::Confirmed);
-        }
-        if deadlines.poll_deadline(self.deadline) {
-            return Some(SurveyStep::TimedOut);
-        }
-        if !deadlines.poll_deadline(self.next_query_at) {
-            return None;
-        }
-        self.next_query_at = deadlines.now() + QUERY_INTERVAL;
-        deadlines.poll_deadline(self.next_query_at);
-        Some(SurveyStep::Query(self.id))
-    }
+/// Returns whether the partition does not depend on the files of replica `own_index`: in each set of
+/// the latest record a majority is verified, or there are other voters and all have a state.
+pub(crate) fn is_state_redundant(survey: &PeerSurvey, own_index: u16) -> bool {
+    let is_redundant = |set: &VoterSet| {
+        let mut others = set
+            .voters
+            .iter()
+            .filter(|&&voter| voter != own_index)
+            .peekable();
+        set.has_majority(|voter| survey.is_verified(voter))
+            || (others.peek().is_some() && others.all(|&voter| survey.has_answer(voter)))
+    };
+    let record = survey.find_latest_record();
+    record.is_some_and(|record| record.list_sets().all(is_redundant))
 }

@@ -1,16 +1,18 @@
 //! The machine. It passes each input to a component, and orders the components' work.
 
 mod actions;
+mod recovery;
+
+use std::collections::BTreeSet;
 
 use kiroa_protocol::{
-    Generations, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase, Query,
-    RECENT_HEADER_COUNT, ReadRefusal, ReplicaGenerations, ReplicaHeartbeat, RequestId, RulesFence,
-    Timestamp, VotingStatus, get_epoch_owner, may_precede_recovery,
+    Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase, ReadRefusal,
+    ReplicaHeartbeat, RequestId, RulesFence, Timestamp, VotingStatus, get_epoch_owner,
 };
-use kiroa_storage::StorageError;
-use kiroa_types::{NodeId, Topology};
+use kiroa_storage::{Identity, StorageError};
+use kiroa_types::{ClusterMembers, HistoryId, NodeId, Topology};
 
-use self::actions::run_job;
+use self::{actions::run_job, recovery::Attachment};
 use crate::{
     catch_up::{CatchUp, CatchUpEvent, TransferProgress},
     deadlines::Deadlines,
@@ -21,14 +23,15 @@ use crate::{
     lease::Lease,
     options::ReplicaOptions,
     promisees::Promisees,
-    queries::{Answer, DiskEvidence, Queries, ReplicaRequest, ReplicaResponse},
+    queries::{Answer, Queries, ReplicaRequest, ReplicaResponse},
+    read_failure::{READ_FAILURE_TIMEOUT, ReadFailure, is_state_redundant},
     reads::ReadResult,
     report::StatusSources,
-    restart::Restart,
     slot::StateSlot,
     startup::{Loaded, ReplicaDisk},
-    state::{LoadedState, StateEvent},
+    state::StateEvent,
     status::Coordinators,
+    stop::Stop,
 };
 
 kiroa_protocol::define_counters! {
@@ -55,15 +58,18 @@ enum Event {
 
 /// One replica of one partition. Drive it through a [`kiroa_protocol::Endpoint`].
 pub struct Replica {
-    topology: Topology,
+    identity: Identity,
     incarnation: u64,
+    configured_history_id: HistoryId,
+    /// Differs from `configured_history_id` between an installation and its publication.
+    stored_history_id: HistoryId,
+    /// Every node that has been a member. A removed shard still finishes its work.
+    known_nodes: BTreeSet<NodeId>,
+    min_tolerance: u16,
+    attachment: Attachment,
     slot: StateSlot,
-    partition: u16,
-    /// The height with which the cluster was initialized.
-    base_height: u64,
-    /// The watermark from before the promised epoch; 0 after a snapshot of this epoch.
-    inherited_height: u64,
-    generations: ReplicaGenerations,
+    /// The failed load whose files wait for a survey of the peers.
+    read_failure: Option<ReadFailure>,
     epochs: Epochs,
     promisees: Promisees,
     lease: Lease,
@@ -71,7 +77,7 @@ pub struct Replica {
     intake: Intake,
     queries: Queries,
     catch_up: CatchUp,
-    restart: Restart,
+    stop: Stop,
     coordinators: Coordinators,
     /// When [`Self::advance`] is next due. An input that may enable work sets it to zero; reads,
     /// queries and all contributions but the last do not.
@@ -88,39 +94,46 @@ impl Replica {
         disk: ReplicaDisk,
         options: ReplicaOptions,
     ) -> Self {
-        Self {
-            topology,
+        let members = ClusterMembers::new(topology);
+        let mut replica = Self {
+            identity: disk.identity,
             incarnation,
-            partition: disk.identity.partition,
-            base_height: disk.identity.base.version.height,
-            inherited_height: 0,
-            generations: ReplicaGenerations::default(),
+            configured_history_id: disk.history_id,
+            stored_history_id: disk.history_id,
+            known_nodes: BTreeSet::new(),
+            min_tolerance: members.min_tolerance,
+            attachment: Attachment::Coordinators,
+            read_failure: None,
             epochs: Epochs::default(),
             promisees: Promisees::default(),
             lease: Lease::default(),
             rules_fence: RulesFence::new(disk.rules.clone()),
             intake: Intake::new(topology.partitioning, disk.identity.partition),
             queries: Queries::default(),
-            catch_up: CatchUp::new(
-                &disk.identity,
-                topology.replica_count,
-                incarnation,
-                &options,
-            ),
-            restart: Restart::new(
-                &disk.identity,
-                &topology,
-                incarnation,
-                options.is_disk_trusted,
-            ),
+            catch_up: CatchUp::new(&disk.identity, incarnation, &options),
+            stop: Stop::default(),
             coordinators: Coordinators::default(),
-            slot: StateSlot::new(disk, options, topology.replica_count > 1),
+            slot: StateSlot::new(disk, options),
             next_pass_at: Some(Timestamp::ZERO),
             counters: Counters::default(),
-        }
+        };
+        replica.set_members(&members);
+        replica
     }
 
-    /// Returns whether the replica has state and counts in a majority.
+    fn set_members(&mut self, members: &ClusterMembers) {
+        self.known_nodes.extend(members.list_nodes());
+        self.min_tolerance = members.min_tolerance;
+        let indexes = members.targets[usize::from(self.identity.partition)].list_replicas();
+        self.slot.set_has_peers(indexes.len() > 1);
+        // The peers of an installation are its sources.
+        if self.is_attached() {
+            self.catch_up.set_peers(&indexes);
+        }
+        self.request_pass();
+    }
+
+    /// Returns whether the replica has state and is verified.
     pub fn get_voting_status(&self) -> VotingStatus {
         self.slot.get_voting_status()
     }
@@ -137,7 +150,7 @@ impl Replica {
     ) -> Result {
         self.lease.advance_time(now);
         match input {
-            Input::Message { from, .. } if !self.topology.contains(from) => {
+            Input::Message { from, .. } if !self.known_nodes.contains(&from) => {
                 self.counters.ignored_message_count += 1
             }
             Input::Message {
@@ -151,11 +164,7 @@ impl Replica {
                 self.catch_up.set_reachability(now, peer, is_reachable);
                 self.request_pass();
             }
-            Input::Membership(kiroa_types::ClusterMembers {
-                shards,
-                coordinators,
-                ..
-            }) => self.topology.include_members(&shards, &coordinators),
+            Input::Membership(members) => self.set_members(&members),
             Input::Timeout => {}
         }
         self.perform_intake_actions(outbox);
@@ -164,11 +173,6 @@ impl Replica {
         }
         self.perform_actions(outbox);
         Ok(())
-    }
-
-    /// Returns the promise of a voting replica.
-    fn get_voting_epoch(&self) -> Option<u64> {
-        (self.get_voting_status() == VotingStatus::Voting).then(|| self.epochs.promise())
     }
 
     fn handle_request(
@@ -180,71 +184,32 @@ impl Replica {
     ) {
         match request {
             ReplicaRequest::Stop => {
-                if !self.restart.begin_stop(now, id) {
+                if !self.stop.record_request(id) {
                     outbox.send_response(id, Err(ReadRefusal::Overloaded));
                 }
                 self.request_pass();
             }
-            ReplicaRequest::GetEvidence => outbox.send_response(
-                id,
-                Ok(ReplicaResponse::Evidence(self.collect_evidence(now))),
-            ),
-            ReplicaRequest::TrustDisk { incarnation } => {
-                let response = self
-                    .restart
-                    .trust_disk(incarnation)
-                    .then_some(ReplicaResponse::Done);
-                outbox.send_response(id, response.ok_or(ReadRefusal::NotCaughtUp));
-                self.request_pass();
+            ReplicaRequest::Recovery(request) => {
+                let evidence = self.handle_recovery_request(now, request).map(Box::new);
+                outbox.send_response(id, evidence.map(ReplicaResponse::Evidence));
             }
-            request => {
-                let is_loading = self.get_voting_status() == VotingStatus::Loading;
-                let is_selectable = self.restart.is_trusted() && self.epochs.leader().is_none();
-                self.queries.handle_client_request(
-                    id,
-                    request,
-                    self.slot.get_queryable(&self.epochs),
-                    is_loading,
-                    is_selectable,
-                );
+            ReplicaRequest::Export(_) => {
+                let is_same_history = self.stored_history_id == self.configured_history_id;
+                let state = self.slot.get_consistent().filter(|_| is_same_history);
+                self.queries.handle_client_request(id, request, state);
             }
-        }
-    }
-
-    fn collect_evidence(&self, now: Timestamp) -> DiskEvidence {
-        let state = self.slot.get_loaded();
-        let list_versions = |state: &LoadedState| {
-            let headers = state.chain().headers().iter_recent(RECENT_HEADER_COUNT);
-            let committed = headers.map(|entry| entry.header.version);
-            committed.chain(state.chain().iter_logged()).collect()
-        };
-        DiskEvidence {
-            incarnation: self.incarnation,
-            voting_status: self.get_voting_status(),
-            has_initial_disk: self.restart.has_initial_disk(),
-            token_holders: self.restart.list_unerased_holders(),
-            min_generations: self.generations.minimums.clone(),
-            uninformed_peers: self.restart.list_uninformed_peers(),
-            is_incomplete_copy: self.restart.is_incomplete_copy(),
-            versions: state.map_or_else(Vec::new, list_versions),
-            promised_epoch: self.epochs.durable_promise(),
-            log_epoch: state.map_or(0, |state| state.log().durable_epoch()),
-            committed_height: state.map_or(0, |state| state.chain().get_watermark().height),
-            durable_height: state.map_or(0, |state| state.chain().durable_height()),
-            is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
+            ReplicaRequest::Transfer(_) | ReplicaRequest::GetRoot { .. } => {
+                let state = self.slot.get_readable().filter(|_| self.is_attached());
+                self.queries.handle_client_request(id, request, state);
+            }
         }
     }
 
     fn handle_message(&mut self, now: Timestamp, from: NodeId, message: Message) -> Result {
         match (from, message) {
-            (NodeId::State { replica, .. }, Message::Shutdown(message))
-                if self.catch_up.is_peer(from) =>
-            {
-                self.restart
-                    .handle_message(replica, message, self.get_voting_epoch());
-                self.request_pass();
-            }
-            _ if self.restart.is_stopping() => {}
+            _ if self.stop.is_stopped() => {}
+            // A recovery selects its version from logs that no longer change (P3).
+            (NodeId::Coordinator(_) | NodeId::Shard(_), _) if !self.is_attached() => {}
             (NodeId::Shard(_), Message::Session(envelope)) => {
                 self.intake
                     .handle_envelope(now, from, envelope, &mut self.slot)?
@@ -253,19 +218,17 @@ impl Replica {
                 self.handle_heartbeat(now, from, heartbeat)?
             }
             (NodeId::Coordinator(_), Message::Query { id, query }) => {
-                let state = match query {
-                    Query::Ancestor(_) => self.slot.get_loaded(),
-                    _ => self.slot.get_queryable(&self.epochs),
-                };
-                self.queries.handle_query(from, id, query, state)
+                self.queries
+                    .handle_query(from, id, query, self.slot.get_readable())
             }
             (_, Message::CatchUp(bytes)) => {
                 let is_accepted = self.catch_up.handle_message(
                     now,
                     from,
                     &bytes,
-                    &mut self.rules_fence,
-                    self.slot.get_loaded_mut(),
+&mut self.rules_fence,
+                    &mut self.slot,
+                    self.stop.is_requested(),
                 )?;
                 self.counters.ignored_message_count += u64::from(!is_accepted);
                 self.request_pass();
@@ -291,7 +254,7 @@ impl Replica {
             return Ok(());
         }
         self.request_pass();
-        self.restart.record_heartbeat(now);
+        self.stop.record_heartbeat(now);
         let (epoch, leadership) = match heartbeat.phase {
             Phase::Probe { .. } => return Ok(()),
             Phase::Elect { epoch } => (epoch, None),
@@ -319,14 +282,12 @@ impl Replica {
 
     /// Promises `epoch` if it is new, and drops all that older epochs have not logged yet.
     fn raise_promise(&mut self, now: Timestamp, epoch: u64) -> Result {
-        let previous_epoch = self.epochs.promise();
         if !self.epochs.raise_promise(epoch) {
             return Ok(());
         }
         self.catch_up.end_epoch(epoch);
         if let Some(state) = self.slot.get_loaded_mut() {
-            state.end_epoch(previous_epoch, epoch);
-            self.inherited_height = state.chain().get_watermark().height;
+            state.end_epoch();
         }
         let retired = self.intake.attempts().create_retired_revision(epoch);
         self.intake
@@ -334,42 +295,27 @@ impl Replica {
     }
 
     fn follow_leader(&mut self, now: Timestamp, leadership: Leadership) -> Result {
-        let Leadership { start, headers, .. } = &leadership;
-        let Some(last) = headers.last().filter(|_| is_header_chain(headers.iter())) else {
+        let Leadership {
+            start,
+            headers,
+            record,
+            ..
+        } = &leadership;
+        let is_valid = is_header_chain(headers.iter()) && record.epoch == self.epochs.promise();
+        let Some(last) = headers.last().filter(|_| is_valid) else {
             self.counters.rejected_heartbeat_count += 1;
             return Ok(());
         };
+        if leadership.is_removed {
+            return Err(ReplicaError::Removed);
+        }
         let is_admitted = leadership.admitted_incarnation == Some(self.incarnation);
-        // A log whose last blocks a recovery gave up must not follow that epoch. Only an admission
-        // shows that the heartbeat is recent and that its leader is not deposed.
-        let (own_height, height) = (self.inherited_height, start.height.max(last.version.height));
-        if let Some(state) = self.slot.get_loaded()
-            && may_precede_recovery(state.log().aligned_epoch(), self.epochs.promise())
-        {
-            match (is_admitted, own_height > height) {
-                (true, true) => return Err(ReplicaError::AbandonedHistory { own_height, height }),
-                (true, false) => state.chain().headers().check_history(*start)?,
-                (false, true) => return Ok(()),
-                (false, false) => {}
-            }
-        }
-        self.epochs.follow_leader(*start, last.version, is_admitted);
-        if let Some(version) = leadership.known_version {
-            self.epochs.record_known_version(version);
-        }
+        self.epochs
+            .follow_leader(*start, last.version, record, is_admitted);
         if let Some(state) = self.slot.get_loaded_mut() {
             state.insert_headers(headers, &leadership.committed_roots)?;
         }
         (self.epochs).set_adoption(leadership.adopted_builds, leadership.best_log_epoch);
-        let mut holders = leadership.token_holders;
-        holders.retain(|&holder| holder < self.topology.replica_count);
-        holders.sort_unstable();
-        holders.dedup();
-        (self.restart).set_holders(
-            self.epochs.promise(),
-            holders,
-            leadership.are_holders_pending,
-        );
         self.intake
             .install_live_attempts(now, leadership.live_attempts, &mut self.slot)
     }
@@ -393,6 +339,9 @@ impl Replica {
                     (TransferProgress::Promised(epoch), VotingStatus::Empty) => {
                         self.epochs.set_durable_promise(epoch)
                     }
+                    (TransferProgress::Installed(history_id), _) => {
+                        self.stored_history_id = history_id
+                    }
                     (TransferProgress::Finished(loaded), _) => self.install_loaded(now, loaded)?,
                     (TransferProgress::Promised(_) | TransferProgress::None, _) => {}
                 }
@@ -415,38 +364,32 @@ impl Replica {
         let durable_promise = match loaded {
             Loaded::State(recovered, headers) => {
                 let epoch = recovered.promised_epoch;
-                self.restart.record_load(Some(&recovered.shutdown_tokens));
+                self.stored_history_id = recovered.history_id;
                 self.catch_up.start_loaded(recovered.has_replacement);
                 self.coordinators.forget_stagings();
                 // The state must not vote before it is compared with the roots of a heartbeat.
                 self.epochs.forget_admission();
-                let is_first_load = self.slot.load_count() == 0 && self.restart.has_initial_disk();
-                self.inherited_height = recovered.committed.get_height() * u64::from(is_first_load);
-                if is_first_load
-                    && may_precede_recovery(
-                        recovered.record.as_ref().map_or(0, |it| it.epoch),
-                        self.epochs.promise(),
-                    )
-                {
-                    // No heartbeat so far was compared with this height.
-                    self.epochs.forget_leader();
-                }
                 self.slot.install_state(*recovered, headers);
                 epoch
             }
             Loaded::Empty(receiver) => {
                 let epoch = receiver.get_promised_epoch();
-                self.restart.record_load(None);
+                self.stored_history_id = receiver.get_history_id();
                 self.catch_up.start_empty(receiver);
                 self.slot.mark_empty();
                 epoch
             }
             Loaded::Unreadable(failure) => {
-                (self.catch_up).start_survey(now, failure, self.topology.replica_count);
+                self.read_failure = Some(failure);
                 self.request_pass();
                 return Ok(());
             }
         };
+        if self.is_attached() && self.stored_history_id != self.configured_history_id {
+            let history_id = self.stored_history_id;
+            tracing::warn!(%history_id, "the data directory has a history that cluster.toml lacks; install the new cluster.toml, or run `kiroa recover` again");
+            self.detach_replica();
+        }
         if durable_promise > self.epochs.durable_promise() {
             self.promisees.forget_promise(durable_promise);
         }
@@ -459,10 +402,9 @@ impl Replica {
     /// Starts all work whose preconditions hold, the most urgent first.
     fn advance(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) -> Result {
         let deadlines = &mut Deadlines::new(now);
-        let storage = self.slot.get_loaded().map(LoadedState::storage);
-        (self.restart).advance_stop(deadlines, self.get_voting_epoch(), storage);
-        if self.restart.is_stopping() {
-            self.next_pass_at = deadlines.get_earliest();
+        self.advance_stop(deadlines, outbox);
+        if self.stop.is_stopped() {
+            self.next_pass_at = None;
             return Ok(());
         }
         self.intake
@@ -472,30 +414,75 @@ impl Replica {
         if let Some(load) = self.slot.poll_load() {
             run_job(outbox, JobClass::Background, || Event::Loaded(load()));
         }
-        if let Some(failure) = self.catch_up.advance_survey(deadlines)? {
-            let load = self.slot.repeat_load(failure);
-            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
-        }
-        if self.get_voting_status() == VotingStatus::Empty {
+        self.advance_read_failure(deadlines, outbox)?;
+        self.advance_installation(outbox)?;
+        // A detached replica copies nothing but the target of an installation.
+        if self.get_voting_status() == VotingStatus::Empty
+            && (self.is_attached() || self.epochs.leader().is_some())
+        {
             self.catch_up.advance_empty(deadlines, &self.epochs);
         }
         self.advance_state(deadlines, outbox)?;
         let sources = StatusSources {
             incarnation: self.incarnation,
             slot: &self.slot,
-            generations: &self.generations,
+            min_tolerance: self.min_tolerance,
             epochs: &self.epochs,
             promisees: &self.promisees,
             lease: &self.lease,
             rules: self.rules_fence.rules(),
             intake: &self.intake,
-            restart: &self.restart,
         };
-        while let Some((recipient, status)) = self.coordinators.poll_status(deadlines, &sources) {
+        while self.is_attached()
+            && let Some((recipient, status)) = self.coordinators.poll_status(deadlines, &sources)
+        {
             outbox.send_message(recipient, Message::ReplicaStatus(status.into()));
         }
         let times = [deadlines.get_earliest(), self.lease.poll_timeout()];
         self.next_pass_at = times.into_iter().flatten().min();
+        Ok(())
+    }
+
+    fn advance_stop(&mut self, deadlines: &mut Deadlines, outbox: &mut Outbox<Self>) {
+        if !self.stop.is_requested() {
+            return;
+        }
+        let is_verified = self.get_voting_status() == VotingStatus::Voting;
+        let record = self.slot.get_durable_record().filter(|_| is_verified);
+        let survey = self.catch_up.advance_survey(deadlines);
+        if let Some(id) = self
+            .stop
+            .poll_stop(deadlines, survey, record, self.identity.replica)
+        {
+            tracing::info!("stopping");
+            let storage = self.slot.get_loaded().map(|state| state.storage().clone());
+            run_job(outbox, JobClass::Log, move || {
+                Event::StopRecorded(
+                    id,
+                    storage.map_or(Ok(()), |storage| storage.write_inventory()),
+                )
+            });
+        }
+    }
+
+    fn advance_read_failure(
+        &mut self,
+        deadlines: &mut Deadlines,
+        outbox: &mut Outbox<Self>,
+    ) -> Result {
+        let Some(failure) = self.read_failure.take() else {
+            return Ok(());
+        };
+        let survey = self.catch_up.advance_survey(deadlines);
+        if is_state_redundant(survey, self.identity.replica) {
+            self.catch_up.end_survey();
+            let load = self.slot.repeat_load(failure);
+            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
+        } else if survey.poll_elapsed(deadlines, READ_FAILURE_TIMEOUT) {
+            return Err(failure.error.into());
+        } else {
+            self.read_failure = Some(failure);
+        }
         Ok(())
     }
 
@@ -507,24 +494,7 @@ impl Replica {
         let (attempts, pending_bytes) =
             (self.intake.attempts(), self.intake.estimate_pending_bytes());
         let missing = state.advance(deadlines, &mut self.epochs, attempts, pending_bytes)?;
-        let promise = self.epochs.promise();
-        // Acknowledged blocks may lie between the admission height and `start`, which a log holds
-        // once it has recorded the epoch (P3).
-        if let Some(height) = self.epochs.leader().and_then(|it| it.admission_height)
-            && state.log().durable_epoch() == promise
-        {
-            (self.restart).record_heights(state.chain().durable_height(), height);
-        }
-        let has_commits = state.chain().get_watermark().height > self.base_height;
-        (self.restart).set_incomplete_copy(has_commits && state.log().durable_epoch() == 0);
-        self.restart.grant_requested_trust();
-        if self.restart.is_disk_current() {
-            state.resume_voting();
-        } else if self.restart.are_tokens_erased(promise) {
-            state.grant_vote(&self.epochs);
-        }
-        self.restart
-            .erase_tokens(deadlines, (!state.is_voting()).then_some(promise));
+        state.grant_vote(&self.epochs);
         self.perform_state_actions(deadlines.now(), outbox);
         if !self.catch_up.is_writing()
             && let Some(reload) = self.slot.poll_reload()
@@ -554,8 +524,7 @@ impl Machine for Replica {
         match self.dispatch_input(now, input, outbox) {
             Ok(()) => {}
             // The stop has closed the storage under a job. A failed write reports its own error.
-            Err(ReplicaError::Storage(StorageError::Closed { .. }))
-                if self.restart.is_stopping() => {}
+            Err(ReplicaError::Storage(StorageError::Closed { .. })) if self.stop.is_stopped() => {}
             Err(error) => {
                 tracing::error!(%error, "replica stops");
                 outbox.stop_node(error);
@@ -565,12 +534,6 @@ impl Machine for Replica {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         self.next_pass_at
-    }
-
-    fn set_generations(&mut self, generations: &Generations) {
-        self.restart.set_generations(generations);
-        self.generations =
-            generations.select_partition(self.partition, self.topology.replica_count);
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

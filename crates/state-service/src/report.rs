@@ -1,11 +1,11 @@
 //! The content of the replica's statuses.
 
-use kiroa_protocol::{ReplicaGenerations, ReplicaStatus, Timestamp, VotingStatus};
+use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus};
 use kiroa_types::{Rules, SubtreeRoot};
 
 use crate::{
-    epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, restart::Restart,
-    slot::StateSlot, state::LoadedState,
+    epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, slot::StateSlot,
+    state::LoadedState,
 };
 
 /// The components that a status describes.
@@ -13,19 +13,14 @@ pub(crate) struct StatusSources<'a> {
     pub(crate) rules: &'a Rules,
     pub(crate) incarnation: u64,
     pub(crate) slot: &'a StateSlot,
-    pub(crate) generations: &'a ReplicaGenerations,
+    pub(crate) min_tolerance: u16,
     pub(crate) epochs: &'a Epochs,
     pub(crate) promisees: &'a Promisees,
     pub(crate) lease: &'a Lease,
     pub(crate) intake: &'a Intake,
-    pub(crate) restart: &'a Restart,
 }
 
 impl StatusSources<'_> {
-    pub(crate) fn get_log_epoch(&self) -> u64 {
-        (self.slot.get_loaded()).map_or(0, |state| state.log().durable_epoch())
-    }
-
     /// Returns the epoch whose election must wait for its answer. An election reads the log from
     /// that answer, so it must include every write in progress.
     pub(crate) fn get_pending_epoch(&self) -> Option<u64> {
@@ -37,19 +32,16 @@ impl StatusSources<'_> {
 
     /// Returns a status without the fields that depend on its recipient.
     pub(crate) fn create_status(&self, now: Timestamp) -> ReplicaStatus {
-        let (state, log_epoch) = (self.slot.get_loaded(), self.get_log_epoch());
+        let state = self.slot.get_loaded();
         ReplicaStatus {
             heartbeat: Default::default(),
             incarnation: self.incarnation,
             sequence: 0,
             voting_status: self.slot.get_voting_status(),
-            is_vote_assumed: self.restart.is_vote_assumed(),
             promised_epoch: self.epochs.durable_promise(),
             promise_incarnation: (self.promisees).get_incarnation(self.epochs.durable_promise()),
-            generations: self.generations.clone(),
-            record: None,
-            min_tolerance: 0,
-            log_epoch,
+            min_tolerance: self.min_tolerance,
+            record: self.slot.get_durable_record().cloned(),
             announced_version: (self.epochs.announced_version())
                 .filter(|_| self.epochs.leader().is_none()),
             is_leader_silent: self.lease.is_expired(),
@@ -61,8 +53,6 @@ impl StatusSources<'_> {
             missing_slices: self.intake.list_missing_slices(state),
             damage: state.and_then(LoadedState::get_damage).cloned(),
             is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
-            held_tokens: self.restart.list_held_tokens(),
-            token_holders: self.restart.list_token_holders(),
         }
     }
 }

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use kiroa_protocol::{Metrics, VotingStatus};
-use kiroa_storage::{CommittedHeader, Recovered, TransferReceiver};
-use kiroa_types::{GenesisSource, StateVersion};
+use kiroa_storage::{CommittedHeader, LogEntry, Recovered, TransferReceiver};
+use kiroa_types::{GenesisSource, HistoryId, MembershipRecord, StateVersion};
 
 use crate::{
     chain::Chain,
-    epochs::Epochs,
     error::Result,
     options::ReplicaOptions,
     read_failure::ReadFailure,
@@ -39,9 +38,9 @@ pub(crate) struct StateSlot {
 }
 
 impl StateSlot {
-    pub(crate) fn new(disk: ReplicaDisk, options: ReplicaOptions, has_peers: bool) -> Self {
+    pub(crate) fn new(disk: ReplicaDisk, options: ReplicaOptions) -> Self {
         Self {
-            loader: Loader::new(&disk, options.storage, has_peers),
+            loader: Loader::new(&disk, options.storage),
             options,
             content: Content::Created(disk.genesis),
             load_count: 0,
@@ -49,6 +48,11 @@ impl StateSlot {
             replaced_height: 0,
             unreplayable_height: 0,
         }
+    }
+
+    /// Sets whether later loads may count on another replica of the partition.
+    pub(crate) fn set_has_peers(&mut self, has_peers: bool) {
+        self.loader.has_peers = has_peers;
     }
 
     /// Returns the number of states loaded so far, which identifies the current one.
@@ -79,14 +83,18 @@ impl StateSlot {
         }
     }
 
-    /// Returns the state if the replica may answer reads, which name their version.
-    fn get_readable(&self) -> Option<&LoadedState> {
-        (self.get_loaded()).filter(|state| state.is_voting() && !state.is_replaying())
+    /// Returns the state unless a replay is changing its store.
+    pub(crate) fn get_consistent(&self) -> Option<&LoadedState> {
+        self.get_loaded().filter(|state| !state.is_replaying())
     }
 
-    /// Returns the state if the replica may answer queries and clients, which can name a height alone.
-    pub(crate) fn get_queryable(&self, epochs: &Epochs) -> Option<&LoadedState> {
-        (self.get_readable()).filter(|state| !state.may_have_given_up_blocks(epochs))
+    /// Returns the state if the replica may answer reads and queries.
+    pub(crate) fn get_readable(&self) -> Option<&LoadedState> {
+        self.get_consistent().filter(|state| state.is_voting())
+    }
+
+    pub(crate) fn get_durable_record(&self) -> Option<&MembershipRecord> {
+        self.get_loaded()?.log().durable_record()
     }
 
     pub(crate) fn get_readable_chain(&self) -> Option<&Chain> {
@@ -144,6 +152,24 @@ impl StateSlot {
             drop(state);
             loader.load_directory(None, false)
         })
+    }
+
+    /// Returns the job that frees the state, moves the disk to `history_id` together with `entries`
+    /// and `record`, and loads it again.
+    pub(crate) fn begin_installation(
+        &mut self,
+        history_id: HistoryId,
+        entries: Vec<LogEntry>,
+        record: Option<MembershipRecord>,
+    ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
+        let (state, loader) = (self.take_state(), self.loader.clone());
+        move || {
+            state
+                .storage()
+                .install_history(history_id, &entries, record)?;
+            drop(state);
+            loader.load_directory(None, false)
+        }
     }
 
     fn take_state(&mut self) -> Box<LoadedState> {

@@ -69,16 +69,12 @@ pub(crate) struct Loader {
     disk: Arc<dyn Disk>,
     config: ReplicaConfig,
     options: kiroa_storage::Options,
-    has_peers: bool,
+    pub(crate) has_peers: bool,
     quarantine_count: Arc<AtomicU64>,
 }
 
 impl Loader {
-    pub(crate) fn new(
-        disk: &ReplicaDisk,
-        options: kiroa_storage::Options,
-        has_peers: bool,
-    ) -> Self {
+    pub(crate) fn new(disk: &ReplicaDisk, options: kiroa_storage::Options) -> Self {
         Self {
             disk: disk.disk.clone(),
             config: ReplicaConfig {
@@ -87,11 +83,8 @@ impl Loader {
                 initial_replica_count: disk.initial_replica_count,
                 rules: disk.rules.clone(),
             },
-            options: kiroa_storage::Options {
-                is_sole_replica: !has_peers,
-                ..options
-            },
-            has_peers,
+            options,
+            has_peers: false,
             quarantine_count: Arc::default(),
         }
     }

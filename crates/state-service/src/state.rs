@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp, precedes_recovery};
+use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
@@ -106,10 +106,7 @@ impl LoadedState {
             fetched: FetchedRecords::default(),
             staging: Staging::default(),
             hashing: Hashing::default(),
-            log: Log::new(
-                recovered.record.as_ref().map_or(0, |it| it.epoch),
-                options.watermark_flush_delay,
-            ),
+            log: Log::new(recovered.record, options.watermark_flush_delay),
             maintenance: Maintenance::new(&chain, options),
             chain,
             actions: Vec::new(),
@@ -142,13 +139,6 @@ impl LoadedState {
 
     pub(crate) fn is_replaying(&self) -> bool {
         self.is_replaying
-    }
-
-    /// Returns whether the leader's epoch follows a recovery that may have given up the watermark.
-    pub(crate) fn may_have_given_up_blocks(&self, epochs: &Epochs) -> bool {
-        epochs.leader().is_some()
-            && precedes_recovery(self.log.aligned_epoch(), epochs.promise())
-            && !self.chain.headers().is_watermark_verified()
     }
 
     /// Returns the last height of a replay that failed, after which the disk must be loaded again.
@@ -208,14 +198,8 @@ impl LoadedState {
         Ok(has_records || self.chain.get_header_height() > header_height)
     }
 
-    /// Drops all that the previous epoch has not logged yet, and its headers above the watermark
-    /// if a recovery precedes `next_epoch`.
-    pub(crate) fn end_epoch(&mut self, previous_epoch: u64, next_epoch: u64) {
-        if precedes_recovery(previous_epoch, next_epoch)
-            || precedes_recovery(self.log.aligned_epoch(), next_epoch)
-        {
-            self.chain.forget_announcements();
-        }
+    /// Drops all that the previous epoch has not logged yet.
+    pub(crate) fn end_epoch(&mut self) {
         self.collected.retain_outputs(|_| false);
         self.fetched.clear_records();
         self.staging.end_epoch();
@@ -375,7 +359,7 @@ impl LoadedState {
         pending_bytes: u64,
     ) -> Result<Option<StateVersion>> {
         self.check_leader(epochs);
-        let confirmed_height = epochs.get_confirmed_height(self.log.aligned_epoch());
+        let confirmed_height = epochs.get_confirmed_height(self.log.get_aligned_epoch());
         (self.chain).confirm_versions(confirmed_height, epochs.adopted_builds());
         while let Some(header) = self.chain.commit_next()? {
             self.log.push_header(deadlines.now(), header);
@@ -486,8 +470,9 @@ impl LoadedState {
             if self.fetched.contains_version(version) {
                 return Ok(None);
             }
-            // A log without an epoch stages no output before it has fetched the committed blocks.
-            match (self.collected.find_base(version)).filter(|_| self.log.aligned_epoch() > 0) {
+            // No output is staged before the log has a record of the epoch, which may need this block.
+            let is_aligned = self.log.get_aligned_epoch() == epochs.promise();
+            match self.collected.find_base(version).filter(|_| is_aligned) {
                 Some(base) => version = base,
                 None => return Ok(Some(version)),
             }
@@ -505,7 +490,7 @@ impl LoadedState {
         {
             run_staging(self, select_job_class(epochs, job.get_first_version()), job);
         }
-        while self.log.aligned_epoch() == epochs.promise()
+        while self.log.get_aligned_epoch() == epochs.promise()
             && let Some(job) = self
                 .staging
                 .poll_output_job(&self.chain, &mut self.collected)
@@ -522,23 +507,28 @@ impl LoadedState {
     /// Returns the height that a replica must commit in order to vote, if it is admitted and does
     /// not vote yet.
     fn get_admission_height(&self, epochs: &Epochs) -> Option<u64> {
-        let height = epochs.leader()?.admission_height?;
+        let height = epochs.leader()?.admission?.committed_height;
         (!self.is_voting).then_some(height.max(self.min_admission_height))
     }
 
-    /// Makes an admitted replica voting once its disk proves all that its earlier incarnations may
-    /// have acknowledged. The records alone do not, because they may lack the build that committed,
-    /// so the headers must be synced too (P3).
+    /// Verifies an admitted replica once its disk proves all that its earlier incarnations may have
+    /// acknowledged (P3). The blocks alone do not: they may lack the build that committed, and with
+    /// an older membership record the replica could form a quorum of a replaced set.
     pub(crate) fn grant_vote(&mut self, epochs: &Epochs) {
-        let Some(leader) = epochs.leader().filter(|_| !self.is_voting) else {
+        let admission = epochs.leader().and_then(|leader| leader.admission);
+        let (Some(admission), Some(height), Some(record)) = (
+            admission,
+            self.get_admission_height(epochs),
+            self.log.durable_record(),
+        ) else {
             return;
         };
         let version = self.chain.get_watermark();
-        self.is_voting = (self.get_admission_height(epochs))
-            .is_some_and(|height| height <= version.height && self.log.is_header_durable(height))
+        // A record of the leader's epoch follows its `start` in the log.
+        self.is_voting = height <= version.height
+            && self.log.is_header_durable(height)
             && epochs.is_promise_durable()
-            && self.log.durable_epoch() == epochs.promise()
-            && self.chain.is_durable(leader.start);
+            && record.get_position() >= admission.record_position;
         if self.is_voting {
             tracing::info!(%version, epoch = epochs.promise(), "admitted as a voting replica");
         }

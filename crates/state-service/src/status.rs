@@ -9,7 +9,7 @@ use kiroa_protocol::{
     HeartbeatId, Phase, RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, Timestamp,
     VotingStatus, get_epoch_owner,
 };
-use kiroa_types::{NodeId, StateVersion};
+use kiroa_types::{MembershipRecord, NodeId, RecordPosition, StateVersion};
 
 use crate::{chain::Chain, deadlines::Deadlines, report::StatusSources, state::LoadedState};
 
@@ -28,8 +28,8 @@ const MAX_OPTIONAL_RECEIPT_BYTES: usize = 2 << 20;
 pub(crate) struct Coordinators {
     by_node: BTreeMap<NodeId, Coordinator>,
     status_sequence: u64,
-    /// The voting status, promised epoch and log epoch after the previous pass.
-    last_summary: Option<(VotingStatus, u64, u64)>,
+    /// The voting status, promised epoch and record position after the previous pass.
+    last_summary: Option<(VotingStatus, u64, Option<RecordPosition>)>,
 }
 
 /// What a coordinator's last heartbeat asked for.
@@ -172,7 +172,8 @@ impl Coordinators {
         let summary = (
             slot.get_voting_status(),
             epochs.durable_promise(),
-            sources.get_log_epoch(),
+            slot.get_durable_record()
+                .map(MembershipRecord::get_position),
         );
         if self.last_summary.replace(summary) != Some(summary) {
             self.request_status(get_epoch_owner(epochs.promise()));

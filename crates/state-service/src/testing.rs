@@ -7,7 +7,8 @@ use kiroa_protocol::{LiveAttempt, LiveAttempts, Outcome};
 use kiroa_storage::{BlockRecord, CommittedHeader};
 use kiroa_trie::{Layout, StoreBuilder};
 use kiroa_types::{
-    AttemptId, BuildId, Hash, Header, Partitioning, SessionId, StateVersion, SubtreeRoot,
+    AttemptId, BuildId, Hash, Header, MembershipRecord, Partitioning, SessionId, StateVersion,
+    SubtreeRoot, VoterSet,
 };
 
 use crate::{chain::Chain, contributions::CompleteOutput, headers::Headers, output::BlockOutput};
@@ -32,6 +33,13 @@ pub(crate) fn create_header(height: u64) -> CommittedHeader {
     CommittedHeader {
         header,
         subtree_root: SubtreeRoot::Empty,
+    }
+}
+
+pub(crate) fn create_membership(sequence: u64) -> MembershipRecord {
+    MembershipRecord {
+        sequence,
+        ..MembershipRecord::new(EPOCH, 0, VoterSet::new(0..3))
     }
 }
 

@@ -9,6 +9,7 @@ use crate::{
     chain::MAX_STAGED_DEPTH,
     headers::{Headers, is_header_chain},
     output::MAX_VERSION_BUILDS,
+    survey::PeerState,
 };
 
 /// Bound on the records in one reply.
@@ -32,13 +33,17 @@ pub(super) enum CatchUpMessage {
         /// `None` if the peer refused without reading its state.
         source: Option<SourceRules>,
     },
-    /// Asks whether the peer votes. Only one that has a state answers.
+    /// The peer's disk hangs, so the reply to request `id` may never follow.
+    Delayed {
+        id: u64,
+    },
+    /// The query of a [survey](crate::survey).
     StateQuery {
         id: u64,
     },
     StateReply {
         id: u64,
-        is_voting: bool,
+        state: PeerState,
     },
 }
 
@@ -128,7 +133,9 @@ impl RecordRange {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Refusal {
-    /// The peer has no state, is overloaded, or cannot read its disk.
+    /// The peer has no state.
+    Empty,
+    /// The peer is loading, is overloaded, or cannot read its disk.
     Unavailable,
     /// The peer's durable log does not hold the target.
     TargetMissing,

@@ -25,6 +25,8 @@ pub(super) struct Peers {
     /// The other replicas of the partition; the first gets the next request.
     nodes: Vec<NodeId>,
     unreachable: BTreeSet<NodeId>,
+    /// The peers whose last reply said that they have no state.
+    empty: BTreeSet<NodeId>,
     next_id: u64,
     outstanding: Option<OutstandingRequest>,
     /// The unanswered requests that are no longer waited for, the oldest first.
@@ -58,6 +60,7 @@ impl Peers {
         Self {
             nodes,
             unreachable: BTreeSet::new(),
+            empty: BTreeSet::new(),
             next_id: incarnation,
             outstanding: None,
             min_timeout,
@@ -69,6 +72,44 @@ impl Peers {
             total_failure_count: 0,
             is_log_truncated: false,
             is_snapshot_needed: false,
+        }
+    }
+
+    /// Replaces the peers. The outstanding request continues if its peer remains.
+    pub(super) fn set_nodes(&mut self, mut nodes: Vec<NodeId>) {
+        match nodes
+            .iter()
+            .position(|node| Some(node) == self.nodes.first())
+        {
+            Some(index) => nodes.rotate_left(index),
+            None => self.outstanding = None,
+        }
+        self.nodes = nodes;
+    }
+
+    pub(super) fn set_empty(&mut self, peer: NodeId, is_empty: bool) {
+        match is_empty {
+            true => self.empty.insert(peer),
+            false => self.empty.remove(&peer),
+        };
+    }
+
+    /// Returns the number of peers that may have a state.
+    pub(super) fn count_sources(&self) -> usize {
+        self.nodes
+            .iter()
+            .filter(|node| !self.empty.contains(node))
+            .count()
+    }
+
+    /// Treats request `id` to `peer` as timed out, if it is outstanding.
+    pub(super) fn expire_request(&mut self, now: Timestamp, peer: NodeId, id: u64) {
+        if self
+            .outstanding
+            .as_ref()
+            .is_some_and(|request| (request.peer, request.id) == (peer, id))
+        {
+            self.fail_request(now, false);
         }
     }
 

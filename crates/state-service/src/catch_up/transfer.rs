@@ -7,14 +7,13 @@ use std::{
     sync::Arc,
 };
 
-use kiroa_protocol::precedes_recovery;
 use kiroa_storage::{
     AcceptOutcome, Assembly, PieceAssembler, Storage, StorageError, TransferCursor, TransferPiece,
     TransferReceiver, TransferRequest,
 };
-use kiroa_types::{NodeId, StateVersion};
+use kiroa_types::{HistoryId, NodeId, StateVersion};
 
-use crate::{headers::Headers, startup::Loaded};
+use crate::startup::Loaded;
 
 /// Bound on the received pieces that wait for the disk.
 const MAX_QUEUED_PIECES: usize = 2;
@@ -29,6 +28,7 @@ pub(super) type TransferJob = Box<dyn FnOnce() -> Result<TransferStep, StorageEr
 pub(crate) enum TransferStep {
     Continued(Box<TransferReceiver>, AcceptOutcome),
     Discarded,
+    Installed(Box<TransferReceiver>, HistoryId),
     Finished(Loaded),
 }
 
@@ -89,9 +89,6 @@ pub(super) struct Transfer {
     predicted_cursor: Option<TransferCursor>,
     /// The version of the last header on the disk.
     stored_version: Option<StateVersion>,
-    /// The required height before the first piece since the load or the last recovery; `None` until
-    /// that piece arrives. Later pieces may be ahead of the leader's last heartbeat.
-    inherited_height: Option<u64>,
 }
 
 impl Transfer {
@@ -156,7 +153,6 @@ impl Transfer {
                     None => return false,
                 }
             }
-            self.inherited_height = Some(self.get_inherited_height());
             self.predicted_cursor = self
                 .predicted_cursor
                 .and_then(|cursor| cursor.advance_over(&piece));
@@ -180,15 +176,6 @@ impl Transfer {
     pub(super) fn get_required_height(&self) -> u64 {
         let header_height = self.stored_version.map_or(0, |version| version.height);
         (self.predicted_cursor).map_or(header_height, |cursor| cursor.last_height())
-    }
-
-    fn get_inherited_height(&self) -> u64 {
-        self.inherited_height.unwrap_or(self.get_required_height())
-    }
-
-    /// Records that a recovery may have given up the blocks of the pieces so far.
-    pub(super) fn record_recovery(&mut self) {
-        self.inherited_height = None;
     }
 
     /// Returns the version of a transfer that has received everything.
@@ -232,18 +219,17 @@ impl Transfer {
         }))
     }
 
-    /// Returns the job that restarts the transfer if it has inherited blocks above `leader_height`.
-    /// That is the target of a leader that admits this replica, so a recovery has given them up.
-    pub(super) fn poll_restart(&mut self, leader_height: u64) -> Option<TransferJob> {
-        let is_given_up = self.get_inherited_height() > leader_height;
-        let mut receiver = self.take_receiver(|_| is_given_up)?;
+    /// Returns the job that discards all that an empty replica has received, and moves its directory
+    /// to `history_id`.
+    pub(super) fn poll_installation(&mut self, history_id: HistoryId) -> Option<TransferJob> {
+        let mut receiver = self.take_receiver(|_| true)?;
         *self = Self {
             receiver: Receiver::Busy,
             ..Self::default()
         };
         Some(Box::new(move || {
-            let outcome = receiver.restart_transfer()?;
-            Ok(TransferStep::Continued(receiver, outcome))
+            receiver.install_history(history_id)?;
+            Ok(TransferStep::Installed(receiver, history_id))
         }))
     }
 

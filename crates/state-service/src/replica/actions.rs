@@ -8,7 +8,6 @@ use crate::{
     intake::IntakeAction,
     queries::{Answer, QueryAction},
     reads::ReadAction,
-    restart::RestartAction,
     state::{LoadedState, StateAction},
 };
 
@@ -74,16 +73,6 @@ impl Replica {
     /// Performs the actions of every component but the state.
     pub(super) fn perform_actions(&mut self, outbox: &mut Outbox<Self>) {
         self.perform_intake_actions(outbox);
-        for action in self.restart.drain_actions() {
-            match action {
-                RestartAction::Send(peer, message) => {
-                    outbox.send_message(peer, Message::Shutdown(message))
-                }
-                RestartAction::RecordStop(id, job) => run_job(outbox, JobClass::Log, move || {
-                    Event::StopRecorded(id, job())
-                }),
-            }
-        }
         for action in self.catch_up.drain_actions() {
             match action {
                 CatchUpAction::Run(job) => {

@@ -1,0 +1,50 @@
+//! What a recovery reads from a replica's chain, and what it writes to its log.
+
+use kiroa_storage::{CommittedHeader, LogEntry};
+
+use crate::{
+    chain::Chain,
+    recovery_request::{DurableBlock, Installation},
+};
+
+/// Lists the durable blocks above the watermark, up to the first that is not hashed yet.
+pub(crate) fn list_durable_blocks(chain: &Chain) -> Vec<DurableBlock> {
+    let describe_block = |version| {
+        let staged = chain
+            .find_staged(version)
+            .filter(|_| chain.is_durable(version))?;
+        let outcome = staged.outcome()?;
+        Some(DurableBlock {
+            version,
+            block_hash: staged.output().session().block_hash,
+            subtree_root: outcome.root,
+            receipts_root: outcome.receipts_root,
+            builds: staged.create_report().builds,
+        })
+    };
+    chain.iter_logged().map_while(describe_block).collect()
+}
+
+/// Returns the entries that leave the log without an uncommitted block. That of a source then ends
+/// at the target. Returns `None` if `chain` contradicts `installation`.
+pub(crate) fn list_installation_entries(
+    chain: &Chain,
+    installation: &Installation,
+    is_source: bool,
+) -> Option<Vec<LogEntry>> {
+    let target = installation.target;
+    let mut last = *chain.headers().get_last_committed();
+    let mut entries = Vec::new();
+    for block in list_durable_blocks(chain) {
+        if is_source && block.version.height <= target.get_height() {
+            let mut headers = installation.headers.iter();
+            last = CommittedHeader {
+                header: *headers.find(|header| header.version == block.version)?,
+                subtree_root: block.subtree_root,
+            };
+            entries.push(LogEntry::Commit(last));
+        }
+    }
+    entries.push(LogEntry::TruncateAbove(last.get_height()));
+    (last == target || (!is_source && last.get_height() < target.get_height())).then_some(entries)
+}
