@@ -1,8 +1,11 @@
 //! The checks of the promises. They use only frames, responses, stages and disk contents.
 
+mod histories;
 mod messages;
 mod moves;
 mod quorums;
+mod records;
+mod replicas;
 mod responses;
 mod results;
 
@@ -10,55 +13,34 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use kiroa_protocol::{ReadId, Tag};
-use kiroa_storage::{Identity, MemoryDisk};
-use kiroa_types::{AttemptId, Hash, Header, KeyList, NodeId, SessionId, StateVersion, Topology};
+use kiroa_storage::{Identity, MemoryDisk, ReplicaConfig};
+use kiroa_types::{
+    AttemptId, Hash, Header, HistoryId, KeyList, MembershipRecord, NodeId, SessionId, StateVersion,
+    Topology, VoterSet,
+};
 use memchr::memmem::Finder;
 pub(crate) use responses::{ApiResult, ReceivedRequest};
 
-use self::{quorums::LogHistory, responses::QueryRefusals, results::ConfirmedResults};
+use self::{
+    quorums::LogHistory,
+    records::{RecordHistory, is_majority},
+    replicas::ObservedReplica,
+    responses::QueryRefusals,
+    results::ConfirmedResults,
+};
 use crate::{
-    Coverage,
+    Coverage, Trigger,
     oracle::Oracle,
     report::{CheckResult, require},
 };
 
-/// What the checker knows about one state node.
-#[derive(Default)]
-pub(crate) struct ReplicaRecord {
-    pub(crate) disk: MemoryDisk,
-    /// The durable contents of the node's earlier disks, whose acknowledgements were true.
-    pub(crate) lost_disks: Vec<MemoryDisk>,
-    /// Whether the node lost its disk and has not been voting since.
-    pub(crate) is_recovering: bool,
-    /// Whether the disk may hold a flipped bit that the node has not read yet.
-    pub(crate) is_corrupt: bool,
-    /// Whether the disk came from another node, and this node has not been voting since.
-    pub(crate) is_foreign: bool,
-    /// Whether the running process has reported that it votes.
-    pub(crate) is_voting: bool,
-    /// The sequence of the first status in which it did. The link may resend earlier ones.
-    first_voting_sequence: u64,
-    /// The number of disk copies after the last clean stop, until the node votes again.
-    pub(crate) stop_copy_count: Option<usize>,
-    /// Whether the disk is that of that stop, or a copy of it.
-    pub(crate) has_stopped_disk: bool,
-    /// Whether the running process started with `--trust-disk`.
-    pub(crate) is_trusted: bool,
-    /// The committed height when the running process started.
-    pub(crate) start_height: u64,
-    /// The highest promise that the node has reported from its current disk.
-    pub(crate) promised_epoch: u64,
-    /// The value of `promised_epoch` when the running process started.
-    pub(crate) start_promised_epoch: u64,
-    /// The highest `log_epoch` that the node has ever reported.
-    log_epoch: u64,
-}
+/// The id of the cluster, and thus of its first history.
+pub(crate) const FIRST_HISTORY_ID: HistoryId = HistoryId(Hash::ZERO);
 
-impl ReplicaRecord {
-    /// Returns whether the disk holds only what this node wrote.
-    pub(crate) fn is_intact(&self) -> bool {
-        !self.is_corrupt && !self.is_foreign
-    }
+/// An epoch that a coordinator has led.
+struct Epoch {
+    incarnation: u64,
+    start: StateVersion,
 }
 
 /// A committed block and the epoch of the coordinator that first reported it.
@@ -70,6 +52,8 @@ struct Commit {
 
 pub(crate) struct Checker {
     topology: Topology,
+    /// The history that is checked.
+    pub(crate) history_id: HistoryId,
     pub(crate) oracle: Oracle,
     /// Indexed by height.
     commits: Vec<Commit>,
@@ -78,6 +62,10 @@ pub(crate) struct Checker {
     /// The build of the attempts at each epoch and height.
     attempt_builds: BTreeMap<(u64, u64), kiroa_types::BuildId>,
     logs: LogHistory,
+    /// Indexed by partition.
+    records: Vec<RecordHistory>,
+    /// The triggers that the messages since the last delivery have satisfied.
+    pub(crate) satisfied_triggers: Vec<Trigger>,
     pub(crate) query_refusals: QueryRefusals,
     /// The hashes of the blocks that the client has declared final.
     final_blocks: BTreeSet<Hash>,
@@ -87,13 +75,11 @@ pub(crate) struct Checker {
     speculative_versions: BTreeMap<Hash, StateVersion>,
     /// The keys of every read request, by shard and replica.
     read_keys: HashMap<ReadIdentity, Vec<KeyList>>,
-    pub(crate) replicas: BTreeMap<NodeId, ReplicaRecord>,
+    pub(crate) replicas: BTreeMap<NodeId, ObservedReplica>,
     /// For each coordinator, the epoch that its running process last led; 0 if none. The old
     /// process of a moved one has the index of its slot.
     pub(crate) led_epochs: Vec<u64>,
-    highest_led_epoch: u64,
-    /// The coordinator incarnation that led each epoch.
-    epoch_leaders: HashMap<u64, u64>,
+    epochs: BTreeMap<u64, Epoch>,
     /// The highest committed height in any response, and the highest epoch that gave one.
     acknowledged: (u64, u64),
     /// Whether a partition has lost more disks than its replica count tolerates.
@@ -136,9 +122,33 @@ fn contains_version(disk: &MemoryDisk, version: StateVersion, is_durable_only: b
 }
 
 impl Checker {
-    pub(crate) fn new(topology: Topology, oracle: Oracle, are_rules_mixed: bool) -> Self {
+    /// `nodes` are those of `topology`, and the replicas that may be added later.
+    pub(crate) fn new(
+        topology: Topology,
+        nodes: &[NodeId],
+        oracle: Oracle,
+        are_rules_mixed: bool,
+    ) -> Self {
+        let voters = VoterSet::new(0..topology.replica_count);
+        let first_record = MembershipRecord::new(0, oracle.base().version.height, voters);
+        let create_replica = |&node: &NodeId| {
+            let NodeId::State { replica, .. } = node else {
+                return None;
+            };
+            let replica = ObservedReplica {
+                is_new: replica >= topology.replica_count,
+                min_tolerance: first_record.set.tolerance,
+                ..ObservedReplica::default()
+            };
+            Some((node, replica))
+        };
         Self {
             topology,
+            history_id: FIRST_HISTORY_ID,
+            records: (0..topology.partitioning.partition_count())
+                .map(|_| RecordHistory::new(first_record.clone()))
+                .collect(),
+            satisfied_triggers: Vec::new(),
             commits: (oracle.list_base_history().into_iter())
                 .map(|header| Commit { header, epoch: 0 })
                 .collect(),
@@ -152,13 +162,9 @@ impl Checker {
             closed_streams: BTreeSet::new(),
             speculative_versions: BTreeMap::new(),
             read_keys: HashMap::default(),
-            replicas: topology
-                .list_state_nodes()
-                .map(|node| (node, ReplicaRecord::default()))
-                .collect(),
+            replicas: nodes.iter().filter_map(create_replica).collect(),
             led_epochs: vec![0; topology.coordinator_count.into()],
-            highest_led_epoch: 0,
-            epoch_leaders: HashMap::default(),
+            epochs: BTreeMap::new(),
             acknowledged: (0, 0),
             is_beyond_tolerance: false,
             may_fail_slices: false,
@@ -176,29 +182,38 @@ impl Checker {
     }
 
     pub(crate) fn get_active_coordinator(&self) -> NodeId {
-        kiroa_protocol::get_epoch_owner(self.highest_led_epoch)
+        kiroa_protocol::get_epoch_owner(self.get_highest_led_epoch())
     }
 
-    /// Returns the identity of the data directory of the state node `node`.
+    fn get_highest_led_epoch(&self) -> u64 {
+        self.epochs.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// Returns the configuration with which the state node `node` opens its data directory.
+    pub(crate) fn build_replica_config(
+        &self,
+        node: NodeId,
+        history_id: HistoryId,
+    ) -> ReplicaConfig {
+        ReplicaConfig {
+            identity: self.build_identity(node),
+            history_id,
+            initial_replica_count: self.topology.replica_count,
+            rules: self.oracle.get_rules(),
+        }
+    }
+
     pub(crate) fn build_identity(&self, node: NodeId) -> Identity {
         let NodeId::State { partition, replica } = node else {
             panic!("{node} has no data directory");
         };
         Identity {
-            cluster_id: Hash::ZERO,
+            cluster_id: FIRST_HISTORY_ID.0,
             partition,
             replica,
             partition_count: self.topology.partitioning.partition_count(),
             base: self.oracle.base(),
         }
-    }
-
-    pub(crate) fn iter_partition(
-        &self,
-        partition: u16,
-    ) -> impl Iterator<Item = (&NodeId, &ReplicaRecord)> {
-        let [first, last] = [0, u16::MAX].map(|replica| NodeId::State { partition, replica });
-        self.replicas.range(first..=last)
     }
 
     /// Records that the client built `version` as a proposal.
@@ -283,33 +298,56 @@ impl Checker {
             "version {tip} committed, but does not descend from committed version {committed}"
         );
         for version in self.oracle.list_path(committed.height, tip)? {
-            let header = self.oracle.get_header(version)?;
-            require!(
-                self.final_blocks.contains(&header.block_hash),
-                "speculation",
-                "speculative version {version} committed"
-            );
+            let header = self.get_final_header(version)?;
             self.check_durability(version, epoch)?;
             self.commits.push(Commit { header, epoch });
             self.coverage.count_event("check.commit_durable");
         }
+        // Invariant 1 for the epochs that have begun before the commit.
+        for (later_epoch, Epoch { start, .. }) in self.epochs.range(epoch.saturating_add(1)..) {
+            require!(
+                self.is_beyond_tolerance || self.oracle.is_ancestor(tip, *start)?,
+                "P3",
+                "epoch {epoch} committed version {tip}, but epoch {later_epoch} started at version {start}"
+            );
+        }
         Ok(())
+    }
+
+    fn get_final_header(&self, version: StateVersion) -> CheckResult<Header> {
+        let header = self.oracle.get_header(version)?;
+        require!(
+            self.final_blocks.contains(&header.block_hash),
+            "speculation",
+            "speculative version {version} committed"
+        );
+        Ok(header)
     }
 
     /// A replica counts only if its log follows `epoch`. Otherwise a later election could prefer a
     /// rival log from an epoch in between.
     fn check_durability(&self, version: StateVersion, epoch: u64) -> CheckResult {
-        for partition in 0..self.topology.partitioning.partition_count() {
-            let holders = self.iter_partition(partition).filter(|(_, record)| {
-                let mut disks = std::iter::once(&record.disk).chain(&record.lost_disks);
-                record.log_epoch >= epoch && disks.any(|disk| contains_version(disk, version, true))
-            });
-            let holder_count = holders.take(self.topology.majority()).count();
+        for (partition, history) in (0..).zip(&self.records) {
+            let has_synced = |replica| {
+                let replica = self.get_replica(partition, replica);
+                let mut disks = std::iter::once(&replica.disk).chain(&replica.lost_disks);
+                replica.highest_position.epoch >= epoch
+                    && disks.any(|disk| contains_version(disk, version, true))
+            };
+            let record = history.find_commit_record(epoch, version.height);
+            let is_durable = match &record.next_set {
+                None => is_majority(&record.set, has_synced),
+                // The leader applies the final record before a heartbeat shows it.
+                Some(next_set) => {
+                    is_majority(next_set, has_synced)
+                        && (self.was_acknowledged(partition, record)
+                            || is_majority(&record.set, has_synced))
+                }
+            };
             require!(
-                holder_count == self.topology.majority(),
+                is_durable,
                 "P3",
-                "version {version} committed, but only {holder_count} of {} replicas of partition {partition} synced it and follow epoch {epoch}",
-                self.topology.replica_count
+                "version {version} committed, but no majority of partition {partition} has synced it and follows epoch {epoch}, under {record:?}"
             );
         }
         Ok(())

@@ -109,6 +109,8 @@ pub(crate) struct Client<'a> {
     /// The time of the last acknowledgement, or of the first submission after it.
     progress_at: Timestamp,
     failure_count: u32,
+    /// The first request of the latest history.
+    first_request_id: RequestId,
     last_request_id: RequestId,
     /// No block is built above this height.
     pub(crate) max_height: u64,
@@ -141,6 +143,7 @@ impl<'a> Client<'a> {
             resume_at: Timestamp::ZERO,
             progress_at: Timestamp::ZERO,
             failure_count: 0,
+            first_request_id: 0,
             last_request_id: 0,
             max_height: u64::MAX,
             status: None,

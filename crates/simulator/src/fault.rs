@@ -68,6 +68,14 @@ pub enum Trigger {
     Time,
     /// A block reaches the stage on any node.
     Stage(Stage),
+    /// A leader first sends a joint record.
+    JointRecord,
+    /// A leader first sends the final record of a change.
+    FinalRecord,
+    /// A replica first reports that it is verified.
+    Verification,
+    /// A replica receives its first request to install a new history.
+    Installation,
     /// A job of `class` changes a disk. The disk ignores all but its first `operation_count`
     /// operations, so the fault must crash the triggering node.
     DiskJob {
@@ -205,9 +213,18 @@ pub enum FaultKind {
     /// The shards or coordinators are removed, except for the last of a role. The change spreads as
     /// for [`Self::Join`].
     Leave,
-    /// The nodes get a new address, new credentials and an empty disk, if a replica may lose its disk.
-    /// Their old processes keep running. Until the fault ends, neither those nor `stale_nodes` get
-    /// the change.
+    /// Every partition gets this many replicas, unless more are faulty than that tolerates. The
+    /// highest indexes leave first. Nodes that are not selected get the change when the fault ends.
+    SetReplicaCount(u16),
+    /// Every partition gets a spare. The change spreads as for [`Self::SetReplicaCount`].
+    AddSpares,
+    /// The operator recovers the selected replicas into a new history, and accepts any loss. The
+    /// fault's end interrupts that, or gives the history to the other nodes. The operator repeats an
+    /// interrupted recovery after the phase.
+    Recover,
+    /// The one selected node moves. A replica is replaced by one with a new index. Any other node gets
+    /// a new address and new credentials, while its old process keeps running. Until the fault ends,
+    /// neither that process nor `stale_nodes` get the change.
     Move {
         /// The nodes that keep the previous `cluster.toml`.
         stale_nodes: NodeSet,

@@ -233,6 +233,10 @@ impl Network {
         }
     }
 
+    pub(crate) fn clear_archives(&mut self) {
+        self.archives.fill(Archive::default());
+    }
+
     /// Returns the sampled frames for `receiver`, each with its sender.
     pub(crate) fn list_archived_frames(&self, receiver: usize) -> &[(usize, Vec<u8>)] {
         &self.archives[receiver].frames

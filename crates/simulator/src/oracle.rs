@@ -59,11 +59,17 @@ impl Oracle {
 
     /// Lists the headers from genesis to the base.
     pub(crate) fn list_base_history(&self) -> Vec<Header> {
+        self.list_history(self.base.version)
+    }
+
+    /// Lists the headers from genesis to the known version `tip`.
+    pub(crate) fn list_history(&self, tip: StateVersion) -> Vec<Header> {
         let get_parent = |header: &Header| {
             let parent = self.versions[&header.version].parent;
             (parent != header.version).then(|| *self.versions[&parent].state.header())
         };
-        let mut headers: Vec<_> = std::iter::successors(Some(self.base), get_parent).collect();
+        let mut headers: Vec<_> =
+            std::iter::successors(Some(*self.versions[&tip].state.header()), get_parent).collect();
         headers.reverse();
         headers
     }

@@ -1,6 +1,7 @@
 //! The complete input of a run.
 
 mod draw;
+mod draw_changes;
 mod draw_elections;
 mod draw_faults;
 mod draw_lasting;
@@ -44,8 +45,6 @@ pub struct Scenario {
     /// The number of blocks before the snapshot from which the cluster is imported; 0 starts it
     /// from the genesis.
     pub base_height: u64,
-    /// The probability that a replica restarts with `--trust-disk`, if it has voted with its disk.
-    pub trust_probability: f64,
     /// Whether every start of a shard has another build.
     pub are_builds_mixed: bool,
     /// Whether every second one of those builds changes the rules, but not the rules version. Each
@@ -110,6 +109,8 @@ pub struct Phase {
     pub latency_limit: Option<LatencyLimit>,
     /// Text that the problem in the active coordinator's status must contain after `duration`.
     pub expected_problem: Option<&'static str>,
+    /// Replaces [`ClientProfile::interval`] until the faults end.
+    pub client_interval: Option<Duration>,
     /// Faults that affect every frame independently.
     pub noise: NetworkNoise,
     /// Scheduled faults.
@@ -236,7 +237,6 @@ impl Scenario {
             job_delay: micros(500),
             replay_probability: 0.0,
             base_height: 0,
-            trust_probability: 0.0,
             are_builds_mixed: false,
             are_rules_mixed: false,
             may_exceed_tolerance: false,

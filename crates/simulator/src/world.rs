@@ -7,20 +7,27 @@ mod membership;
 mod moves;
 mod phases;
 mod processors;
+mod recovery;
+mod targets;
 mod trace;
 
 use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
 
 use kiroa_ledger::Genesis;
-use kiroa_protocol::{Connection, Frame, JobClass, RequestId, Timestamp, api::Request};
+use kiroa_protocol::{
+    Connection, Frame, JobClass, RequestId, Timestamp,
+    api::{Request, Response},
+};
 use kiroa_shard::ShardRequest;
+use kiroa_state_service::{RecoveryRequest, ReplicaRequest};
 use kiroa_storage::MemoryDisk;
-use kiroa_types::{NodeId, Runtime};
+use kiroa_types::{HistoryId, NodeId, Runtime, Topology};
 use parking_lot::Mutex;
 
 use self::{
     membership::{Revision, RevisionState},
     processors::Processor,
+    recovery::Recovery,
 };
 use crate::{
     DiskError, Fault, Scenario, Workload,
@@ -41,10 +48,15 @@ const MAX_EVENTS_PER_INSTANT: u64 = 200_000;
 /// The identifier of the requests that a node sends to its own machine.
 const LOCAL_REQUEST_ID: RequestId = RequestId::MAX;
 
+/// The identifier of the request that stops a replica.
+const STOP_REQUEST_ID: RequestId = 0;
+
 /// An input for one node.
 enum NodeInput {
     Frame {
         sender: usize,
+        /// The history in the handshake of the frame's connection.
+        history_id: HistoryId,
         bytes: Vec<u8>,
     },
     Disconnect(NodeId),
@@ -54,6 +66,7 @@ enum NodeInput {
     Drained(usize),
     /// Asks a replica to stop.
     Stop,
+    Recovery(RequestId, RecoveryRequest),
     Request(RequestId, Box<Request>),
     Preload(RequestId, ShardRequest),
     /// Valid only if it matches the node's `timer_at`.
@@ -76,6 +89,10 @@ enum Event {
     /// A crashed client is replaced, if that is due.
     ClientRestart,
     ClientPoll(Duration),
+    /// `kiroa cluster wait` asks for the status, at this interval.
+    OperatorPoll(Duration),
+    /// The answers to this round of a recovery's requests are due.
+    RecoveryRound(RequestId),
     /// The `start` time of a fault has passed.
     ArmFault(Box<Fault>),
     /// A revision of `cluster.toml` reaches the node's disk.
@@ -99,6 +116,8 @@ struct Node {
     revision: RevisionState,
     /// When a replica that is stopping cleanly starts again.
     stopped_until: Timestamp,
+    /// Whether a removed replica has exited. Only a crash of its host starts it again.
+    has_exited: bool,
     /// Whether the host kept running when the last process ended, so that it refuses connections.
     is_host_running: bool,
     /// When a coordinator next probes the ports of other nodes.
@@ -121,8 +140,8 @@ struct Node {
     requests: BTreeMap<RequestId, (Option<ReceivedRequest>, Duration)>,
     /// The arrival time of the client's last request.
     last_request_at: Timestamp,
-    /// Earlier contents of the disk.
-    disk_copies: Vec<MemoryDisk>,
+    /// Earlier contents of the disk, each with the latest history at that time.
+    disk_copies: Vec<(HistoryId, MemoryDisk)>,
     /// The injected error, with the absolute operation count of a `Write`, and its end.
     disk_error: Option<(DiskError, Timestamp)>,
 }
@@ -136,15 +155,22 @@ pub(crate) struct World<'a> {
     now: Timestamp,
     random: Random,
     queue: EventQueue<Event>,
-    /// In the order of `Topology::list_nodes`, and then a slot for the old process of each move.
+    /// Every name that the scenario can use in ascending order, and then a slot for the old process of each move.
     nodes: Vec<Node>,
     /// The number of nodes before those slots.
     name_count: usize,
     move_count: usize,
     revisions: Vec<Revision>,
+    /// The last revision that changed the replicas or the history.
+    target_revision: usize,
+    /// Whether some nodes get a revision only when a fault ends.
+    is_revision_withheld: bool,
+    recovery: Recovery,
     network: Network,
     checker: Checker,
     client: Client<'a>,
+    /// The mean time between two of the client's actions.
+    client_interval: Duration,
     is_client_stopped: bool,
     /// When the client is replaced, while its runs are lost.
     client_restart_at: Option<Timestamp>,
@@ -190,7 +216,12 @@ impl<'a> World<'a> {
             scenario.topology.partitioning,
         );
         advance_to_snapshot(&mut oracle, scenario).expect("the reference executes the workload");
-        let mut nodes: Vec<_> = scenario.topology.list_nodes().map(Node::new).collect();
+        let largest_topology = Topology {
+            replica_count: targets::count_replica_indexes(scenario),
+            ..scenario.topology
+        };
+        let names = Vec::from_iter(largest_topology.list_nodes());
+        let mut nodes = Vec::from_iter(names.iter().copied().map(Node::new));
         let name_count = nodes.len();
         nodes.extend(moves::create_slots(scenario));
         Self {
@@ -210,8 +241,12 @@ impl<'a> World<'a> {
             name_count,
             move_count: 0,
             revisions: vec![Revision::create_initial(scenario)],
+            target_revision: 0,
+            is_revision_withheld: false,
+            recovery: Recovery::default(),
             client: Client::new(scenario, &oracle.list_base_history()),
-            checker: Checker::new(scenario.topology, oracle, scenario.are_rules_mixed),
+            checker: Checker::new(scenario.topology, &names, oracle, scenario.are_rules_mixed),
+            client_interval: scenario.client.interval,
             is_client_stopped: false,
             client_restart_at: None,
             has_corrupted_frame: false,
@@ -295,12 +330,13 @@ impl<'a> World<'a> {
             Event::Publish { node, revision } => return self.store_revision(node, revision),
             Event::EndFault(node) => return self.end_due_faults(node),
             Event::ReleaseCore(node) => return self.release_core(node),
+            Event::RecoveryRound(round) => return self.finish_recovery_round(round),
             Event::Preempt(node) => {
                 self.preempt_node(node);
                 return Ok(());
             }
             Event::ClientTick => {
-                let delay = self.random.draw_delay(self.scenario.client.interval * 2);
+                let delay = self.random.draw_delay(self.client_interval * 2);
                 self.queue.push_event(self.now + delay, Event::ClientTick);
                 if !self.is_client_stopped {
                     self.client.handle_tick(self.now, &mut self.checker)?;
@@ -311,13 +347,18 @@ impl<'a> World<'a> {
                 self.queue.push_event(self.now + interval, event);
                 self.client.request_status();
             }
+            Event::OperatorPoll(interval) => self.poll_change(interval),
             Event::ClientRestart => {
                 if (self.client_restart_at.take_if(|time| *time <= self.now)).is_some() {
                     self.client.restart_process(self.now);
                 }
             }
             Event::ClientResume => self.client.send_blocks(self.now, &mut self.checker)?,
+            Event::Response(id, _) if !self.client.is_of_latest_history(id) => {}
             Event::Response(id, result) => {
+                if let Some(Ok(Response::Status(status))) = result.as_deref() {
+                    self.complete_change(status)?;
+                }
                 self.client.handle_response(
                     self.now,
                     id,
@@ -390,7 +431,8 @@ impl<'a> World<'a> {
             self.nodes[index].deferred.push(input);
             return Ok(());
         }
-        if matches!(input, NodeInput::Frame { sender, .. } if !self.are_connected(sender, index)) {
+        if !self.is_input_accepted(index, &input) {
+            self.discard_input(input);
             return Ok(());
         }
         self.trace_input(index, &input);
@@ -412,11 +454,20 @@ impl<'a> World<'a> {
                     .map_err(|error| violation!("P5", "{sender_id} sent a {error}"))?;
                 process.handle_frame(local_time, sender_id, frame);
             }
-            NodeInput::Stop => process.handle_request(
-                local_time,
-                0,
-                Box::new(kiroa_state_service::ReplicaRequest::Stop),
-            ),
+            NodeInput::Stop => {
+                process.handle_request(local_time, STOP_REQUEST_ID, Box::new(ReplicaRequest::Stop))
+            }
+            NodeInput::Recovery(round, request) => {
+                if matches!(&request, RecoveryRequest::Install(it) if it.history_id.is_child_of(self.checker.history_id))
+                {
+                    self.checker.record_installation(node.id);
+                }
+                process.handle_request(
+                    local_time,
+                    round,
+                    Box::new(ReplicaRequest::Recovery(request)),
+                );
+            }
             NodeInput::Reload => self.load_revision(index, false),
             NodeInput::Drained(revision) => self.finish_drain(index, revision),
             NodeInput::Disconnect(peer) => process.handle_disconnect(local_time, peer),
@@ -442,6 +493,19 @@ impl<'a> World<'a> {
             }
         }
         self.perform_effects(index)
+    }
+
+    /// Does the checks of the transport and of the API, which refuse another history.
+    fn is_input_accepted(&self, index: usize, input: &NodeInput) -> bool {
+        match *input {
+            NodeInput::Frame {
+                sender, history_id, ..
+            } => history_id == self.get_history_id(index) && self.are_connected(sender, index),
+            NodeInput::Request(id, _) | NodeInput::Preload(id, _) => {
+                self.has_latest_history(index) && self.client.is_of_latest_history(id)
+            }
+            _ => true,
+        }
     }
 
     /// Drops an input that no process will handle.

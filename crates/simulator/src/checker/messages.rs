@@ -2,11 +2,11 @@
 
 use kiroa_protocol::{
     Assignment, Body, Envelope, HeartbeatId, Leadership, LiveAttempt, LiveAttempts, Message, Phase,
-    RECEIPT_PARTITION, ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
+    RECEIPT_PARTITION, ReplicaHeartbeat, ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
 };
 use kiroa_types::{Hash, KeyList, NodeId, ValueList, limits::MAX_LIVE_SESSIONS};
 
-use super::{Checker, identify_read};
+use super::{Checker, Epoch, identify_read};
 use crate::report::{CheckResult, require};
 
 /// Runs are cut by bytes, so a block with fewer transactions can have fewer runs than shards.
@@ -20,23 +20,13 @@ impl Checker {
         to: NodeId,
         message: &Message,
     ) -> CheckResult {
-        require!(
-            self.topology.contains(to),
-            "P5",
-            "{from} sent a message to {to}, which does not exist"
-        );
         match (from, message) {
             (_, Message::Session(envelope)) => self.check_envelope(from, to, envelope),
             (_, Message::ShardHeartbeat { live_attempts, .. }) => {
                 self.check_live_attempts(live_attempts)
             }
             (NodeId::Coordinator(index), Message::ReplicaHeartbeat(heartbeat)) => {
-                match &heartbeat.phase {
-                    Phase::Lead(leadership) => {
-                        self.check_leadership(index.into(), heartbeat.id, leadership)
-                    }
-                    Phase::Probe { .. } | Phase::Elect { .. } => Ok(()),
-                }
+                self.check_heartbeat(index.into(), to, heartbeat)
             }
             (NodeId::State { partition, .. }, Message::ReplicaStatus(status)) => {
                 self.check_status(from, partition, status)
@@ -222,8 +212,22 @@ impl Checker {
         Ok(())
     }
 
-    /// P3: one process leads an epoch, and adopts every block that an earlier one committed.
-    pub(super) fn check_leadership(
+    pub(super) fn check_heartbeat(
+        &mut self,
+        coordinator: usize,
+        to: NodeId,
+        heartbeat: &ReplicaHeartbeat,
+    ) -> CheckResult {
+        if let (NodeId::State { partition, .. }, Phase::Lead(leadership)) = (to, &heartbeat.phase) {
+            self.check_leadership(coordinator, heartbeat.id, leadership)?;
+            self.check_record(partition, &leadership.record)?;
+        }
+        Ok(())
+    }
+
+    /// P3 and invariant 1: one process leads an epoch, and adopts every block that an earlier one
+    /// committed.
+    fn check_leadership(
         &mut self,
         coordinator: usize,
         id: HeartbeatId,
@@ -236,16 +240,21 @@ impl Checker {
             ..
         } = leadership;
         self.check_live_attempts(live_attempts)?;
-        self.highest_led_epoch = self.highest_led_epoch.max(live_attempts.epoch);
+        let epoch = Epoch {
+            incarnation: id.incarnation,
+            start: *start,
+        };
+        let first_incarnation = self
+            .epochs
+            .entry(live_attempts.epoch)
+            .or_insert(epoch)
+            .incarnation;
         let led_epoch = &mut self.led_epochs[coordinator];
         let is_new_epoch = live_attempts.epoch > *led_epoch;
         *led_epoch = live_attempts.epoch.max(*led_epoch);
         if is_new_epoch && !self.is_beyond_tolerance {
-            let previous = self
-                .epoch_leaders
-                .insert(live_attempts.epoch, id.incarnation);
             require!(
-                previous.is_none_or(|incarnation| incarnation == id.incarnation),
+                first_incarnation == id.incarnation,
                 "P3",
                 "two processes lead epoch {}",
                 live_attempts.epoch
@@ -276,13 +285,12 @@ impl Checker {
         partition: u16,
         status: &ReplicaStatus,
     ) -> CheckResult {
-        self.check_promise(node, status)?;
-        let Some(watermark) = status
-            .headers
-            .last()
-            .filter(|_| status.voting_status != VotingStatus::Loading)
-        else {
+        if status.voting_status == VotingStatus::Loading {
             return Ok(());
+        }
+        self.check_promise(node, status)?;
+        let Some(watermark) = status.headers.last() else {
+            return self.record_acknowledgement(node, status);
         };
         for header in &status.headers {
             self.record_commit(header, status.promised_epoch)?;
@@ -305,42 +313,11 @@ impl Checker {
                 .iter()
                 .filter(|report| report.is_durable)
                 .map(|report| report.session.height);
-            self.check_voter(
-                node,
-                status.sequence,
-                durable_heights.max().unwrap_or(watermark.version.height),
-            )?;
+            let durable_height = durable_heights.max().unwrap_or(watermark.version.height);
+            self.check_verification(node, status, durable_height)?;
         }
+        self.record_acknowledgement(node, status)?;
         self.check_logs(node, partition, status)
-    }
-
-    /// P3: a restart loses no reported promise.
-    fn check_promise(&mut self, node: NodeId, status: &ReplicaStatus) -> CheckResult {
-        let Some(record) = self
-            .replicas
-            .get_mut(&node)
-            .filter(|_| status.voting_status != VotingStatus::Loading)
-        else {
-            return Ok(());
-        };
-        require!(
-            status.promised_epoch >= record.start_promised_epoch || !record.is_intact(),
-            "P3",
-            "{node} promised epoch {} before its restart, but now reports {}",
-            record.start_promised_epoch,
-            status.promised_epoch
-        );
-        require!(
-            status.voting_status != VotingStatus::Empty
-                || (record.is_voting && status.sequence < record.first_voting_sequence)
-                || record.is_recovering
-                || !record.is_intact(),
-            "P3",
-            "{node} has no state, although it lost no disk"
-        );
-        record.promised_epoch = record.promised_epoch.max(status.promised_epoch);
-        record.log_epoch = record.log_epoch.max(status.log_epoch);
-        Ok(())
     }
 
     /// P4: every staged version is the whole result of its block, whether or not it commits.
@@ -379,39 +356,6 @@ impl Checker {
                 expected.statuses
             );
             self.coverage.count_event("check.staged_version");
-        }
-        Ok(())
-    }
-
-    /// P3: a restarted replica votes only after it has caught up.
-    fn check_voter(&mut self, node: NodeId, sequence: u64, durable_height: u64) -> CheckResult {
-        let Some(record) = self
-            .replicas
-            .get_mut(&node)
-            .filter(|record| !record.is_voting)
-        else {
-            return Ok(());
-        };
-        require!(
-            self.is_beyond_tolerance
-                || record.is_trusted
-                || record.has_stopped_disk
-                || durable_height >= record.start_height,
-            "P3",
-            "{node} votes at durable height {durable_height}, but height {} was committed when it started",
-            record.start_height
-        );
-        (record.is_voting, record.first_voting_sequence) = (true, sequence);
-        (record.stop_copy_count, record.has_stopped_disk) = (None, false);
-        // A voter's disk has its own identity: the foreign disk was replaced, or was a copy of this
-        // node's disk. With `is_foreign` still set, `handle_stop` would wipe it at the next stop.
-        record.is_foreign = false;
-        if std::mem::take(&mut record.is_recovering) {
-            // What a moved replica's old process writes from now on counts in no majority.
-            for disk in &mut record.lost_disks {
-                *disk = disk.copy_synced_contents();
-            }
-            self.coverage.count_event("check.lost_disk_recovered");
         }
         Ok(())
     }

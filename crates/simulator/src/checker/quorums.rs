@@ -6,10 +6,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use foldhash::HashMap;
 use kiroa_protocol::{ReplicaStatus, VotingStatus};
 use kiroa_storage::{Opened, Options};
-use kiroa_types::{BuildId, NodeId, StateVersion};
+use kiroa_types::{BuildId, MembershipRecord, NodeId, RecordPosition, StateVersion, VoterSet};
 
-use super::Checker;
-use crate::report::{CheckResult, require, violation};
+use super::{Checker, records::is_majority};
+use crate::report::{CheckResult, require};
 
 /// What the replicas have reported about their logs.
 #[derive(Default)]
@@ -18,23 +18,51 @@ pub(super) struct LogHistory {
     versions: HashMap<(u64, u64), StateVersion>,
     /// The replicas that have reported each version as durable, by build.
     holders: HashMap<(StateVersion, BuildId), BTreeSet<NodeId>>,
-    /// The incarnation, promise and log epoch with which each voter's disk was last checked.
-    checked_voters: HashMap<NodeId, (u64, u64, u64)>,
+    /// The state in which each verified replica's disk was last checked.
+    checked_states: HashMap<NodeId, CheckedState>,
 }
 
-/// The log that a voter would recover after a power loss.
-struct SyncedLog {
-    node: NodeId,
-    log_epoch: u64,
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct CheckedState {
+    incarnation: u64,
+    promised_epoch: u64,
+    position: Option<RecordPosition>,
+}
+
+/// The log that a replica would recover after a power loss.
+#[derive(Default)]
+pub(super) struct SyncedLog {
+    pub(super) record: Option<MembershipRecord>,
     committed_height: u64,
     /// The versions above `committed_height`, with their builds.
     blocks: Vec<(StateVersion, Vec<BuildId>)>,
 }
 
+/// What a replica would answer in an election.
+struct Answer {
+    replica: u16,
+    log: SyncedLog,
+    is_verified: bool,
+    min_tolerance: u16,
+}
+
+/// Returns whether `answers` are a quorum of `set`, as `docs/protocol.md` defines it.
+fn is_quorum(answers: &[&Answer], set: &VoterSet) -> bool {
+    let voters = answers.iter().filter(|it| set.voters.contains(&it.replica));
+    let unverified = voters.clone().filter(|it| !it.is_verified);
+    let tolerance = unverified
+        .clone()
+        .map(|it| it.min_tolerance)
+        .fold(set.tolerance, u16::max);
+    let answer_count = voters.count();
+    let correct_count = answer_count - unverified.count().min(tolerance.into());
+    2 * answer_count > set.voters.len() && 2 * correct_count >= set.voters.len()
+}
+
 impl SyncedLog {
-    fn get_rank(&self) -> (u64, u64) {
+    fn get_rank(&self) -> Option<(u64, u64)> {
         let height = self.committed_height + self.blocks.len() as u64;
-        (self.log_epoch, height)
+        Some((self.record.as_ref()?.epoch, height))
     }
 
     fn find_builds(&self, version: StateVersion) -> Option<&[BuildId]> {
@@ -56,10 +84,14 @@ impl Checker {
         }
         self.record_logged_versions(node, status)?;
         // A commit is checked when it is decided. Afterwards, a quorum can lose it only by gaining
-        // a voter, or when a voter aligns its log with another epoch.
-        let state = (status.incarnation, status.promised_epoch, status.log_epoch);
+        // a verified replica, or when one syncs another record.
+        let state = CheckedState {
+            incarnation: status.incarnation,
+            promised_epoch: status.promised_epoch,
+            position: status.record.as_ref().map(MembershipRecord::get_position),
+        };
         if status.voting_status == VotingStatus::Voting
-            && self.logs.checked_voters.insert(node, state) != Some(state)
+            && self.logs.checked_states.insert(node, state) != Some(state)
         {
             self.check_quorums(partition)?;
         }
@@ -67,11 +99,7 @@ impl Checker {
     }
 
     /// Elections rank logs by epoch and height, so an epoch may log only one version at a height.
-    pub(super) fn record_logged_versions(
-        &mut self,
-        node: NodeId,
-        status: &ReplicaStatus,
-    ) -> CheckResult {
+    fn record_logged_versions(&mut self, node: NodeId, status: &ReplicaStatus) -> CheckResult {
         for report in status.versions.iter().filter(|report| report.is_durable) {
             let version = report.session.derive_version();
             for &build in &report.builds {
@@ -93,71 +121,105 @@ impl Checker {
         Ok(())
     }
 
-    fn read_synced_log(&self, node: NodeId) -> CheckResult<SyncedLog> {
+    /// Returns the reason if the synced files of `node` hold no state of the current history.
+    pub(super) fn read_synced_log(&self, node: NodeId) -> Result<SyncedLog, String> {
         let disk = Arc::new(self.replicas[&node].disk.copy_synced_contents());
-        let identity = self.build_identity(node);
-        match kiroa_storage::open(
-            disk,
-            &kiroa_storage::ReplicaConfig::new(
-                identity,
-                self.topology.replica_count,
-                Default::default(),
-            ),
-            &Options::default(),
-            None,
-        ) {
-            Ok(Opened::Recovered(recovered)) => Ok(SyncedLog {
-                node,
-                log_epoch: recovered.record.map_or(0, |record| record.epoch),
-                committed_height: recovered.committed.get_height(),
-                blocks: (recovered.uncommitted.into_iter())
-                    .map(|block| (block.record.version, block.record.builds))
-                    .collect(),
-            }),
-            result => Err(violation!(
-                "P3",
-                "{node} votes, but its synced files hold no state: {:?}",
-                result.err()
-            )),
+        let config = self.build_replica_config(node, self.history_id);
+        match kiroa_storage::open(disk, &config, &Options::default(), None) {
+            Ok(Opened::Recovered(recovered)) if recovered.history_id == self.history_id => {
+                Ok(SyncedLog {
+                    record: recovered.record,
+                    committed_height: recovered.committed.get_height(),
+                    blocks: recovered
+                        .uncommitted
+                        .into_iter()
+                        .map(|block| (block.record.version, block.record.builds))
+                        .collect(),
+                })
+            }
+            result => Err(format!("{:?}", result.err())),
         }
     }
 
-    /// Checks every majority of the voters of `partition`.
+    /// Checks the election among each subset of the replicas of `partition`, removed ones included.
     fn check_quorums(&mut self, partition: u16) -> CheckResult {
-        let logs: Vec<_> = (self.iter_partition(partition))
-            .filter(|(_, record)| record.is_voting && record.is_intact())
-            .map(|(&node, _)| self.read_synced_log(node))
-            .collect::<CheckResult<_>>()?;
-        let majority = self.topology.majority();
-        for members in (0..1_u32 << logs.len()).filter(|it| it.count_ones() as usize == majority) {
-            let indexes = (0..logs.len()).filter(|index| members >> index & 1 == 1);
-            self.check_quorum(&Vec::from_iter(indexes.map(|index| &logs[index])))?;
-            self.coverage.count_event("check.quorum_holds_commits");
+        let sets = self.records[usize::from(partition)].iter_sets();
+        let mut answers = Vec::new();
+        for &replica in BTreeSet::from_iter(sets.flat_map(|set| &set.voters)) {
+            let node = NodeId::State { partition, replica };
+            let observed = &self.replicas[&node];
+            if !observed.is_intact() || observed.is_detached || observed.is_deleted {
+                continue;
+            }
+            let log = self.read_synced_log(node);
+            require!(
+                log.is_ok() || !observed.is_verified,
+                "P3",
+                "{node} is verified, but its synced files hold no state: {:?}",
+                log.err()
+            );
+            answers.push(Answer {
+                replica,
+                log: log.unwrap_or_default(),
+                is_verified: observed.is_verified,
+                min_tolerance: observed.min_tolerance,
+            });
+        }
+        for mask in 1..1_u32 << answers.len() {
+            let indexes = (0..answers.len()).filter(|index| mask >> index & 1 == 1);
+            self.check_subset(
+                partition,
+                &Vec::from_iter(indexes.map(|index| &answers[index])),
+            )?;
         }
         Ok(())
     }
 
-    /// An election among `quorum` keeps a commit if a header proves it, or if the best log has its
-    /// block and some log has a build from which it committed.
-    fn check_quorum(&self, quorum: &[&SyncedLog]) -> CheckResult {
-        let nodes = Vec::from_iter(quorum.iter().map(|log| log.node.to_string()));
-        let header_height = quorum.iter().map(|log| log.committed_height).max();
-        let best_rank = quorum.iter().map(|log| log.get_rank()).max();
-        let unproven_commits = (self.commits.iter()).skip(header_height.unwrap_or(0) as usize + 1);
+    /// Invariant 3: a quorum of its own latest record has the durable record, or a later one.
+    fn check_subset(&mut self, partition: u16, answers: &[&Answer]) -> CheckResult {
+        let records = answers.iter().filter_map(|it| it.log.record.as_ref());
+        let record = records.max_by_key(|record| record.get_position());
+        let Some(record) = record.filter(|it| it.list_sets().all(|set| is_quorum(answers, set)))
+        else {
+            return Ok(());
+        };
+        let replicas = Vec::from_iter(answers.iter().map(|it| it.replica));
+        let quorum = format!("replicas {replicas:?} of partition {partition}");
+        let durable_record = self.get_durable_record(partition);
+        require!(
+            record.get_position() >= durable_record.get_position(),
+            "P3",
+            "{quorum} are a quorum of {record:?}, although {durable_record:?} is durable"
+        );
+        self.check_commits(&quorum, &Vec::from_iter(answers.iter().map(|it| &it.log)))?;
+        self.coverage.count_event("check.quorum_holds_commits");
+        Ok(())
+    }
+
+    /// Invariant 1: an election among `logs` keeps a commit if a header proves it, or if the best log
+    /// has its block and some log has a build from which it committed.
+    fn check_commits(&self, quorum: &str, logs: &[&SyncedLog]) -> CheckResult {
+        let header_height = logs.iter().map(|log| log.committed_height).max();
+        let best_rank = logs.iter().map(|log| log.get_rank()).max();
+        let unproven_commits = self
+            .commits
+            .iter()
+            .skip(header_height.unwrap_or(0) as usize + 1);
         for version in unproven_commits.map(|commit| commit.header.version) {
-            let mut best_logs = (quorum.iter()).filter(|log| Some(log.get_rank()) == best_rank);
+            let mut best_logs = logs.iter().filter(|log| Some(log.get_rank()) == best_rank);
             require!(
                 best_logs.all(|log| log.find_builds(version).is_some()),
                 "P3",
-                "the best synced log of the voters {nodes:?} lacks committed version {version}"
+                "{quorum} are a quorum, but their best synced log lacks committed version {version}"
             );
-            let mut builds = (quorum.iter())
+            let mut builds = logs
+                .iter()
                 .flat_map(|log| log.find_builds(version))
                 .flatten();
             require!(
                 builds.any(|&build| self.is_durable_everywhere(version, build)),
                 "P3",
-                "the synced logs of the voters {nodes:?} have committed version {version} only from builds that did not commit"
+                "{quorum} are a quorum, but have synced committed version {version} only from builds that did not commit"
             );
         }
         Ok(())
@@ -165,12 +227,15 @@ impl Checker {
 
     /// Returns whether a majority of every partition has reported `version` from `build` as durable.
     fn is_durable_everywhere(&self, version: StateVersion, build: BuildId) -> bool {
-        (self.logs.holders.get(&(version, build))).is_some_and(|holders| {
-            (0..self.topology.partitioning.partition_count()).all(|partition| {
-                let replicas = self.iter_partition(partition);
-                replicas.filter(|(node, _)| holders.contains(node)).count()
-                    >= self.topology.majority()
+        self.logs
+            .holders
+            .get(&(version, build))
+            .is_some_and(|holders| {
+                (0..).zip(&self.records).all(|(partition, history)| {
+                    let is_holder =
+                        |replica| holders.contains(&NodeId::State { partition, replica });
+                    history.iter_sets().any(|set| is_majority(set, is_holder))
+                })
             })
-        })
     }
 }

@@ -289,11 +289,17 @@ impl Checker {
         Ok(())
     }
 
-    /// Returns whether every replica of one partition has said that it lacks `height`.
+    /// Returns whether every voter of some set of one partition has said that it lacks `height`.
     fn is_refused_by_partition(&self, height: u64) -> bool {
-        (0..self.topology.partitioning.partition_count()).any(|partition| {
-            (self.iter_partition(partition))
-                .all(|(&node, _)| self.query_refusals.refusals.contains(&(height, node)))
+        (0..).zip(&self.records).any(|(partition, history)| {
+            let has_refused = |&replica: &u16| {
+                self.query_refusals
+                    .refusals
+                    .contains(&(height, NodeId::State { partition, replica }))
+            };
+            history
+                .iter_sets()
+                .any(|set| set.voters.iter().all(has_refused))
         })
     }
 

@@ -37,6 +37,21 @@ impl Checker {
         })
     }
 
+    /// Discards the results that are no longer committed, or that a recovery replaces by `headers`.
+    pub(super) fn truncate_results(&mut self, headers: &[Header]) {
+        let height = self.get_committed_version().height;
+        let base_height = self.oracle.base().version.height;
+        if let Some(confirmed) = &mut self.confirmed_results {
+            let height = height
+                .min(headers[0].version.height.saturating_sub(1))
+                .max(base_height);
+            confirmed.height = confirmed.height.min(height);
+            confirmed
+                .pending_headers
+                .retain(|&pending_height, _| pending_height <= height);
+        }
+    }
+
     /// P1: checks the result in `header`, whose version is committed.
     pub(super) fn check_committed_result(&mut self, header: &Header) -> CheckResult {
         let height = header.version.height;

@@ -1,9 +1,10 @@
 //! A crash of the client's process, and its successor.
 
 use kiroa_protocol::{
-    Timestamp,
+    RequestId, Timestamp,
     api::{ClusterStatus, Request},
 };
+use kiroa_types::Header;
 
 use super::{Client, uploads::Uploads};
 
@@ -22,6 +23,22 @@ impl Client<'_> {
         (self.leader_epoch, self.failure_count) = (0, 0);
         self.sequential_height = self.submitted_height;
         self.is_waiting_for_leader = true;
+    }
+
+    /// Reopens the client after a recovery, whose chain is `headers`.
+    pub(crate) fn start_history(&mut self, now: Timestamp, headers: &[Header]) {
+        self.chain = headers.iter().map(|header| header.version).collect();
+        self.acknowledged_height = self.get_tip().height;
+        self.submitted_height = self.acknowledged_height;
+        self.restart_process(now);
+        self.outputs.clear();
+        self.status = None;
+        self.first_request_id = self.last_request_id + 1;
+    }
+
+    /// Returns whether request `id` names the latest history.
+    pub(crate) fn is_of_latest_history(&self, id: RequestId) -> bool {
+        id >= self.first_request_id
     }
 
     /// Lets a restarted client submit if the client libraries would.

@@ -5,6 +5,7 @@ use kiroa_types::{Partitioning, Topology};
 
 use super::{
     ClientProfile, Hardware, NodeOptions, Phase, Scenario, TrafficProfile, Workload,
+    draw_changes::draw_changes,
     draw_elections::{draw_degraded_phase, draw_election_phase},
     draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
     draw_lasting::draw_lasting_phase,
@@ -27,7 +28,6 @@ impl Scenario {
         }
         scenario.options.replica.min_replay_block_count = random.choose_item(&[1, 1, 3, 16]);
         scenario.base_height = random.choose_item(&[0, 0, 0, 0, 1, 5]);
-        scenario.trust_probability = random.choose_item(&[0.0, 0.0, 0.0, 0.0, 0.3, 1.0]);
         scenario.are_builds_mixed = Random::new(seed, 83).draw_bool(0.25);
         scenario.are_rules_mixed =
             scenario.are_builds_mixed && Random::new(seed, 85).draw_bool(0.4);
@@ -38,6 +38,7 @@ impl Scenario {
         if scenario.topology.replica_count > 2 && random.draw_bool(0.05) {
             (scenario.phases).push(draw_degraded_phase(random, scenario.topology));
         }
+        draw_changes(&mut scenario, &mut Random::new(seed, 95));
         scenario
     }
 

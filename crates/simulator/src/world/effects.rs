@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::{Frame, Hop, JobClass, Message, RequestId, Stage, are_peers};
+use kiroa_protocol::{Frame, Hop, JobClass, Machine, Message, RequestId, Stage, are_peers};
+use kiroa_state_service::{Replica, ReplicaResponse};
 use kiroa_types::NodeId;
 
 use super::{NodeInput, World};
@@ -23,7 +24,7 @@ const RESPONSE_SLACK: Duration = millis(300);
 
 impl World<'_> {
     pub(super) fn perform_effects(&mut self, index: usize) -> CheckResult {
-        let mut stages = Vec::new();
+        let mut triggers = Vec::new();
         while let Some(effect) = self.nodes[index]
             .process
             .as_mut()
@@ -38,9 +39,8 @@ impl World<'_> {
                     self.trace_node(index, format_args!("stops: {error}"));
                     self.end_former_process(index)
                 }
-                // A replica gets no other request.
-                ErasedEffect::Respond(..) if self.get_disk(index).is_some() => {
-                    self.finish_stop(index)
+                ErasedEffect::Respond(id, response) if self.get_disk(index).is_some() => {
+                    self.handle_replica_response(index, id, response)
                 }
                 ErasedEffect::Respond(id, response) => self.handle_response(index, id, response)?,
                 ErasedEffect::Trace(session, stage) => {
@@ -48,25 +48,35 @@ impl World<'_> {
                         index,
                         format_args!("{stage:?} {}", session.derive_version()),
                     );
-                    if stage == Stage::Committed {
+                    if stage == Stage::Committed && self.has_latest_history(index) {
                         self.checker.check_coordinator_commit(index, &session)?;
                     }
-                    stages.push(stage);
+                    triggers.push(Trigger::Stage(stage));
                 }
                 ErasedEffect::Stop(error) => self.handle_stop(index, &error)?,
             }
         }
         self.rearm_timer(index);
-        for stage in stages {
-            if let Some(position) = self
-                .armed_faults
-                .iter()
-                .position(|fault| fault.trigger == Trigger::Stage(stage))
-            {
-                let fault = self.armed_faults.remove(position);
-                self.checker.coverage.count_event("fault.in_mid_block");
-                self.start_fault(&fault, Some(self.nodes[index].id))?;
-            }
+        triggers.append(&mut self.checker.satisfied_triggers);
+        triggers
+            .into_iter()
+            .try_for_each(|trigger| self.start_triggered_faults(index, trigger))
+    }
+
+    /// A stage starts one fault, because every block has one. A rarer event starts all of its faults.
+    fn start_triggered_faults(&mut self, index: usize, trigger: Trigger) -> CheckResult {
+        let (max_count, counter) = match trigger {
+            Trigger::Stage(_) => (1, "fault.in_mid_block"),
+            Trigger::Verification => (1, "fault.at_verification"),
+            Trigger::Installation => (usize::MAX, "fault.during_installation"),
+            _ => (usize::MAX, "fault.during_membership_change"),
+        };
+        let faults = self
+            .armed_faults
+            .extract_if(.., |fault| fault.trigger == trigger);
+        for fault in Vec::from_iter(faults.take(max_count)) {
+            self.checker.coverage.count_event(counter);
+            self.start_fault(&fault, Some(self.nodes[index].id))?;
         }
         Ok(())
     }
@@ -110,14 +120,12 @@ impl World<'_> {
         if let Some(message) = &frame.message {
             if let Some(destination) = destination {
                 let to = self.nodes[destination].id;
-                self.checker.query_refusals.record_message(from, message);
-                match self.is_former(sender) {
-                    true => (self.checker).check_former_message(sender, (from, to), message)?,
-                    false => self.checker.check_message(from, to, message)?,
-                }
+                self.check_message(sender, to, message)?;
             }
-            self.network
-                .archive_frame((sender, receiver), &bytes, &mut self.random);
+            if self.has_latest_history(sender) {
+                self.network
+                    .archive_frame((sender, receiver), &bytes, &mut self.random);
+            }
         }
         let packet = Packet {
             sender,
@@ -134,7 +142,11 @@ impl World<'_> {
         ) else {
             return Ok(());
         };
-        let [preceding, following] = self.draw_altered_messages((from, peer), frame);
+        let [preceding, following] = match self.has_latest_history(sender) {
+            true => self.draw_altered_messages((from, peer), frame),
+            false => [None, None],
+        };
+        let history_id = self.get_history_id(sender);
         preceding.map_or(Ok(()), |message| self.inject_message(arrival, message))?;
         let bytes = self.corrupt_frame(frame, bytes)?;
         if let Some(time) = duplicate {
@@ -143,16 +155,40 @@ impl World<'_> {
                 receiver,
                 NodeInput::Frame {
                     sender,
+                    history_id,
                     bytes: bytes.clone(),
                 },
             );
         }
-        self.schedule_arrival(arrival, receiver, NodeInput::Frame { sender, bytes });
+        self.schedule_arrival(
+            arrival,
+            receiver,
+            NodeInput::Frame {
+                sender,
+                history_id,
+                bytes,
+            },
+        );
         // Only the original makes an altered duplicate invalid, and a moved name has two processes.
         if let Some(message) = following {
             self.inject_frame(arrival, (sender, receiver), message);
         }
         Ok(())
+    }
+
+    fn check_message(&mut self, sender: usize, to: NodeId, message: &Message) -> CheckResult {
+        if !self.has_latest_history(sender) {
+            self.checker
+                .coverage
+                .count_event("frame.of_replaced_history");
+            return self.checker.record_replaced_message(message);
+        }
+        let from = self.nodes[sender].id;
+        self.checker.query_refusals.record_message(from, message);
+        match self.is_former(sender) {
+            true => self.checker.check_former_message(sender, from, to, message),
+            false => self.checker.check_message(from, to, message),
+        }
     }
 
     /// Returns the altered messages that arrive directly before and directly after `frame`.
@@ -254,6 +290,7 @@ impl World<'_> {
         };
         let input = NodeInput::Frame {
             sender,
+            history_id: self.checker.history_id,
             bytes: frame.encode(Vec::new()),
         };
         self.schedule_arrival(time, receiver, input);
@@ -326,6 +363,19 @@ impl World<'_> {
         self.input_log.lock().violation.take().map_or(Ok(()), Err)
     }
 
+    fn handle_replica_response(&mut self, index: usize, id: RequestId, response: Payload) {
+        if id == super::STOP_REQUEST_ID {
+            return self.finish_stop(index);
+        }
+        let evidence = match unwrap_payload::<<Replica as Machine>::Response>(response) {
+            Ok(ReplicaResponse::Evidence(evidence)) => Some(*evidence),
+            _ => None,
+        };
+        self.trace_evidence(index, evidence.as_ref());
+        self.recovery
+            .record_answer(self.nodes[index].id, id, evidence);
+    }
+
     fn handle_response(&mut self, index: usize, id: RequestId, response: Payload) -> CheckResult {
         let node = &mut self.nodes[index];
         let (received, arrival) = node.requests.remove(&id).ok_or_else(|| {
@@ -348,7 +398,9 @@ impl World<'_> {
         );
         let result: ApiResult = unwrap_payload(response);
         self.trace_response(index, id, &result);
-        self.checker.check_response(&received, &result)?;
+        if self.has_latest_history(index) {
+            self.checker.check_response(&received, &result)?;
+        }
         self.schedule_response(id, Some(result));
         Ok(())
     }

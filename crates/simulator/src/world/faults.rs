@@ -36,7 +36,13 @@ impl World<'_> {
     }
 
     pub(super) fn start_fault(&mut self, fault: &Fault, triggering: Option<NodeId>) -> CheckResult {
-        let selected = self.select_nodes(&fault.nodes, triggering);
+        // A recovery holds the lock of `cluster.toml`.
+        if matches!(
+            fault.kind,
+            FaultKind::SetReplicaCount(_) | FaultKind::AddSpares | FaultKind::Move { .. }
+        ) {
+            self.interrupt_recovery();
+        }
         let end = self.now + fault.duration;
         if fault.kind == FaultKind::CrashClient {
             self.trace_line(format_args!("FAULT: the client crashes until {end:?}"));
@@ -45,6 +51,19 @@ impl World<'_> {
             self.queue.push_event(end, Event::ClientRestart);
             return Ok(());
         }
+        let unselected = NodeSet::Complement(fault.nodes.clone().into());
+        match fault.kind {
+            FaultKind::SetReplicaCount(count) => self.set_replica_count(count, &unselected, end),
+            FaultKind::AddSpares => self.add_spares(&unselected, end),
+            FaultKind::Recover => self.start_recovery(fault.nodes.clone(), end),
+            _ => return self.start_node_faults(fault, triggering),
+        }
+        Ok(())
+    }
+
+    fn start_node_faults(&mut self, fault: &Fault, triggering: Option<NodeId>) -> CheckResult {
+        let selected = self.select_nodes(&fault.nodes, triggering);
+        let end = self.now + fault.duration;
         if let FaultKind::Link {
             peers,
             is_inbound,
@@ -94,7 +113,12 @@ impl World<'_> {
     fn apply_node_fault(&mut self, index: usize, fault: &Fault) -> CheckResult {
         let end = self.now + fault.duration;
         let counter = match fault.kind {
-            FaultKind::Link { .. } | FaultKind::CrashClient => return Ok(()),
+            FaultKind::Link { .. }
+            | FaultKind::CrashClient
+            | FaultKind::SetReplicaCount(_)
+            | FaultKind::AddSpares
+            | FaultKind::Recover => return Ok(()),
+            _ if self.get_disk(index).is_some() && !self.is_present(index) => return Ok(()),
             FaultKind::Pause => {
                 self.pause_node(index, end);
                 "fault.pause"
@@ -172,21 +196,12 @@ impl World<'_> {
             .filter(|_| self.checker.replicas[&self.nodes[index].id].is_intact());
         self.nodes[index]
             .disk_copies
-            .extend(copy.map(|disk| disk.copy_contents()));
+            .extend(copy.map(|disk| (self.checker.history_id, disk.copy_contents())));
     }
 
     /// Ends the process of a replica that has answered the request to stop.
     pub(super) fn finish_stop(&mut self, index: usize) {
         self.copy_disk(index);
-        let copy_count = self.nodes[index].disk_copies.len();
-        self.checker
-            .replicas
-            .entry(self.nodes[index].id)
-            .and_modify(|record| {
-                if record.is_voting {
-                    (record.stop_copy_count, record.has_stopped_disk) = (Some(copy_count), true);
-                }
-            });
         let downtime = self.nodes[index].stopped_until.saturating_sub(self.now);
         self.crash_node(index, DiskOutcome::PowerLoss, downtime);
     }
@@ -225,9 +240,18 @@ impl World<'_> {
 
     /// Delivers the node's sample of earlier frames again, within `period`.
     pub(super) fn replay_frames(&mut self, index: usize, period: Duration) {
+        let history_id = self.checker.history_id;
         for (sender, bytes) in self.network.list_archived_frames(index).to_vec() {
             let time = self.now + self.random.draw_delay(period);
-            self.schedule_arrival(time, index, NodeInput::Frame { sender, bytes });
+            self.schedule_arrival(
+                time,
+                index,
+                NodeInput::Frame {
+                    sender,
+                    history_id,
+                    bytes,
+                },
+            );
         }
     }
 
@@ -275,7 +299,8 @@ impl World<'_> {
         self.trace_line(format_args!("all faults end"));
         self.armed_faults.clear();
         self.network.heal_faults();
-        self.publish_moves();
+        self.interrupt_recovery();
+        self.publish_latest_revision();
         if let Some(time) = &mut self.client_restart_at {
             *time = self.now;
             self.queue.push_event(self.now, Event::ClientRestart);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::{Build, Endpoint, MetricKind, Timestamp, api::Request, are_peers};
 use kiroa_shard::Shard;
-use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
+use kiroa_state_service::{Replica, ReplicaDisk, ReplicaError};
 use kiroa_storage::{
     Identity, MemoryDisk, StorageError, write_base_snapshot, write_bootstrap_marker,
 };
@@ -27,6 +27,7 @@ impl Node {
             boot_count: 0,
             revision: Default::default(),
             stopped_until: Timestamp::ZERO,
+            has_exited: false,
             is_host_running: true,
             next_port_probe_at: Timestamp::ZERO,
             clock_offset: Duration::ZERO,
@@ -67,9 +68,13 @@ impl World<'_> {
     pub(super) fn initialize_cluster(&mut self) -> CheckResult {
         for index in 0..self.nodes.len() {
             if let Some(disk) = self.get_disk(index) {
-                self.initialize_disk(&disk, &self.checker.build_identity(self.nodes[index].id))
-                    .map_err(|error| violation!("P5", "cannot initialize a disk: {error}"))?;
-                self.nodes[index].disk_copies.push(disk.copy_contents());
+                if self.is_present(index) {
+                    self.initialize_disk(&disk, &self.checker.build_identity(self.nodes[index].id))
+                        .map_err(|error| violation!("P5", "cannot initialize a disk: {error}"))?;
+                }
+                self.nodes[index]
+                    .disk_copies
+                    .push((self.checker.history_id, disk.copy_contents()));
             }
             let delay = self.random.draw_delay(millis(20));
             self.block_node(index, self.now + delay);
@@ -131,13 +136,9 @@ impl World<'_> {
                     rules: self.shard_runtimes[0].get_rules(),
                     genesis: (self.scenario.base_height == 0).then(|| self.genesis.clone() as _),
                 };
-                let replica_options = ReplicaOptions {
-                    is_disk_trusted: self.checker.replicas[&id].is_trusted,
-                    ..options.replica
-                };
                 Box::new(Endpoint::new(
                     id,
-                    Replica::new(topology, incarnation, disk, replica_options),
+                    Replica::new(topology, incarnation, disk, options.replica),
                     options.link,
                     incarnation,
                 ))
@@ -148,21 +149,9 @@ impl World<'_> {
     fn start_node(&mut self, index: usize) {
         self.trace_node(index, format_args!("starts"));
         let id = self.nodes[index].id;
-        let start_height = self.checker.get_committed_version().height;
-        let probability = self.scenario.trust_probability;
-        let may_trust = probability > 0.0 && self.nodes[index].boot_count > 0;
-        self.checker.replicas.entry(id).and_modify(|record| {
-            // The operator follows `docs/operations.md`: the disk is not an old or partial copy.
-            record.is_trusted = may_trust
-                && !record.is_recovering
-                && record.is_intact()
-                && self.random.draw_bool(probability);
-            if record.is_trusted {
-                self.checker.coverage.count_event("disk.trusted");
-            }
-            record.start_height = start_height;
-            record.start_promised_epoch = record.promised_epoch;
-        });
+        if let NodeId::State { partition, .. } = id {
+            self.checker.record_start(id, partition);
+        }
         let process = self.create_process(id, self.nodes[index].revision.stored);
         self.nodes[index].process = Some(process);
         self.nodes[index].clock_offset = self.random.choose_item(&[0, 1_000_000].map(millis));
@@ -226,6 +215,7 @@ impl World<'_> {
         let node = &mut self.nodes[index];
         (node.process, node.timer_at, node.pending_job_count) = (None, None, 0);
         node.boot_count += 1;
+        node.has_exited = false;
         node.is_host_running = outcome == DiskOutcome::Intact;
         node.processor.discard_jobs();
         node.disk_error
@@ -250,8 +240,11 @@ impl World<'_> {
                 self.checker.led_epochs[usize::from(coordinator)] = 0
             }
             NodeId::Shard(_) => self.checker.may_fail_slices = true,
-            NodeId::State { partition, .. } => self.apply_disk_outcome(index, partition, outcome),
+            NodeId::State { partition, replica } => {
+                self.apply_disk_outcome(index, partition, replica, outcome)
+            }
         }
+        self.update_observed_replica(index);
     }
 
     /// Does what a coordinator's node does: reports the nodes whose port refuses connections.
@@ -292,100 +285,107 @@ impl World<'_> {
         }
     }
 
-    /// Returns whether the node may lose its disk, and records a loss beyond the tolerance.
-    pub(super) fn admit_disk_loss(&mut self, id: NodeId, partition: u16) -> bool {
-        let others = self
-            .checker
-            .iter_partition(partition)
-            .filter(|(other, _)| **other != id);
-        let loss_count = 1 + others
-            .filter(|(_, record)| record.is_recovering || record.is_corrupt)
-            .count();
-        let is_tolerated = loss_count < self.scenario.topology.majority();
-        self.checker.is_beyond_tolerance |= !is_tolerated && self.scenario.may_exceed_tolerance;
-        is_tolerated || self.scenario.may_exceed_tolerance
-    }
-
-    fn apply_disk_outcome(&mut self, index: usize, partition: u16, outcome: DiskOutcome) {
+    fn apply_disk_outcome(
+        &mut self,
+        index: usize,
+        partition: u16,
+        replica: u16,
+        outcome: DiskOutcome,
+    ) {
         let id = self.nodes[index].id;
-        let is_lost = !matches!(outcome, DiskOutcome::Intact | DiskOutcome::PowerLoss)
-            && self.admit_disk_loss(id, partition);
-        let other_disks: Vec<_> = self
-            .checker
-            .replicas
-            .iter()
-            .filter(|(other, _)| **other != id)
-            .map(|(_, record)| record.disk.clone())
-            .collect();
-        let Some(record) = self.checker.replicas.get_mut(&id) else {
-            return;
-        };
-        record.is_voting = false;
+        let observed = self.checker.get_replica_mut(id);
+        observed.is_verified = false;
         if outcome == DiskOutcome::Intact {
-            return record.disk.crash_process();
+            return observed.disk.crash_process();
         }
-        record.disk.lose_power(self.random.draw_u64());
-        if !is_lost {
-            return self.checker.coverage.count_event("disk.power_loss");
-        }
-        record.lost_disks.push(record.disk.copy_contents());
-        (record.is_recovering, record.promised_epoch) = (true, 0);
-        record.has_stopped_disk &= outcome == DiskOutcome::Corrupt;
-        let counter = match outcome {
-            DiskOutcome::Old => {
-                let copies = &self.nodes[index].disk_copies;
-                let copy_index = if self.random.draw_bool(0.7) {
-                    copies.len() - 1
-                } else {
-                    self.random.draw_index(copies.len())
-                };
-                record.disk.replace_files(copies[copy_index].export_files());
-                record.has_stopped_disk = record
-                    .stop_copy_count
-                    .is_some_and(|count| copy_index + 1 >= count);
-                "disk.old"
-            }
-            DiskOutcome::Corrupt => {
-                record.disk.corrupt_random_bit(self.random.draw_u64());
-                record.is_corrupt = true;
-                "disk.corrupt"
-            }
-            DiskOutcome::Foreign if !other_disks.is_empty() => {
-                record
-                    .disk
-                    .replace_files(self.random.choose_item(&other_disks).export_files());
-                record.is_foreign = true;
-                "disk.foreign"
-            }
-            _ => {
-                record.disk.wipe_contents();
-                record.is_corrupt = false;
-                "disk.wiped"
-            }
+        observed.disk.lose_power(self.random.draw_u64());
+        let counter = if outcome != DiskOutcome::PowerLoss && self.admit_disk_loss(id, partition) {
+            self.checker.record_disk_loss(partition, replica);
+            self.replace_disk(index, outcome)
+        } else {
+            "disk.power_loss"
         };
         self.checker.coverage.count_event(counter);
     }
 
-    /// P5: only an injected disk fault may stop a node. The operator empties a foreign disk and
-    /// restarts the node.
+    /// Returns the counter of the replacement.
+    fn replace_disk(&mut self, index: usize, outcome: DiskOutcome) -> &'static str {
+        let others = (0..self.name_count).filter(|&other| other != index && self.is_present(other));
+        let other_disks = Vec::from_iter(others.filter_map(|other| self.get_disk(other)));
+        let history_id = self.checker.history_id;
+        let replica = self.checker.get_replica_mut(self.nodes[index].id);
+        match outcome {
+            DiskOutcome::Old => {
+                let copies = &self.nodes[index].disk_copies;
+                let (copy_history_id, copy) = match self.random.draw_bool(0.7) {
+                    true => &copies[copies.len() - 1],
+                    false => &copies[self.random.draw_index(copies.len())],
+                };
+                replica.disk.replace_files(copy.export_files());
+                replica.is_foreign |= *copy_history_id != history_id;
+                "disk.old"
+            }
+            DiskOutcome::Corrupt => {
+                replica.disk.corrupt_random_bit(self.random.draw_u64());
+                replica.is_corrupt = true;
+                "disk.corrupt"
+            }
+            DiskOutcome::Foreign if !other_disks.is_empty() => {
+                replica
+                    .disk
+                    .replace_files(self.random.choose_item(&other_disks).export_files());
+                replica.is_foreign = true;
+                "disk.foreign"
+            }
+            _ => {
+                replica.disk.wipe_contents();
+                replica.is_corrupt = false;
+                "disk.wiped"
+            }
+        }
+    }
+
+    /// P3: only a replica that the operator has removed exits permanently.
+    fn handle_removal(&mut self, index: usize, partition: u16, replica: u16) -> CheckResult {
+        let target = &self.get_latest_revision().members.targets[usize::from(partition)];
+        require!(
+            target.leaving.contains(&replica) || !target.contains(replica),
+            "P5",
+            "{} exits as removed, but its partition has {target:?}",
+            self.nodes[index].id
+        );
+        if self.has_latest_history(index) {
+            self.checker.check_removal(partition, replica)?;
+        }
+        self.checker.coverage.count_event("stop.removed");
+        self.crash_node(index, DiskOutcome::Intact, Duration::ZERO);
+        self.nodes[index].has_exited = true;
+        Ok(())
+    }
+
+    /// P5: only its removal or an injected disk fault may stop a node. The operator empties a disk of
+    /// another node or history, and restarts the node.
     pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
         self.trace_node(index, format_args!("stops: {error}"));
-        let id = self.nodes[index].id;
-        let is_beyond_tolerance = self.checker.is_beyond_tolerance;
-        let record = self
-            .checker
-            .replicas
-            .get_mut(&id)
-            .ok_or_else(|| violation!("P5", "{id} stopped: {error}"))?;
-        let counter = if std::mem::take(&mut record.is_foreign) {
-            record.disk.wipe_contents();
-            record.promised_epoch = 0;
+        let (id, has_disk_error) = (self.nodes[index].id, self.nodes[index].disk_error.is_some());
+        let NodeId::State { partition, replica } = id else {
+            return Err(violation!("P5", "{id} stopped: {error}"));
+        };
+        if error == ReplicaError::Removed.to_string() {
+            return self.handle_removal(index, partition, replica);
+        }
+        // A replaced history may have been beyond its tolerance.
+        let is_unchecked = self.checker.is_beyond_tolerance || !self.has_latest_history(index);
+        let replica = self.checker.get_replica_mut(id);
+        let counter = if replica.is_foreign && (replica.is_faulty || !has_disk_error) {
+            replica.disk.wipe_contents();
+            (replica.is_foreign, replica.promised_epoch) = (false, 0);
             "stop.foreign_disk"
-        } else if self.nodes[index].disk_error.is_some() {
+        } else if has_disk_error {
             "stop.disk_error"
         } else {
             require!(
-                record.is_corrupt || is_beyond_tolerance,
+                replica.is_corrupt || is_unchecked,
                 "P5",
                 "{id} stopped: {error}"
             );

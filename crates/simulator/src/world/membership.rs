@@ -1,21 +1,25 @@
-//! Shards and coordinators that join and leave. Each node loads a change at its own time.
+//! The revisions of `cluster.toml`, which each node loads at its own time, and the shards and
+//! coordinators that join and leave through them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
+use std::{collections::BTreeMap, time::Duration};
+
+use kiroa_protocol::{DRAIN_TIME, Generations, Timestamp, are_peers};
+use kiroa_types::{ClusterMembers, HistoryId, NodeId, Topology};
+
+use super::{Event, Node, NodeInput, World};
+use crate::{
+    DiskOutcome, Fault, FaultKind, NodeSet, Scenario, checker::FIRST_HISTORY_ID, random::millis,
+    report::CheckResult,
 };
 
-use kiroa_protocol::{DRAIN_TIME, Generations, are_peers};
-use kiroa_types::{NodeId, Topology};
-
-use super::{Event, NodeInput, World};
-use crate::{DiskOutcome, Fault, FaultKind, NodeSet, Scenario, report::CheckResult};
-
-/// The nodes of one revision of `cluster.toml`.
+/// One revision of `cluster.toml`.
 #[derive(Clone)]
 pub(super) struct Revision {
     pub(super) topology: Topology,
-    pub(super) members: BTreeSet<NodeId>,
+    pub(super) members: ClusterMembers,
+    pub(super) history_id: HistoryId,
+    /// The lowest unused replica index of each partition.
+    pub(super) next_replicas: Vec<u16>,
     /// The number of moves of each node, which identifies its address and its only valid key.
     pub(super) generations: BTreeMap<NodeId, u32>,
 }
@@ -39,20 +43,14 @@ impl Revision {
         }
         Self {
             topology,
-            members: topology.list_nodes().collect(),
+            members: ClusterMembers::new(topology),
+            history_id: FIRST_HISTORY_ID,
+            next_replicas: vec![
+                topology.replica_count;
+                topology.partitioning.partition_count().into()
+            ],
             generations: BTreeMap::new(),
         }
-    }
-
-    /// Lists the identifiers of the shards and of the coordinators.
-    pub(super) fn list_ids(&self) -> (Vec<u16>, Vec<u16>) {
-        let list_role = |count, name: fn(u16) -> NodeId| {
-            Vec::from_iter((0..count).filter(|&id| self.members.contains(&name(id))))
-        };
-        (
-            list_role(self.topology.shard_count, NodeId::Shard),
-            list_role(self.topology.coordinator_count, NodeId::Coordinator),
-        )
     }
 }
 
@@ -66,6 +64,16 @@ pub(super) struct RevisionState {
     oldest_connected: usize,
 }
 
+impl Node {
+    /// Returns the revision of the running process, or else of the next one.
+    pub(super) fn get_effective_revision(&self) -> usize {
+        match self.process {
+            Some(_) => self.revision.loaded,
+            None => self.revision.stored,
+        }
+    }
+}
+
 impl World<'_> {
     pub(super) fn get_latest_revision(&self) -> &Revision {
         &self.revisions[self.revisions.len() - 1]
@@ -74,7 +82,39 @@ impl World<'_> {
     /// Returns whether the node's own `cluster.toml` names it.
     pub(super) fn can_start(&self, index: usize) -> bool {
         let node = &self.nodes[index];
-        !self.is_former(index) && (self.revisions[node.revision.stored].members).contains(&node.id)
+        !self.is_former(index)
+            && !node.has_exited
+            && self.revisions[node.revision.stored]
+                .members
+                .contains(node.id)
+    }
+
+    /// Returns whether the node runs, or its own or a later revision names it.
+    pub(super) fn is_present(&self, index: usize) -> bool {
+        let node = &self.nodes[index];
+        let mut revisions = self.revisions[node.revision.stored..].iter();
+        node.process.is_some() || revisions.any(|it| it.members.contains(node.id))
+    }
+
+    /// Returns the history of the node's running process.
+    pub(super) fn get_history_id(&self, index: usize) -> HistoryId {
+        self.revisions[self.nodes[index].revision.loaded].history_id
+    }
+
+    pub(super) fn has_latest_history(&self, index: usize) -> bool {
+        self.get_history_id(index) == self.checker.history_id
+    }
+
+    /// Tells the checker what the revision on a replica's disk implies.
+    pub(super) fn update_observed_replica(&mut self, index: usize) {
+        let (node, is_present) = (&self.nodes[index], self.is_present(index));
+        let revision = &self.revisions[node.revision.stored];
+        if let Some(replica) = self.checker.replicas.get_mut(&node.id) {
+            replica.is_deleted = !is_present;
+            if revision.history_id == self.checker.history_id {
+                replica.min_tolerance = revision.members.min_tolerance;
+            }
+        }
     }
 
     /// Returns the generation of `peer` in the revision that the node has loaded.
@@ -86,7 +126,7 @@ impl World<'_> {
     fn is_known(&self, index: usize, peer: NodeId) -> bool {
         let state = self.nodes[index].revision;
         (self.revisions[state.oldest_connected..=state.loaded].iter())
-            .any(|revision| revision.members.contains(&peer))
+            .any(|revision| revision.members.contains(peer))
     }
 
     pub(super) fn are_connected(&self, first: usize, second: usize) -> bool {
@@ -104,14 +144,16 @@ impl World<'_> {
             (_, NodeId::State { .. }) => return,
             (FaultKind::Join, NodeId::Shard(id)) => next.topology.include_members(&[id], &[]),
             (FaultKind::Join, NodeId::Coordinator(id)) => next.topology.include_members(&[], &[id]),
-            _ => drop(next.members.remove(&id)),
+            (_, NodeId::Shard(id)) => next.members.shards.retain(|&it| it != id),
+            (_, NodeId::Coordinator(id)) => next.members.coordinators.retain(|&it| it != id),
         }
-        (next.members).extend(
-            next.topology
-                .list_nodes()
-                .filter(|&it| !previous.contains(it)),
-        );
-        let (shards, coordinators) = next.list_ids();
+        let ClusterMembers {
+            shards,
+            coordinators,
+            ..
+        } = &mut next.members;
+        shards.extend(previous.shard_count..next.topology.shard_count);
+        coordinators.extend(previous.coordinator_count..next.topology.coordinator_count);
         if shards.is_empty() || coordinators.is_empty() {
             return;
         }
@@ -120,12 +162,55 @@ impl World<'_> {
             _ => "membership.leave",
         };
         self.checker.coverage.count_event(counter);
+        self.spread_revision(next, fault.duration);
+    }
+
+    /// Appends `next`, and returns its index.
+    fn add_revision(&mut self, mut next: Revision) -> usize {
+        next.members.revision = self.revisions.len() as u64;
+        self.trace_line(format_args!("the operator writes {:?}", next.members));
         self.revisions.push(next);
+        self.revisions.len() - 1
+    }
+
+    /// Gives `next` to each node at a random time within `max_delay`.
+    pub(super) fn spread_revision(&mut self, next: Revision, max_delay: Duration) {
+        let revision = self.add_revision(next);
         for node in 0..self.name_count {
-            let time = self.now + self.random.draw_delay(fault.duration);
-            let revision = self.revisions.len() - 1;
+            let time = self.now + self.random.draw_delay(max_delay);
             self.queue
                 .push_event(time, Event::Publish { node, revision });
+        }
+    }
+
+    /// Gives `next` to `stale_nodes` at `end`, and to the other nodes within 100 ms.
+    pub(super) fn publish_revision(
+        &mut self,
+        next: Revision,
+        stale_nodes: &NodeSet,
+        end: Timestamp,
+    ) {
+        let revision = self.add_revision(next);
+        let is_stale = self.select_nodes(stale_nodes, None);
+        for (node, is_stale) in is_stale.into_iter().enumerate().take(self.name_count) {
+            let time = match is_stale {
+                true => end,
+                false => self.now + self.random.draw_delay(millis(100)),
+            };
+            self.queue
+                .push_event(time, Event::Publish { node, revision });
+        }
+        self.is_revision_withheld = true;
+    }
+
+    /// Gives every node and every old process the latest revision, if one was withheld from some.
+    pub(super) fn publish_latest_revision(&mut self) {
+        let revision = self.revisions.len() - 1;
+        if std::mem::take(&mut self.is_revision_withheld) {
+            for node in 0..self.nodes.len() {
+                self.queue
+                    .push_event(self.now, Event::Publish { node, revision });
+            }
         }
     }
 
@@ -136,14 +221,20 @@ impl World<'_> {
         }
         let state = &mut self.nodes[index].revision;
         state.stored = state.stored.max(revision);
+        self.update_observed_replica(index);
         match self.nodes[index].process {
             Some(_) => self.deliver_input(index, NodeInput::Reload),
             None => self.end_due_faults(index),
         }
     }
 
-    /// Loads the stored revision. A running process stays connected to removed nodes for a while.
+    /// Loads the stored revision. A running process stays connected to removed nodes for a while,
+    /// and restarts for another history.
     pub(super) fn load_revision(&mut self, index: usize, is_starting: bool) {
+        let history_id = self.revisions[self.nodes[index].revision.stored].history_id;
+        if !is_starting && history_id != self.get_history_id(index) {
+            return self.crash_node(index, DiskOutcome::Intact, Duration::ZERO);
+        }
         let state = &mut self.nodes[index].revision;
         state.loaded = state.stored;
         let loaded = state.loaded;
@@ -173,7 +264,6 @@ impl World<'_> {
         let ids = self.nodes[..self.name_count].iter().map(|node| node.id);
         let peers = Vec::from_iter(ids.filter(|&it| are_peers(id, it) && self.is_known(index, it)));
         let node = &mut self.nodes[index];
-        let (shards, coordinators) = self.revisions[node.revision.loaded].list_ids();
         if let Some(process) = &mut node.process {
             process.set_peers(&peers);
             process.set_generations(Generations {
@@ -181,16 +271,8 @@ impl World<'_> {
                 authority_minimum: 0,
                 minimums: self.revisions[node.revision.loaded].generations.clone(),
             });
-            if node.revision.loaded > 0 {
-                process.handle_membership(
-                    self.now + node.clock_offset,
-                    kiroa_types::ClusterMembers {
-                        shards,
-                        coordinators,
-                        ..kiroa_types::ClusterMembers::new(self.scenario.topology)
-                    },
-                );
-            }
+            let members = self.revisions[node.revision.loaded].members.clone();
+            process.handle_membership(self.now + node.clock_offset, members);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Moves that leave the old process running, and other nodes with the previous `cluster.toml`.
 //!
-//! A name keeps its index. The old process continues in a spare slot, with its disk and its events.
+//! A coordinator or shard keeps its name and index. Its old process continues in another slot.
 
 use kiroa_protocol::Timestamp;
 use kiroa_types::NodeId;
@@ -47,15 +47,11 @@ impl World<'_> {
     /// Applies a [`FaultKind::Move`] that lasts until `end`.
     pub(super) fn move_node(&mut self, index: usize, stale_nodes: &NodeSet, end: Timestamp) {
         let (id, slot) = (self.nodes[index].id, self.name_count + self.move_count);
+        if let NodeId::State { partition, replica } = id {
+            return self.move_replica(partition.into(), replica, stale_nodes, end);
+        }
         let mut next = self.get_latest_revision().clone();
-        let is_movable = slot < self.nodes.len()
-            && next.members.contains(&id)
-            && self.nodes[index].disk_error.is_none()
-            && match id {
-                NodeId::State { partition, .. } => self.admit_disk_loss(id, partition),
-                _ => true,
-            };
-        if !is_movable {
+        if !next.members.contains(id) {
             return;
         }
         self.move_count += 1;
@@ -63,18 +59,17 @@ impl World<'_> {
         self.checker.record_move(id, slot);
         *next.generations.entry(id).or_default() += 1;
         let revision = self.revisions.len();
-        self.revisions.push(next);
+        self.publish_revision(next, stale_nodes, end);
+        self.queue.push_event(
+            end,
+            Event::Publish {
+                node: slot,
+                revision,
+            },
+        );
         self.nodes[index].revision.stored = revision;
         let delay = self.random.draw_delay(millis(100));
         self.block_node(index, self.now + delay);
-        let is_stale = self.select_nodes(stale_nodes, None);
-        for node in (0..self.name_count).chain([slot]) {
-            let time = match is_stale[node] || node == slot {
-                true => end,
-                false => self.now + self.random.draw_delay(millis(100)),
-            };
-            (self.queue).push_event(time, Event::Publish { node, revision });
-        }
     }
 
     /// Continues the process of `index` in `slot`. The client closes its connections to it.
@@ -82,7 +77,6 @@ impl World<'_> {
         let mut former = Node::new(self.nodes[index].id);
         std::mem::swap(&mut former, &mut self.nodes[index]);
         self.nodes[index].boot_count = former.boot_count + 1;
-        self.nodes[index].disk_copies = std::mem::take(&mut former.disk_copies);
         for id in std::mem::take(&mut former.requests).into_keys() {
             self.schedule_response(id, None);
         }
@@ -110,13 +104,5 @@ impl World<'_> {
         (node.process, node.timer_at) = (None, None);
         node.deferred.clear();
         node.processor.discard_jobs();
-    }
-
-    /// Gives every node and every old process the latest revision, if a node was moved.
-    pub(super) fn publish_moves(&mut self) {
-        let revision = self.revisions.len() - 1;
-        for node in (0..self.nodes.len()).filter(|_| self.move_count > 0) {
-            (self.queue).push_event(self.now, Event::Publish { node, revision });
-        }
     }
 }

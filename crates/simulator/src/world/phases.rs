@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::api::Standing;
-use kiroa_types::Hash;
+use kiroa_protocol::api::{ClusterStatus, Standing};
+use kiroa_types::{Hash, NodeId};
 
 use super::{Event, World};
 use crate::{
-    LatencyLimit, Phase, Report, Workload,
+    Fault, LatencyLimit, NodeSet, Phase, Report, Workload,
     random::millis,
     report::{CheckResult, require},
 };
@@ -54,7 +54,9 @@ impl World<'_> {
     fn run_until_violation(&mut self) -> CheckResult {
         self.initialize_cluster()?;
         for phase in &self.scenario.phases {
+            self.client_interval = phase.client_interval.unwrap_or(self.client_interval);
             self.run_phase(phase)?;
+            self.client_interval = self.scenario.client.interval;
             self.heal_faults();
             if self.checker.is_beyond_tolerance {
                 self.checker.coverage.count_event("run.beyond_tolerance");
@@ -63,6 +65,9 @@ impl World<'_> {
                 } else {
                     REFUSAL_PERIOD
                 })?;
+            }
+            self.recover_if_necessary()?;
+            if self.checker.is_beyond_tolerance {
                 return self.checker.check_proposals_absent();
             }
             self.wait_for_commits(2, "after healing")?;
@@ -71,6 +76,28 @@ impl World<'_> {
         self.wait_until_idle()?;
         self.checker.coverage.count_event("run.recovered");
         self.checker.check_proposals_absent()
+    }
+
+    /// Repeats an interrupted recovery, which must then finish. After too many lost disks the operator
+    /// also recovers, but the replicas may have no version to supply.
+    fn recover_if_necessary(&mut self) -> CheckResult {
+        let is_beyond_tolerance = self.checker.is_beyond_tolerance;
+        if self.has_corrupted_frame || !(self.recovery.is_unfinished || is_beyond_tolerance) {
+            return Ok(());
+        }
+        let (start, timeout) = (self.now, self.scenario.progress_timeout);
+        self.start_recovery(NodeSet::All, self.now + Fault::WHOLE_PHASE);
+        let has_ended = self.run_until(timeout, |world| {
+            let is_refused = world.now > start + millis(200) && world.recovery.plan_error.is_some();
+            !world.recovery.is_running() || (is_beyond_tolerance && is_refused)
+        })?;
+        require!(
+            has_ended,
+            "progress",
+            "a recovery has not finished {timeout:?} after healing: {:?}",
+            self.recovery.plan_error
+        );
+        Ok(())
     }
 
     fn run_phase(&mut self, phase: &Phase) -> CheckResult {
@@ -218,8 +245,13 @@ impl World<'_> {
     }
 
     fn count_shards_of_common_build(&self) -> usize {
-        let shards =
-            (self.get_latest_revision().list_ids().0.into_iter()).map(kiroa_types::NodeId::Shard);
+        let shards = self
+            .get_latest_revision()
+            .members
+            .shards
+            .iter()
+            .copied()
+            .map(NodeId::Shard);
         let mut builds: Vec<_> = shards.map(|shard| self.get_shard_build(shard)).collect();
         builds.sort_unstable();
         builds
@@ -229,23 +261,37 @@ impl World<'_> {
             .unwrap_or(0)
     }
 
-    /// Returns whether every replica votes and is current, and every shard of the most common build
-    /// receives work.
+    /// Returns whether the partition's durable record has the target, whose replicas are verified and
+    /// current.
+    fn has_reached_target(&self, partition: u16, status: &ClusterStatus, min_height: u64) -> bool {
+        let target = &self.get_latest_revision().members.targets[usize::from(partition)];
+        let record = self.checker.get_durable_record(partition);
+        let is_current = |&replica: &u16| {
+            let node = NodeId::State { partition, replica };
+            let summary = status.replicas.iter().find(|it| it.node == node);
+            self.checker.replicas[&node].is_verified
+                && summary.is_some_and(|it| {
+                    it.standing == Some(Standing::Voting) && it.durable_height >= min_height
+                })
+        };
+        record.set == target.set
+            && record.next_set.is_none()
+            && target.set.voters.iter().all(is_current)
+    }
+
+    /// Returns whether every change is complete, and every shard of the most common build receives
+    /// work.
     fn is_recovered(&self, min_height: u64) -> bool {
         let is_status_healthy = self.client.status.as_ref().is_some_and(|status| {
+            let mut partitions = 0..self.scenario.topology.partitioning.partition_count();
             status.problem.is_none()
+                && self.are_targets_reached(status)
                 && status.usable_shards.len() == self.count_shards_of_common_build()
-                && status.replicas.iter().all(|replica| {
-                    replica.standing == Some(Standing::Voting)
-                        && replica.durable_height >= min_height
-                })
+                && partitions
+                    .all(|partition| self.has_reached_target(partition, status, min_height))
         });
         is_status_healthy
-            && self
-                .checker
-                .replicas
-                .values()
-                .all(|record| record.is_voting)
+            && !self.get_latest_revision().is_change_pending()
             && self.nodes.iter().all(|node| node.disk_error.is_none())
     }
 

@@ -6,6 +6,8 @@ use kiroa_protocol::{
     Body, Frame, Hop, LiveAttempts, Message, MetricKind, Phase, ReplicaStatus, RequestId,
     api::{Request, Response},
 };
+use kiroa_state_service::ReplicaEvidence;
+use kiroa_types::MembershipRecord;
 
 use super::{NodeInput, World};
 use crate::checker::ApiResult;
@@ -28,6 +30,21 @@ fn describe_live_attempts(live_attempts: &LiveAttempts) -> String {
     )
 }
 
+fn describe_record(record: &MembershipRecord) -> String {
+    let sets = record
+        .list_sets()
+        .map(|set| format!("{:?}/{}", set.voters, set.tolerance));
+    format!(
+        "{}.{} at {} of revision {} {} learners {:?}",
+        record.epoch,
+        record.sequence,
+        record.required_height,
+        record.config_revision,
+        Vec::from_iter(sets).join(" to "),
+        record.learners
+    )
+}
+
 fn describe_status(status: &ReplicaStatus) -> String {
     let versions = status.versions.iter().map(|report| {
         let hashed = if report.outcome.is_some() {
@@ -39,12 +56,15 @@ fn describe_status(status: &ReplicaStatus) -> String {
         format!("{}{hashed}{durable}", report.session.derive_version())
     });
     format!(
-        "status {:?} incarnation {:04x} heartbeat {} promised {} log_epoch {} is_leader_silent {} watermark {:?} [{}]",
+        "status {:?} incarnation {:04x} heartbeat {} promised {} record {} is_leader_silent {} watermark {:?} [{}]",
         status.voting_status,
         status.incarnation as u16,
         status.heartbeat.sequence,
         status.promised_epoch,
-        status.log_epoch,
+        status
+            .record
+            .as_ref()
+            .map_or("none".to_owned(), describe_record),
         status.is_leader_silent,
         status.headers.last().map(|header| header.version.height),
         versions.collect::<Vec<_>>().join(", ")
@@ -100,9 +120,10 @@ fn describe_message(message: &Message) -> String {
         }
         Message::ReplicaHeartbeat(heartbeat) => match &heartbeat.phase {
             Phase::Lead(leadership) => format!(
-                "lead {} start {} admits {:04x?} {}",
+                "lead {} start {} record {} admits {:04x?} {}",
                 heartbeat.id.sequence,
                 leadership.start,
+                describe_record(&leadership.record),
                 leadership
                     .admitted_incarnation
                     .map(|incarnation| incarnation as u16),
@@ -182,7 +203,7 @@ impl World<'_> {
     pub(super) fn trace_input(&mut self, index: usize, input: &NodeInput) {
         let line = match input {
             _ if self.trace.is_none() => return,
-            NodeInput::Frame { sender, bytes } => {
+            NodeInput::Frame { sender, bytes, .. } => {
                 let Ok(Frame {
                     message: Some(message),
                     sequence,
@@ -208,12 +229,15 @@ impl World<'_> {
             NodeInput::Request(id, request) => {
                 format!("<- client: request {id} {}", describe_request(request))
             }
-            NodeInput::Reload => "reloads cluster.toml".to_owned(),
+            NodeInput::Reload => format!("loads revision {}", self.nodes[index].revision.stored),
             NodeInput::Drained(revision) => format!("disconnects what revision {revision} lacks"),
             NodeInput::Stop => "is asked to stop".to_owned(),
             NodeInput::Disconnect(peer) => format!("loses its connection to {peer}"),
             NodeInput::Job(class, _) => format!("runs a {class:?} job"),
-            NodeInput::Preload(..) | NodeInput::Timer(_) | NodeInput::Completion(_) => return,
+            NodeInput::Preload(..)
+            | NodeInput::Recovery(..)
+            | NodeInput::Timer(_)
+            | NodeInput::Completion(_) => return,
         };
         self.trace_node(index, format_args!("{line}"));
     }
@@ -233,6 +257,23 @@ impl World<'_> {
             index,
             format_args!("-> client: response {id} {description}"),
         );
+    }
+
+    pub(super) fn trace_evidence(&mut self, index: usize, evidence: Option<&ReplicaEvidence>) {
+        let description = match evidence {
+            _ if self.trace.is_none() => return,
+            None => "refusal".to_owned(),
+            Some(evidence) => format!(
+                "{:?} is_detached {} history {} record {:?} watermark {:?} and {} blocks",
+                evidence.voting_status,
+                evidence.is_detached,
+                evidence.history_id,
+                evidence.record.as_ref().map(describe_record),
+                evidence.headers.last().map(|it| it.get_height()),
+                evidence.blocks.len()
+            ),
+        };
+        self.trace_node(index, format_args!("-> operator: {description}"));
     }
 
     pub(super) fn trace_gauges(&mut self) {

@@ -1,0 +1,127 @@
+//! The start of a new history. Only the latest published history is checked.
+
+use std::collections::BTreeSet;
+
+use kiroa_protocol::{Message, Phase};
+use kiroa_recovery::Plan;
+use kiroa_types::{Header, HistoryId, NodeId};
+
+use super::{
+    Checker, Commit, ObservedReplica,
+    records::{RecordHistory, is_majority},
+};
+use crate::report::{CheckResult, require};
+
+impl Checker {
+    /// Returns whether every majority that may have committed a block has a correct voter in `nodes`.
+    pub(crate) fn does_cover_commits(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        let mut partitions = (0..).zip(&self.records);
+        !self.is_beyond_tolerance
+            && partitions.all(|(partition, history)| {
+                let is_missing = |replica| {
+                    let node = NodeId::State { partition, replica };
+                    !nodes.contains(&node) || self.replicas[&node].may_be_faulty()
+                };
+                let mut records = history.iter_selectable_records();
+                !records.any(|record| record.list_sets().any(|set| is_majority(set, is_missing)))
+            })
+    }
+
+    /// P3: a recovery that reaches such voters keeps every commit.
+    pub(crate) fn check_recovered_header(&mut self, header: &Header) -> CheckResult {
+        let committed = self.get_committed_version();
+        require!(
+            self.is_beyond_tolerance || self.oracle.is_ancestor(committed, header.version)?,
+            "P3",
+            "a recovery starts at version {}, although its replicas had committed version {committed}",
+            header.version
+        );
+        self.coverage.count_event("check.recovery_keeps_commits");
+        Ok(())
+    }
+
+    /// Continues with the published history `history_id`. `headers` end with that of `plan`.
+    pub(crate) fn start_history(
+        &mut self,
+        history_id: HistoryId,
+        plan: &Plan,
+        headers: &[Header],
+    ) -> CheckResult {
+        self.history_id = history_id;
+        self.records = Vec::from_iter(
+            plan.partitions
+                .iter()
+                .map(|it| RecordHistory::new(it.record.clone())),
+        );
+        self.attempt_builds.clear();
+        self.logs = Default::default();
+        self.query_refusals = Default::default();
+        self.led_epochs.fill(0);
+        self.epochs.clear();
+        self.acknowledged = (plan.header.version.height, 0);
+        self.reset_replicas(plan);
+        self.replace_commits(plan.header, headers)
+    }
+
+    fn reset_replicas(&mut self, plan: &Plan) {
+        let voters = BTreeSet::from_iter(plan.list_voters().into_iter().map(|(node, _)| node));
+        for node in Vec::from_iter(self.replicas.keys().copied()) {
+            let is_installed = self
+                .read_synced_log(node)
+                .is_ok_and(|log| log.record.is_some());
+            let replica = self.get_replica_mut(node);
+            *replica = ObservedReplica {
+                disk: replica.disk.clone(),
+                is_faulty: voters.contains(&node) && !is_installed,
+                is_new: !voters.contains(&node),
+                is_corrupt: replica.is_corrupt,
+                is_deleted: replica.is_deleted,
+                is_foreign: !is_installed,
+                min_tolerance: plan.get_min_tolerance(),
+                ..ObservedReplica::default()
+            };
+        }
+        self.is_beyond_tolerance = (0..plan.partitions.len() as u16).any(|partition| {
+            let replicas = self.iter_partition(partition);
+            replicas.filter(|(_, it)| it.may_be_faulty()).count() > plan.get_min_tolerance().into()
+        });
+    }
+
+    /// P1: the new history starts with final blocks and their correct results.
+    fn replace_commits(&mut self, tip: Header, headers: &[Header]) -> CheckResult {
+        while !self
+            .oracle
+            .is_ancestor(self.get_committed_version(), tip.version)?
+        {
+            self.commits.pop();
+            self.coverage.count_event("recovery.lost_block");
+        }
+        self.truncate_results(headers);
+        for version in self
+            .oracle
+            .list_path(self.get_committed_version().height, tip.version)?
+        {
+            let header = self.get_final_header(version)?;
+            self.commits.push(Commit { header, epoch: 0 });
+        }
+        for commit in &mut self.commits {
+            commit.epoch = 0;
+        }
+        headers
+            .iter()
+            .try_for_each(|header| self.record_commit(header, 0))
+    }
+
+    /// Lets the reference execute the blocks of a replaced history, whose shards' inputs are still
+    /// compared with it.
+    pub(crate) fn record_replaced_message(&mut self, message: &Message) -> CheckResult {
+        if let Message::ReplicaHeartbeat(heartbeat) = message
+            && let Phase::Lead(leadership) = &heartbeat.phase
+        {
+            for live in &leadership.live_attempts.attempts {
+                self.oracle.execute_session(&live.session)?;
+            }
+        }
+        Ok(())
+    }
+}
