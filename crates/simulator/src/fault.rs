@@ -32,6 +32,12 @@ impl From<NodeId> for NodeSet {
     }
 }
 
+impl<const N: usize> From<[NodeId; N]> for NodeSet {
+    fn from(nodes: [NodeId; N]) -> Self {
+        Self::List(nodes.into())
+    }
+}
+
 impl NodeSet {
     /// The old process of a moved node has no name: only `All` and complements select it.
     pub(crate) fn contains_former_processes(&self) -> bool {
@@ -124,6 +130,8 @@ pub enum FrameFilter {
     Connection(Connection),
     /// Session messages. Heartbeats, probes and acknowledgements still pass.
     DataPath,
+    /// Heartbeats to replicas, and their statuses.
+    Heartbeats,
     /// Catch-up messages.
     CatchUp,
     /// Session messages of one kind, such as `read_reply`.
@@ -139,6 +147,7 @@ impl FrameFilter {
         match (self, &frame.message) {
             (Self::All, _) | (Self::DataPath, Some(Message::Session(_))) => true,
             (Self::CatchUp, Some(Message::CatchUp(_))) => true,
+(Self::Heartbeats, Some(Message::ReplicaHeartbeat(_) | Message::ReplicaStatus(_))) => true,
             (Self::Connection(connection), _) => frame.connection == connection,
             (Self::Kind(kind), Some(Message::Session(envelope))) => {
                 envelope.inspect_content().1.get_kind() == kind

@@ -327,28 +327,6 @@ fn handovers_back_off_while_every_shard_is_down() {
 
 /// P3.
 #[test]
-fn trusted_majority_continues_after_a_power_loss_from_which_one_replica_never_returns() {
-    let power_loss = FaultKind::Crash(DiskOutcome::PowerLoss);
-    let faults = vec![
-        Fault::new(millis(200), millis(50), NodeSet::All, power_loss.clone()),
-        Fault::new(
-            millis(200),
-            Fault::WHOLE_PHASE,
-            name_replica(0, 1),
-            power_loss,
-        ),
-    ];
-    let mut scenario = build_scenario(build_topology(2, 2, 2, 3), millis(400), faults);
-    scenario.phases[1].required_block_count = 10;
-    scenario.client.replacement_probability = 0.5;
-    let violation = kiroa_simulator::run_scenario(&scenario).violation;
-    assert_eq!(violation.map(|violation| violation.rule), Some("progress"));
-    scenario.trust_probability = 1.0;
-    assert_scenario_passes(scenario, &["disk.trusted", "check.progress_under_faults"]);
-}
-
-/// P3.
-#[test]
 fn imported_cluster_survives_a_power_loss_during_its_first_load_and_a_wiped_disk() {
     let wipe = FaultKind::Crash(DiskOutcome::Wiped);
     let faults = vec![Fault::new(

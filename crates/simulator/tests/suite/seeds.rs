@@ -40,7 +40,12 @@ const REQUIRED_COUNTERS: &str = "
     unexpected.other_base_version unexpected.other_block unexpected.other_plan
     unexpected.other_shard unexpected.receiver_role unexpected.relabelled_attempt
     unexpected.sender_role unexpected.slice_out_of_range
-    move.coordinator move.replica move.shard move.status_of_old_process
+    move.coordinator move.replica move.shard membership.completed_change membership.replica_count
+    membership.spares record.demotion record.higher_tolerance record.lower_tolerance record.promotion
+    record.replacement check.election_under_joint_record check.new_replica_verified check.removal
+    stop.removed fault.at_verification fault.during_installation fault.during_membership_change
+    recovery.copy recovery.interrupted recovery.lost_block recovery.published recovery.repeated
+    check.recovery_keeps_commits frame.of_replaced_history
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.

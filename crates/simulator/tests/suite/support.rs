@@ -3,7 +3,7 @@
 use std::{fs::File, io::BufWriter, ops::Range, path::PathBuf, time::Duration};
 
 use kiroa_ledger::Genesis;
-use kiroa_simulator::{Coverage, Fault, FaultKind, Phase, Scenario, run_scenario, trace_scenario};
+use kiroa_simulator::{Coverage, Fault, FaultKind, NodeSet, Phase, Scenario, run_scenario, trace_scenario};
 use kiroa_types::{Block, BlockReader, NodeId, Partitioning, Topology};
 
 /// The number of seeds with which each named scenario runs.
@@ -27,8 +27,12 @@ pub(crate) fn build_topology(
     }
 }
 
-pub(crate) fn name_replica(partition: u16, replica: u16) -> NodeId {
+pub(crate) const fn name_replica(partition: u16, replica: u16) -> NodeId {
     NodeId::State { partition, replica }
+}
+
+pub(crate) fn create_fault(times_ms: Range<u64>, nodes: impl Into<NodeSet>, kind: FaultKind) -> Fault {
+    Fault::new(millis(times_ms.start), millis(times_ms.end - times_ms.start), nodes, kind)
 }
 
 /// Returns a scenario that starts healthy and then has `faults` for `duration`.
