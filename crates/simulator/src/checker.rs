@@ -199,7 +199,7 @@ impl Checker {
             identity: self.build_identity(node),
             history_id,
             initial_replica_count: self.topology.replica_count,
-            rules: self.oracle.get_rules(),
+            rules: Default::default(),
         }
     }
 

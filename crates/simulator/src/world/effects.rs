@@ -345,7 +345,7 @@ impl World<'_> {
             if disk.get_operation_count() > previous_count {
                 let fault = self.armed_faults.remove(position);
                 self.checker.coverage.count_event(
-                    match (class, self.checker.replicas[&id].is_voting) {
+                    match (class, self.checker.replicas[&id].is_verified) {
                         (JobClass::Log, _) => "fault.during_log_write",
                         (_, true) => "fault.during_checkpoint",
                         (_, false) => "fault.during_recovery",

@@ -131,8 +131,8 @@ impl World<'_> {
                 let disk = ReplicaDisk {
                     disk: Arc::new(self.checker.replicas[&id].disk.clone()),
                     identity: self.checker.build_identity(id),
-                    history_id: kiroa_types::HistoryId(self.checker.build_identity(id).cluster_id),
-                    initial_replica_count: topology.replica_count,
+                    history_id: self.revisions[revision].history_id,
+                    initial_replica_count: self.scenario.topology.replica_count,
                     rules: self.shard_runtimes[0].get_rules(),
                     genesis: (self.scenario.base_height == 0).then(|| self.genesis.clone() as _),
                 };
