@@ -106,14 +106,14 @@ impl Checker {
                 (self.logs.holders.entry((version, build)).or_default()).insert(node);
             }
             // Until its log follows the promised epoch, a replica can hold records of both epochs.
-            if status.log_epoch == status.promised_epoch {
-                let key = (status.log_epoch, version.height);
+            if status.get_log_epoch() == status.promised_epoch {
+                let key = (status.get_log_epoch(), version.height);
                 let first = *self.logs.versions.entry(key).or_insert(version);
                 require!(
                     first == version,
                     "P3",
                     "{node} logged version {version} in epoch {}, in which version {first} was logged",
-                    status.log_epoch
+                    status.get_log_epoch()
                 );
                 self.coverage.count_event("check.logged_version");
             }

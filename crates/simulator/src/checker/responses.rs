@@ -35,7 +35,7 @@ impl QueryRefusals {
         match message {
             Message::Query { id, query } => {
                 let height = match query {
-                    Query::Records { version, .. } | Query::Ancestor(version) => version.height,
+                    Query::Records { version, .. } => version.height,
                     Query::Result { height } | Query::Header { height } => *height,
                     Query::Values { version, .. } => version.height,
                 };
