@@ -76,11 +76,8 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         incarnation: 1,
         sequence: 1,
         voting_status: VotingStatus::Voting,
-        is_vote_assumed: false,
         promised_epoch: EPOCH,
         promise_incarnation: Some(0),
-        generations: Default::default(),
-        log_epoch: EPOCH,
         record: Some(create_record(EPOCH)),
         min_tolerance: 0,
         announced_version: None,
@@ -91,8 +88,6 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         committed_root: SubtreeRoot::Empty,
         versions: Vec::from_iter(report),
         missing_slices: Vec::new(),
-        held_tokens: Vec::new(),
-        token_holders: Vec::new(),
     }
 }
 

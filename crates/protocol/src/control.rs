@@ -69,8 +69,6 @@ pub enum Message {
     },
     /// Between replicas of one partition, in the state service's encoding.
     CatchUp(Bytes),
-    /// Between replicas of one partition.
-    Shutdown(crate::ShutdownMessage),
     /// Coordinator to shard, before or after the assignment that names the run.
     Run(BlockRun),
     /// Coordinator to shard, from there to the replicas, and back the same way.
@@ -270,22 +268,12 @@ pub struct Leadership {
     /// The incarnation that may become [`VotingStatus::Voting`] once it has synced `start`, the last
     /// of `headers` and `record`.
     pub admitted_incarnation: Option<u64>,
-    /// Indexes of replicas in the partition. A voting replica that stops asks these for a shutdown
-    /// token, also in a later epoch until its leader names others. An admitted one votes only after
-    /// each has erased any token that it holds.
-    pub token_holders: Vec<u16>,
-    /// Whether the partition has too few voters for `token_holders` to be named. A voter that is
-    /// asked to stop and gets no tokens then waits for a later heartbeat.
-    pub are_holders_pending: bool,
     /// Whether the replica must answer at once. Otherwise it answers when it has progress to report.
     pub is_status_requested: bool,
     /// The next status must have the receipts of this version, and may have those of higher ones.
     pub requested_receipts: Option<StateVersion>,
     /// Whether the heartbeat ends the lease at once, because the coordinator cannot commit.
     pub is_lease_withheld: bool,
-    /// A version above the watermark that another node knew to be committed in the election. It
-    /// replaces the watermark in [`ReplicaStatus::announced_version`].
-    pub known_version: Option<StateVersion>,
     /// The live attempts.
     pub live_attempts: LiveAttempts,
 }
@@ -327,22 +315,15 @@ pub struct ReplicaStatus {
     pub sequence: u64,
     /// Whether the replica counts in a majority.
     pub voting_status: VotingStatus,
-    /// Whether the operator has trusted its disk or its state is a peer's copy, and it has not
-    /// reached the watermark of a leader that admits it. Such a vote counts in no commit.
-    pub is_vote_assumed: bool,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,
     /// The coordinator incarnation that leads `promised_epoch`, or else the first that obtained the
     /// promise. `None` if this incarnation of the replica read the promise from its disk.
     pub promise_incarnation: Option<u64>,
-    /// The generations of the partition's credentials, as the replica has stored them.
-    pub generations: crate::ReplicaGenerations,
     /// The latest synced record. `None` without state, and in a peer's copy that has not caught up.
     pub record: Option<MembershipRecord>,
     /// The lower bound on the tolerance in the replica's `cluster.toml`.
     pub min_tolerance: u16,
-    /// The epoch whose `start` the log was last durably aligned with.
-    pub log_epoch: u64,
     /// The epoch and the watermark of the last leader that this incarnation followed, whether or not
     /// it holds that version. Present only while the owner of `promised_epoch` does not lead.
     pub announced_version: Option<(u64, StateVersion)>,
@@ -370,10 +351,6 @@ pub struct ReplicaStatus {
     pub damage: Option<String>,
     /// Whether a log write has been running for over a second.
     pub is_log_stalled: bool,
-    /// Indexes of the replicas whose shutdown token this one holds, or may issue in any epoch.
-    pub held_tokens: Vec<u16>,
-    /// Indexes of the replicas that this one would ask for a token if it stopped now.
-    pub token_holders: Vec<u16>,
 }
 
 impl ReplicaStatus {
@@ -434,25 +411,11 @@ pub enum Query {
         /// The height.
         height: u64,
     },
-    /// Whether the replica's committed chain has this version. Elections ask it, so a replica that
-    /// does not vote answers too.
-    Ancestor(StateVersion),
     /// As [`Self::Result`] without the receipts, whose log record can be unreadable.
     Header {
         /// The height.
         height: u64,
     },
-}
-
-/// What a log with `log_epoch` shows about `version`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AncestorReport {
-    /// The version of the query.
-    pub version: StateVersion,
-    /// As [`ReplicaStatus::log_epoch`].
-    pub log_epoch: u64,
-    /// False if the log has another header at that height, or no readable one.
-    pub is_committed: bool,
 }
 
 /// The answer to a [`Query`].
@@ -476,6 +439,4 @@ pub enum QueryAnswer {
         /// The status bytes, if the replica still stores them.
         receipts: Option<Bytes>,
     },
-    /// Answers [`Query::Ancestor`].
-    Ancestor(AncestorReport),
 }

@@ -114,7 +114,6 @@ impl<M: Machine> Endpoint<M> {
 
     /// Replaces the revocations. The transport must already enforce them on direct connections.
     pub fn set_generations(&mut self, generations: Generations) {
-        self.machine.set_generations(&generations);
         self.generations = generations;
     }
 

@@ -28,29 +28,4 @@ impl Generations {
         self.get_minimum(node)
             .saturating_add(self.authority_minimum)
     }
-
-    /// Returns what a replica of `partition` reports.
-    pub fn select_partition(&self, partition: u16, replica_count: u16) -> ReplicaGenerations {
-        let nodes = (0..replica_count).map(|replica| NodeId::State { partition, replica });
-        ReplicaGenerations {
-            own: self.own,
-            minimums: nodes.map(|node| self.get_minimum(node)).collect(),
-        }
-    }
-}
-
-/// The part of a replica's [`Generations`] that concerns its partition.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplicaGenerations {
-    /// The generation of the replica's own certificate.
-    pub own: u32,
-    /// The lowest valid generation of each replica of the partition, by index.
-    pub minimums: Vec<u32>,
-}
-
-impl ReplicaGenerations {
-    /// Returns the lowest valid generation of the replica with index `replica`.
-    pub fn get_minimum(&self, replica: usize) -> u32 {
-        self.minimums.get(replica).copied().unwrap_or(0)
-    }
 }

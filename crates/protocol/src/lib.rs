@@ -21,13 +21,12 @@ mod rules_fence;
 mod scheduler;
 mod session;
 mod shard_status;
-mod shutdown;
 mod timing;
 
 pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
 pub use backlog::Backlogs;
 pub use control::{
-    AdoptedBuild, AncestorReport, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
+    AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
     MAX_MISSING_SLICE_REPORTS, Message, Outcome, Phase, Query, QueryAnswer, RECEIPT_PARTITION,
     RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, SLOW_LEADER_LATENCY, VersionReport,
     VotingStatus,
@@ -39,7 +38,7 @@ pub use epoch::{
 };
 pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
 pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES, PROTOCOL_VERSION};
-pub use generations::{Generations, ReplicaGenerations};
+pub use generations::{Generations};
 pub use link::{LinkOptions, MAX_MESSAGE_BYTES, are_peers};
 pub use machine::{DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};
 pub use metrics::{MetricKind, Metrics, Sample};
@@ -50,5 +49,4 @@ pub use session::{BlockRun, Body, Contribution, ReadId, ReadRefusal, SliceFailur
 pub use shard_status::{
     Build, PartitionReplicas, PathProbe, Probe, ShardStatus, SliceProgress, SliceReport,
 };
-pub use shutdown::{ShutdownMessage, ShutdownStep};
 pub use timing::{Backoff, LatencyEstimator, TimerLag};

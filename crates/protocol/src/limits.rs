@@ -72,9 +72,6 @@ fn check_replica_status(status: &ReplicaStatus) -> bool {
         })
         && status.missing_slices.len() <= MAX_MISSING_SLICE_REPORTS
         && (status.missing_slices.iter()).all(|(_, slices)| slices.len() <= MAX_SLICES)
-        && status.held_tokens.len() <= MAX_LIST_LENGTH
-        && status.token_holders.len() <= MAX_LIST_LENGTH
-        && status.generations.minimums.len() <= MAX_LIST_LENGTH
 }
 
 fn check_leadership(leadership: &Leadership) -> bool {
@@ -84,7 +81,6 @@ fn check_leadership(leadership: &Leadership) -> bool {
         && check_live_attempts(&leadership.live_attempts)
         && leadership.start.height <= MAX_HEIGHT
         && leadership.adopted_builds.len() <= MAX_LIST_LENGTH
-        && leadership.token_holders.len() <= MAX_LIST_LENGTH
 }
 
 impl Message {
@@ -110,7 +106,6 @@ impl Message {
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }
             | Self::CatchUp(_)
-            | Self::Shutdown(_)
             | Self::Run(_) => true,
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiroa_types::{ClusterMembers, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Generations, Message, Metrics};
+use crate::{Message, Metrics};
 
 /// Monotonic time since an origin that the driver chooses.
 pub type Timestamp = Duration;
@@ -31,8 +31,6 @@ pub trait Machine: Send + Sized + 'static {
     /// Returns when [`Input::Timeout`] is next due. A new machine returns zero in order to start.
     fn poll_timeout(&self) -> Option<Timestamp>;
 
-    /// Takes the node's current `generations`, before its first message and after each change.
-    fn set_generations(&mut self, _generations: &Generations) {}
 
     /// Reports the current value of every metric.
     fn collect_metrics(&self, metrics: &mut Metrics);

@@ -101,12 +101,9 @@ impl Coordinator {
             is_removed,
             rules: self.rules_fence.rules().clone(),
             admitted_incarnation: self.election.admissions().get_incarnation(replica),
-            token_holders: Vec::new(),
-            are_holders_pending: false,
             is_status_requested: false,
             requested_receipts: None,
             is_lease_withheld: self.election.is_lease_withheld(),
-            known_version: None,
             live_attempts: live_attempts.clone(),
         })
     }

@@ -339,7 +339,7 @@ impl Queries {
                     Query::Result { height } | Query::Header { height } => {
                         (replica.status()).is_some_and(|it| get_durable_height(it) >= height)
                     }
-                    Query::Values { .. } | Query::Records { .. } | Query::Ancestor(_) => true,
+                    Query::Values { .. } | Query::Records { .. } => true,
                 };
                 let usable = (replicas.iter().filter(has_height))
                     .filter(|it| it.is_usable(now, epoch) && is_candidate(it.node()));

@@ -73,7 +73,6 @@ fn describe_status(status: &ReplicaStatus) -> String {
 
 fn describe_message(message: &Message) -> String {
     match message {
-        Message::Shutdown(message) => format!("{message:x?}"),
         Message::Session(envelope) => {
             let (tag, body) = envelope.inspect_content();
             let detail = match body {

@@ -175,7 +175,6 @@ impl Coordinator {
                 sequence: self.live_attempts.revision,
             };
             let phase = Phase::Lead(Leadership {
-                are_holders_pending: false,
                 best_log_epoch: 0,
                 rules: Default::default(),
                 committed_roots: Vec::new(),
@@ -192,9 +191,7 @@ impl Coordinator {
                 ),
                 is_removed: false,
                 is_lease_withheld: false,
-                known_version: None,
                 adopted_builds: Vec::new(),
-                token_holders: Vec::new(),
                 live_attempts: self.live_attempts.clone(),
             });
             let message = Message::ReplicaHeartbeat(ReplicaHeartbeat {
