@@ -147,7 +147,9 @@ impl FrameFilter {
         match (self, &frame.message) {
             (Self::All, _) | (Self::DataPath, Some(Message::Session(_))) => true,
             (Self::CatchUp, Some(Message::CatchUp(_))) => true,
-(Self::Heartbeats, Some(Message::ReplicaHeartbeat(_) | Message::ReplicaStatus(_))) => true,
+            (Self::Heartbeats, Some(Message::ReplicaHeartbeat(_) | Message::ReplicaStatus(_))) => {
+                true
+            }
             (Self::Connection(connection), _) => frame.connection == connection,
             (Self::Kind(kind), Some(Message::Session(envelope))) => {
                 envelope.inspect_content().1.get_kind() == kind

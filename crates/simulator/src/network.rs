@@ -249,7 +249,7 @@ fn name_link_effect(rule: &LinkRule) -> &'static str {
         (FrameAction::Delay(_), _) => "frame.delayed",
         (FrameAction::LimitRate(_), _) => "frame.rate_limited",
         (_, FrameFilter::Connection(_)) => "frame.connection_stalled",
-(_, FrameFilter::Heartbeats) => "frame.heartbeat_blocked",
+        (_, FrameFilter::Heartbeats) => "frame.heartbeat_blocked",
         (_, FrameFilter::DataPath | FrameFilter::CatchUp | FrameFilter::Kind(_)) => {
             "frame.data_path_blocked"
         }

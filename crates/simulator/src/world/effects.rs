@@ -364,10 +364,15 @@ impl World<'_> {
     }
 
     fn handle_replica_response(&mut self, index: usize, id: RequestId, response: Payload) {
+        let response: <Replica as Machine>::Response = unwrap_payload(response);
         if id == super::STOP_REQUEST_ID {
-            return self.finish_stop(index);
+            // A replica that is already stopping refuses a further request, and keeps running.
+            if response.is_ok() {
+                self.finish_stop(index);
+            }
+            return;
         }
-        let evidence = match unwrap_payload::<<Replica as Machine>::Response>(response) {
+        let evidence = match response {
             Ok(ReplicaResponse::Evidence(evidence)) => Some(*evidence),
             _ => None,
         };

@@ -22,7 +22,12 @@ fn check_returning_host(other_stale_nodes: &[NodeId]) {
     let moved = name_replica(0, 0);
     let old_host = [Coordinator(0), Shard(0), moved];
     let stale_nodes = NodeSet::List([&old_host, other_stale_nodes].concat());
-    let side = NodeSet::List(vec![Coordinator(1), Shard(1), moved, name_replica(0, 2)]);
+    let side = NodeSet::List(vec![
+        Coordinator(1),
+        Shard(1),
+        name_replica(0, 3),
+        name_replica(0, 2),
+    ]);
     let others = NodeSet::Complement(side.clone().into());
     let division = FaultKind::affect_links(others, FrameFilter::All, FrameAction::Drop);
     let faults = vec![
@@ -36,7 +41,7 @@ fn check_returning_host(other_stale_nodes: &[NodeId]) {
         Fault::new(millis(2900), Fault::WHOLE_PHASE, side, division),
     ];
     let scenario = build_scenario(build_topology(2, 2, 1, 3), millis(6000), faults);
-    assert_scenario_passes(scenario, &["move.replica", "move.status_of_old_process"]);
+    assert_scenario_passes(scenario, &["move.replica", "record.replacement"]);
 }
 
 #[test]
@@ -45,7 +50,7 @@ fn p3_old_process_of_a_moved_replica_forms_no_majority_with_a_peer_that_has_the_
 }
 
 #[test]
-fn p3_moved_replica_does_not_vote_while_a_peer_lacks_the_change() {
+fn p3_old_process_of_a_moved_replica_forms_no_majority_with_a_peer_that_lacks_the_change() {
     check_returning_host(&[name_replica(0, 1)]);
 }
 

@@ -1,9 +1,14 @@
 //! Recoveries into a new history. Every run checks P1 to P5 in each history.
 
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger, run_scenario};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger, run_scenario,
+};
 use kiroa_types::NodeId::{Coordinator, Shard};
 
-use crate::support::{SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis, name_replica};
+use crate::support::{
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+    name_replica,
+};
 
 const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);
 
@@ -11,16 +16,29 @@ const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);
 fn recovered_majority_continues_after_a_power_loss_from_which_one_replica_never_returns() {
     let faults = vec![
         create_fault(200..250, NodeSet::All, POWER_LOSS),
-        Fault::new(millis(200), Fault::WHOLE_PHASE, name_replica(0, 1), POWER_LOSS),
+        Fault::new(
+            millis(200),
+            Fault::WHOLE_PHASE,
+            name_replica(0, 1),
+            POWER_LOSS,
+        ),
     ];
     let mut scenario = build_scenario(build_topology(2, 2, 2, 3), millis(400), faults);
     scenario.phases[1].required_block_count = 10;
     scenario.client.replacement_probability = 0.5;
     let violation = run_scenario(&scenario).violation;
     assert_eq!(violation.map(|violation| violation.rule), Some("progress"));
-    scenario.phases[1].faults.push(create_fault(400..10_000, NodeSet::All, FaultKind::Recover));
-    let coverage = assert_scenario_passes(scenario, &["check.progress_under_faults", "stop.foreign_disk"]);
-    assert_eq!(coverage.get_count("check.recovery_keeps_commits"), SEED_COUNT);
+    scenario.phases[1]
+        .faults
+        .push(create_fault(400..10_000, NodeSet::All, FaultKind::Recover));
+    let coverage = assert_scenario_passes(
+        scenario,
+        &["check.progress_under_faults", "stop.foreign_disk"],
+    );
+    assert_eq!(
+        coverage.get_count("check.recovery_keeps_commits"),
+        SEED_COUNT
+    );
 }
 
 /// The majority is only cut off, and runs the old history for a second after the network has healed.
@@ -29,11 +47,22 @@ fn recovered_minority_ignores_the_history_that_its_peers_still_run() {
     let side = NodeSet::from([Coordinator(1), Shard(1), name_replica(0, 2)]);
     let others = NodeSet::Complement(side.clone().into());
     let faults = vec![
-        create_fault(0..1000, side.clone(), FaultKind::affect_links(others, FrameFilter::All, FrameAction::Drop)),
+        create_fault(
+            0..1000,
+            side.clone(),
+            FaultKind::affect_links(others, FrameFilter::All, FrameAction::Drop),
+        ),
         create_fault(500..2000, side, FaultKind::Recover),
     ];
     let scenario = build_scenario(build_topology(2, 2, 1, 3), millis(2000), faults);
-    assert_scenario_passes(scenario, &["recovery.lost_block", "frame.of_replaced_history", "record.higher_tolerance"]);
+    assert_scenario_passes(
+        scenario,
+        &[
+            "recovery.lost_block",
+            "frame.of_replaced_history",
+            "record.higher_tolerance",
+        ],
+    );
 }
 
 #[test]
@@ -43,14 +72,20 @@ fn recovery_that_a_power_loss_interrupts_is_repeated_and_keeps_every_commit() {
         create_fault(500..800, NodeSet::Coordinators, POWER_LOSS),
         create_fault(500..1000, NodeSet::All, FaultKind::Recover),
     ];
-    let power_losses = (530..=590).step_by(6).map(|time| create_fault(time..time + 20, NodeSet::Replicas, POWER_LOSS));
-    let first_power_loss = create_fault(0..20, NodeSet::Replicas, POWER_LOSS).with_trigger(Trigger::Installation);
+    let power_losses = (530..=590)
+        .step_by(6)
+        .map(|time| create_fault(time..time + 20, NodeSet::Replicas, POWER_LOSS));
+    let first_power_loss =
+        create_fault(0..20, NodeSet::Replicas, POWER_LOSS).with_trigger(Trigger::Installation);
     let mut repetition_count = 0;
     for power_loss in power_losses.chain([first_power_loss]) {
         let mut scenario = build_scenario(build_topology(1, 1, 2, 3), millis(1000), faults.clone());
         scenario.phases[1].faults.push(power_loss);
         let coverage = assert_scenario_passes(scenario, &["recovery.copy"]);
-        assert_eq!(coverage.get_count("check.recovery_keeps_commits"), SEED_COUNT);
+        assert_eq!(
+            coverage.get_count("check.recovery_keeps_commits"),
+            SEED_COUNT
+        );
         repetition_count += coverage.get_count("recovery.repeated");
     }
     assert!(repetition_count > SEED_COUNT);
@@ -59,7 +94,11 @@ fn recovery_that_a_power_loss_interrupts_is_repeated_and_keeps_every_commit() {
 #[test]
 fn partition_that_loses_a_majority_of_its_disks_continues_after_a_recovery() {
     let majority = [name_replica(0, 0), name_replica(0, 1)];
-    let faults = vec![create_fault(200..250, majority, FaultKind::Crash(DiskOutcome::Wiped))];
+    let faults = vec![create_fault(
+        200..250,
+        majority,
+        FaultKind::Crash(DiskOutcome::Wiped),
+    )];
     let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(400), faults);
     scenario.may_exceed_tolerance = true;
     let coverage = assert_scenario_passes(scenario, &["run.beyond_tolerance"]);

@@ -3,7 +3,9 @@
 use std::{fs::File, io::BufWriter, ops::Range, path::PathBuf, time::Duration};
 
 use kiroa_ledger::Genesis;
-use kiroa_simulator::{Coverage, Fault, FaultKind, NodeSet, Phase, Scenario, run_scenario, trace_scenario};
+use kiroa_simulator::{
+    Coverage, Fault, FaultKind, NodeSet, Phase, Scenario, run_scenario, trace_scenario,
+};
 use kiroa_types::{Block, BlockReader, NodeId, Partitioning, Topology};
 
 /// The number of seeds with which each named scenario runs.
@@ -31,8 +33,17 @@ pub(crate) const fn name_replica(partition: u16, replica: u16) -> NodeId {
     NodeId::State { partition, replica }
 }
 
-pub(crate) fn create_fault(times_ms: Range<u64>, nodes: impl Into<NodeSet>, kind: FaultKind) -> Fault {
-    Fault::new(millis(times_ms.start), millis(times_ms.end - times_ms.start), nodes, kind)
+pub(crate) fn create_fault(
+    times_ms: Range<u64>,
+    nodes: impl Into<NodeSet>,
+    kind: FaultKind,
+) -> Fault {
+    Fault::new(
+        millis(times_ms.start),
+        millis(times_ms.end - times_ms.start),
+        nodes,
+        kind,
+    )
 }
 
 /// Returns a scenario that starts healthy and then has `faults` for `duration`.
@@ -124,6 +135,20 @@ pub(crate) fn assert_no_known_delay(
     }
     if let Some(description) = first_delay {
         panic!("within the known bound: {description}");
+    }
+}
+
+/// As [`assert_no_known_delay`], for a known issue that stops commits only while its faults last.
+pub(crate) fn assert_no_known_stall(scenario: Scenario) {
+    let mut bounded_scenario = scenario.clone();
+    for phase in &mut bounded_scenario.phases {
+        if std::mem::take(&mut phase.required_block_count) > 0 {
+            phase.duration += scenario.progress_timeout;
+        }
+    }
+    assert_run_passes(&bounded_scenario);
+    if let Some(violation) = run_scenario(&scenario).violation {
+        panic!("within the known bound: {violation}");
     }
 }
 
