@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use kiroa_types::NodeId;
-use serde::{Deserialize, Serialize};
 
 /// The revocations that a node has stored durably, and that its transport enforces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -38,7 +38,7 @@ pub use epoch::{
 };
 pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
 pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES, PROTOCOL_VERSION};
-pub use generations::{Generations};
+pub use generations::Generations;
 pub use link::{LinkOptions, MAX_MESSAGE_BYTES, are_peers};
 pub use machine::{DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};
 pub use metrics::{MetricKind, Metrics, Sample};

@@ -31,7 +31,6 @@ pub trait Machine: Send + Sized + 'static {
     /// Returns when [`Input::Timeout`] is next due. A new machine returns zero in order to start.
     fn poll_timeout(&self) -> Option<Timestamp>;
 
-
     /// Reports the current value of every metric.
     fn collect_metrics(&self, metrics: &mut Metrics);
 }

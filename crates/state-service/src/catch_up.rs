@@ -75,6 +75,8 @@ pub(crate) enum TransferProgress {
 }
 
 pub(crate) struct CatchUp {
+    /// The history on the disk, once that is loaded.
+    history_id: HistoryId,
     identity: Identity,
     max_reply_bytes: usize,
     /// The replica's promise.
@@ -100,6 +102,7 @@ impl CatchUp {
     /// Returns a component without peers.
     pub(crate) fn new(identity: &Identity, incarnation: u64, options: &ReplicaOptions) -> Self {
         Self {
+            history_id: HistoryId(identity.cluster_id),
             identity: *identity,
             max_reply_bytes: options.catch_up_reply_bytes,
             epoch: 0,
@@ -174,6 +177,10 @@ impl CatchUp {
         self.transfer.set_receiver(receiver, true);
     }
 
+    pub(crate) fn set_history_id(&mut self, history_id: HistoryId) {
+        self.history_id = history_id;
+    }
+
     /// Discards what an empty replica has received, and moves its directory to `history_id`.
     pub(crate) fn install_history(&mut self, history_id: HistoryId) {
         let job = self.transfer.poll_installation(history_id);
@@ -230,11 +237,15 @@ impl CatchUp {
             .as_ref()
             .is_some_and(|state| state.log().is_stalled(now));
         match kiroa_types::decode_bounded(bytes) {
-            Ok(CatchUpMessage::Request { id, .. }) if is_empty => {
+            Ok(CatchUpMessage::Request { id, history_id, .. })
+                if is_empty || history_id != self.history_id =>
+            {
                 let (reply, source) = (Err(Refusal::Empty), None);
                 self.send_message(peer, CatchUpMessage::Reply { id, reply, source })
             }
-            Ok(CatchUpMessage::Request { id, target, body }) => {
+            Ok(CatchUpMessage::Request {
+                id, target, body, ..
+            }) => {
                 // Commits may need the peer instead of this replica, so it must not await a timeout.
                 if is_stalled {
                     self.send_message(peer, CatchUpMessage::Delayed { id });
@@ -442,7 +453,9 @@ impl CatchUp {
 
     fn send_request(&mut self, deadlines: &mut Deadlines, target: StateVersion, request: Request) {
         self.counters.request_count += 1;
-        let (peer, message) = self.peers.start_request(deadlines, target, request);
+        let (peer, message) = self
+            .peers
+            .start_request(deadlines, self.history_id, target, request);
         self.actions.push(CatchUpAction::Send(peer, message.into()));
     }
 
@@ -456,7 +469,13 @@ impl CatchUp {
         };
         *index = (*index + 1) % self.repair_peers.len();
         let (id, body) = (REPAIR_REQUEST_ID, Request::Piece(request));
-        let message = CatchUpMessage::Request { id, target, body }.into();
+        let message = CatchUpMessage::Request {
+            id,
+            history_id: self.history_id,
+            target,
+            body,
+        }
+        .into();
         self.actions
             .push(CatchUpAction::Send(peer, Box::new(message)));
     }

@@ -226,7 +226,7 @@ impl Replica {
                     now,
                     from,
                     &bytes,
-&mut self.rules_fence,
+                    &mut self.rules_fence,
                     &mut self.slot,
                     self.stop.is_requested(),
                 )?;
@@ -236,6 +236,11 @@ impl Replica {
             _ => self.counters.ignored_message_count += 1,
         }
         Ok(())
+    }
+
+    fn set_stored_history_id(&mut self, history_id: HistoryId) {
+        self.stored_history_id = history_id;
+        self.catch_up.set_history_id(history_id);
     }
 
     fn handle_heartbeat(
@@ -340,7 +345,7 @@ impl Replica {
                         self.epochs.set_durable_promise(epoch)
                     }
                     (TransferProgress::Installed(history_id), _) => {
-                        self.stored_history_id = history_id
+                        self.set_stored_history_id(history_id);
                     }
                     (TransferProgress::Finished(loaded), _) => self.install_loaded(now, loaded)?,
                     (TransferProgress::Promised(_) | TransferProgress::None, _) => {}
@@ -364,7 +369,7 @@ impl Replica {
         let durable_promise = match loaded {
             Loaded::State(recovered, headers) => {
                 let epoch = recovered.promised_epoch;
-                self.stored_history_id = recovered.history_id;
+                self.set_stored_history_id(recovered.history_id);
                 self.catch_up.start_loaded(recovered.has_replacement);
                 self.coordinators.forget_stagings();
                 // The state must not vote before it is compared with the roots of a heartbeat.
@@ -374,7 +379,7 @@ impl Replica {
             }
             Loaded::Empty(receiver) => {
                 let epoch = receiver.get_promised_epoch();
-                self.stored_history_id = receiver.get_history_id();
+                self.set_stored_history_id(receiver.get_history_id());
                 self.catch_up.start_empty(receiver);
                 self.slot.mark_empty();
                 epoch

@@ -84,12 +84,14 @@ impl Stop {
     }
 }
 
-/// Returns whether a leader can remove from `record` the voters for which `is_running` is false.
+/// Returns whether a leader can remove from `record` a voter for which `is_running` is false.
 fn can_demote(record: &MembershipRecord, is_running: impl Fn(u16) -> bool) -> bool {
-    let is_valid_remainder = |set: &VoterSet| {
+    let can_shrink = |set: &VoterSet| {
         let mut remainder = set.clone();
-        remainder.voters.retain(|&voter| is_running(voter));
+        if let Some(voter) = set.voters.iter().find(|&&voter| !is_running(voter)) {
+            remainder.voters.remove(voter);
+        }
         remainder.is_valid()
     };
-    record.has_majority(&is_running) && record.list_sets().all(is_valid_remainder)
+    record.has_majority(&is_running) && record.list_sets().any(can_shrink)
 }

@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{Message, RulesClaim};
 use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
-use kiroa_types::{Rules, StateVersion};
+use kiroa_types::{HistoryId, Rules, StateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,6 +23,9 @@ pub(super) const MAX_HELD_VERSIONS: usize = 2 * MAX_STAGED_DEPTH;
 pub(super) enum CatchUpMessage {
     Request {
         id: u64,
+        /// The history on the sender's disk. During a recovery, peers with another one still share its
+        /// transport, and their commits are not those of its history (P3).
+        history_id: HistoryId,
         /// The version that the peer's durable log must hold.
         target: StateVersion,
         body: Request,

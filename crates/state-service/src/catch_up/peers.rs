@@ -170,6 +170,7 @@ impl Peers {
     pub(super) fn start_request(
         &mut self,
         deadlines: &mut Deadlines,
+        history_id: kiroa_types::HistoryId,
         target: StateVersion,
         body: Request,
     ) -> (NodeId, Message) {
@@ -190,7 +191,16 @@ impl Peers {
         });
         assert!(previous.is_none(), "one request is outstanding at a time");
         deadlines.poll_deadline(sent_at + self.get_timeout(peer));
-        (peer, CatchUpMessage::Request { id, target, body }.into())
+        (
+            peer,
+            CatchUpMessage::Request {
+                id,
+                history_id,
+                target,
+                body,
+            }
+            .into(),
+        )
     }
 
     /// Ends the outstanding request and returns its target, if the reply `id` answers it. The reply
@@ -287,7 +297,12 @@ mod tests {
         );
         (peers.poll_ready(&mut deadlines)).then(|| {
             peers
-                .start_request(&mut deadlines, StateVersion::default(), body)
+                .start_request(
+                    &mut deadlines,
+                    kiroa_types::HistoryId(kiroa_types::Hash::ZERO),
+                    StateVersion::default(),
+                    body,
+                )
                 .0
         })
     }
