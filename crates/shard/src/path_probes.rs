@@ -12,6 +12,14 @@ use crate::{Shard, attempt::Environment};
 pub(crate) struct PathProbes(BTreeMap<NodeId, (PathProbe, BTreeSet<NodeId>)>);
 
 impl PathProbes {
+    /// Sends the pending probes to the current voters. A probe can precede the first heartbeat, and
+    /// without an answer its coordinator would report itself as slow.
+    pub(crate) fn repeat_probes(&self, environment: &Environment, outbox: &mut Outbox<Shard>) {
+        for (probe, _) in self.0.values() {
+            forward_probe(probe, environment, outbox);
+        }
+    }
+
     pub(crate) fn handle_probe(
         &mut self,
         from: NodeId,

@@ -172,7 +172,10 @@ impl Shard {
         let Some(released) = self.fence.install_live_attempts(live_attempts) else {
             return;
         };
-        self.environment.partitions = partitions.into();
+        if *self.environment.partitions != *partitions {
+            self.environment.partitions = partitions.into();
+            self.path_probes.repeat_probes(&self.environment, outbox);
+        }
         self.committed = self
             .committed
             .max(self.fence.live_attempts().get_committed_version());
