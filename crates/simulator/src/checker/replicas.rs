@@ -165,9 +165,7 @@ impl Checker {
         // node's disk. With `is_foreign` still set, `handle_stop` would wipe it at the next stop.
         replica.is_foreign = false;
         replica.is_detached = false;
-        if !is_beyond_tolerance {
-            replica.lost_disks.clear();
-        }
+        replica.lost_disks.clear();
         let was_new = std::mem::take(&mut replica.is_new);
         if std::mem::take(&mut replica.is_faulty) {
             self.coverage.count_event("check.lost_disk_recovered");

@@ -108,3 +108,17 @@ fn spare_replaces_a_lost_replica_so_that_a_second_one_may_fail() {
     scenario.phases[1].required_block_count = 4;
     assert_no_known_stall(scenario);
 }
+
+/// The cost of a demotion: both remaining voters are needed until the third is promoted again.
+#[test]
+fn loss_of_a_voter_after_a_demotion_stops_commits_until_it_answers() {
+    let faults = vec![
+        create_fault(0..2500, name_replica(0, 0), FaultKind::Pause),
+        lose_replica(2500, 2),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(4000), faults);
+    assert_scenario_passes(scenario.clone(), &["record.demotion", "record.promotion"]);
+    scenario.phases[1].required_block_count = 4;
+    let violation = kiroa_simulator::run_scenario(&scenario).violation;
+    assert_eq!(violation.map(|violation| violation.rule), Some("progress"));
+}
