@@ -520,8 +520,8 @@ fn standby_supplies_the_headers_that_all_replicas_lost_with_their_power() {
 fn snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang() {
     let (isolation, stall) = (FaultKind::isolate_nodes(), FaultKind::StallJobs(None));
     let faults = vec![
-        Fault::new(millis(0), millis(1800), name_replica(0, 0), isolation),
-        Fault::new(millis(1800), Fault::WHOLE_PHASE, name_replica(0, 2), stall),
+        Fault::new(millis(0), millis(1500), name_replica(0, 0), isolation),
+        Fault::new(millis(1500), Fault::WHOLE_PHASE, name_replica(0, 2), stall),
     ];
     let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(2100), faults);
     scenario.phases.last_mut().unwrap().required_block_count = 10;

@@ -119,9 +119,10 @@ fn admission_counts_only_incarnations_known_before_its_round() {
         separate_nodes(1000..1200, [LEADER, Shard(0), A, B, D, E]),
         separate_nodes(1200..1500, [LEADER, Shard(0), A]),
         restore_disks(1500, C),
-        separate_nodes(1500..2500, [LEADER, Shard(0), A, C]),
+        // The deposed leader waits 2 s for the standby and the other shard.
+        separate_nodes(1500..4500, [LEADER, Shard(0), A, C]),
     ];
-    let scenario = build_scenario(build_topology(2, 2, 1, 5), millis(2500), faults);
+    let scenario = build_scenario(build_topology(2, 2, 1, 5), millis(4500), faults);
     assert_scenario_passes(scenario, &["disk.old"]);
 }
 
