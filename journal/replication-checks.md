@@ -26,3 +26,12 @@ Each rule of replication matters only in a schedule of four or more coincidences
 - The scenario for known incarnations first passed without the rule, because it ended before the deposed leader's 2 s wait for other nodes.
 - The first of the false commits looked like a checker that discards lost disks too early. Keeping them changed nothing.
 - Seeds that stop a second replica 1.5 s after the first failure stalled. Tokens covered that case, but a demotion takes 2 s and a leader, so these seeds now wait 2.5 s.
+
+## Open failures
+
+| seeds | symptom | diagnosis |
+|---|---|---|
+| 1740, 3502, 80002735 | An idle replica keeps live attempts. | In 1740, a recovery made a spare a voter, and the leader then dropped it from the record. |
+| 2939 | A verified replica's files hold no state. | Probably the checker: a first verified status that is sent after an installation clears `is_detached`. |
+| 80002292 | A submission gets `UnknownVersion`. | Probably the checker, which does not expect that error for a named parent. |
+| 1543, before the two fixes above | An interrupted recovery cannot be repeated. | One partition had committed the target when the other's only source lost its disk. The fixes only changed this seed's timing. |
