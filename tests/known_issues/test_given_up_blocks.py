@@ -6,7 +6,10 @@ import kiroa
 from given_up_blocks import FLAGS, OLD_HEIGHT, RECOVERED_REPLICAS, give_up_blocks
 from support import PROGRAM, Cluster, Vector
 
+from expectation import check_goal, expect_known_issue
 
+
+@expect_known_issue(is_deterministic=False)
 def test_resumed_replica_feeds_no_given_up_block_while_its_peers_are_down(tmp_path, resources):
     vector = Vector("tiny")
     cluster = Cluster(tmp_path / "cluster", vector.genesis_path, FLAGS, resources)
@@ -17,9 +20,10 @@ def test_resumed_replica_feeds_no_given_up_block_while_its_peers_are_down(tmp_pa
         block = next(cluster.open_client(5).stream_changes(OLD_HEIGHT + 1))
     except kiroa.KiroaError:
         return
-    assert block.header == header, "the feed has a given-up block"
+    check_goal(block.header == header, "the feed has a given-up block")
 
 
+@expect_known_issue(is_deterministic=False)
 def test_resumed_replica_exports_no_given_up_block_while_its_peers_are_down(tmp_path, resources):
     vector = Vector("tiny")
     cluster = Cluster(tmp_path / "cluster", vector.genesis_path, FLAGS, resources)
@@ -28,4 +32,4 @@ def test_resumed_replica_exports_no_given_up_block_while_its_peers_are_down(tmp_
         cluster.kill_node(node)
     command = [PROGRAM, "snapshot", "export", "--dir", cluster.directory]
     result = subprocess.run([*command, "--file", tmp_path / "state.snapshot"], check=False)
-    assert result.returncode != 0, "the export has given-up blocks"
+    check_goal(result.returncode != 0, "the export has given-up blocks")

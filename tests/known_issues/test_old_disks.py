@@ -8,6 +8,8 @@ import kiroa
 import pytest
 from support import PROGRAM, Cluster, Vector, wait_until
 
+from expectation import KnownIssueError, expect_known_issue
+
 RESTORED, LAGGING, MISSING = "state-0-0", "state-0-1", "state-0-2"
 STATELESS_NODES = ["coordinator-0", "shard-0"]
 OLD_HEIGHT, ACKNOWLEDGED_HEIGHT = 3, 8
@@ -49,10 +51,11 @@ def assert_no_rival_commits(cluster):
         cluster.open_client(ELECTION_SECONDS).submit_block(rival)
     except kiroa.KiroaError:
         return
-    pytest.fail(f"a rival replaced the acknowledged block at height {OLD_HEIGHT + 1}")
+    raise KnownIssueError(f"a rival replaced the acknowledged block at height {OLD_HEIGHT + 1}")
 
 
 @pytest.mark.parametrize("procedure", ["empty-replica", "recover"])
+@expect_known_issue(is_deterministic=False)
 def test_old_disk_replaces_no_block_after_every_node_restarts(cluster, vector, tmp_path, procedure):
     client = cluster.open_client()
     list(client.submit_blocks(vector.blocks[:OLD_HEIGHT]))

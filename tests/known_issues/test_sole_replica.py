@@ -6,6 +6,8 @@ import kiroa
 import pytest
 from support import Cluster, Vector
 
+from expectation import check_goal, expect_known_issue
+
 REPLICA = "state-0-0"
 ACKNOWLEDGED_HEIGHT = 8
 ELECTION_SECONDS = 15
@@ -39,9 +41,10 @@ def assert_restart_loses_no_block(cluster):
         height = cluster.open_client(ELECTION_SECONDS).wait_until_ready().committed.height
     except kiroa.KiroaError:
         return
-    assert height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}"
+    check_goal(height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}")
 
 
+@expect_known_issue(is_deterministic=True)
 def test_partial_copy_over_an_earlier_copy_is_refused_without_a_move(cluster, tmp_path):
     cluster.kill_node(REPLICA)
     directory = cluster.directory / "data" / REPLICA
@@ -52,6 +55,7 @@ def test_partial_copy_over_an_earlier_copy_is_refused_without_a_move(cluster, tm
     assert_restart_loses_no_block(cluster)
 
 
+@expect_known_issue(is_deterministic=True)
 def test_reinstalled_marker_starts_no_second_history(cluster, tmp_path):
     cluster.kill_node("coordinator-0")
     shutil.rmtree(cluster.directory / "data" / "coordinator-0")

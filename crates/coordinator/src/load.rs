@@ -179,7 +179,7 @@ mod tests {
         assert_eq!([3, 4, 60, 204].map(|it| margins[it]), [0, 1000, 1000, 0]);
     }
 
-    /// A known issue; see README.md. Each wait for a takeover includes the margin.
+    /// A known issue; see docs/known-issues.md. Each wait for a takeover includes the margin.
     #[test]
     #[should_panic(expected = "the margin alone")]
     fn margin_after_sustained_lag_permits_a_takeover_within_600_ms() {

@@ -256,7 +256,7 @@ mod tests {
         assert_eq!(peer_counts, [64, 0, 0, 199]);
     }
 
-    /// A known issue; see README.md.
+    /// A known issue; see docs/known-issues.md.
     #[test]
     #[should_panic(expected = "skip the links")]
     fn path_probes_of_several_idle_shards_test_the_links_to_the_working_ones() {

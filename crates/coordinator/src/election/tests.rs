@@ -296,7 +296,7 @@ fn version_that_a_shard_knew_binds_a_new_coordinator_after_an_interrupted_adopti
     fixture.assert_stale_refusal();
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "drops the committed block")]
 fn version_that_a_shard_knew_outlasts_a_restart_of_all_other_nodes_during_an_adoption() {
@@ -450,7 +450,7 @@ fn refused_election_keeps_no_watermark_that_a_recovery_has_given_up() {
     assert_eq!(fixture.commits.history().committed_height(), 0);
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "StalePartition")]
 fn election_that_no_log_has_recorded_keeps_no_given_up_watermark() {
@@ -660,7 +660,7 @@ fn majorities_below_the_recent_headers_follow_a_recovery_whose_log_confirms_thei
     }
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "drops the only copy")]
 fn wrong_clock_and_a_lost_disk_drop_no_block_whose_header_is_unlogged() {
@@ -671,7 +671,7 @@ fn wrong_clock_and_a_lost_disk_drop_no_block_whose_header_is_unlogged() {
     );
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "follow different recoveries")]
 fn replica_that_returns_during_the_catch_up_of_a_second_recovery_stops_no_election() {
@@ -870,7 +870,7 @@ fn watermark_of_a_copy_binds_restarted_replicas_until_they_hold_it() {
     assert_eq!(fixture.commits.history().committed_height(), 1);
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "StalePartition")]
 fn copy_of_given_up_blocks_does_not_stop_a_restart_of_every_replica() {
@@ -878,7 +878,7 @@ fn copy_of_given_up_blocks_does_not_stop_a_restart_of_every_replica() {
     assert_eq!(fixture.election.get_refusal(), None);
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "follow different recoveries")]
 fn replica_with_given_up_blocks_and_a_higher_epoch_stops_no_commits() {

@@ -535,7 +535,7 @@ fn standby_supplies_the_headers_that_all_replicas_lost_with_their_power() {
     assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }
 
-/// A known issue; see README.md. Replica 0 needs a snapshot when the jobs of replica 2 begin to hang.
+/// A known issue; see docs/known-issues.md. Replica 0 needs a snapshot when the jobs of replica 2 begin to hang.
 #[test]
 #[should_panic(expected = "progress: no block is acknowledged for 30s under tolerated faults")]
 fn snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang() {

@@ -213,7 +213,7 @@ fn build_restart_without_coordinator(partition_count: u16) -> Scenario {
     scenario
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "progress")]
 fn sole_partition_restarts_cleanly_without_a_coordinator() {
@@ -244,7 +244,7 @@ fn admitted_replica_of_a_sole_partition_votes_although_a_peer_fails_during_its_l
     }
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "progress")]
 fn two_partitions_restart_cleanly_without_a_coordinator() {
@@ -337,7 +337,7 @@ fn repeated_stop_waits_for_the_confirmation_of_its_token() {
     assert_scenario_passes(build_stop_before_confirmation(500), &counters);
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "progress")]
 fn repeated_stop_that_gets_no_answer_from_its_holder_needs_no_operator() {
@@ -370,7 +370,7 @@ fn leader_names_holders_while_another_partition_has_no_quorum() {
     assert_scenario_passes(scenario, &counters);
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "progress")]
 fn replica_restarts_cleanly_while_another_partition_prevents_an_election() {
@@ -405,7 +405,7 @@ fn holder_restarts_cleanly_after_its_peer_has_returned() {
     assert_scenario_passes(build_holder_restart(6000), &counters);
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "progress")]
 fn holder_restarts_cleanly_while_its_peer_is_stopped() {

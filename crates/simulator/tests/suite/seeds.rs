@@ -112,7 +112,7 @@ fn first_host_gets_its_missing_run_if_the_backup_hangs() {
     assert!(violation.is_none(), "{violation:?}");
 }
 
-/// A known issue; see README.md. A shard of 100 kbit/s holds a slice whose first backup is paused.
+/// A known issue; see docs/known-issues.md. A shard of 100 kbit/s holds a slice whose first backup is paused.
 #[test]
 #[should_panic(expected = "cadence")]
 fn slow_shard_with_a_paused_backup_delays_no_block() {
@@ -133,7 +133,7 @@ fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
     assert_run_passes(&Scenario::from_seed(71026615));
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "progress")]
 fn serial_slice_leaves_two_hung_shards_for_the_only_healthy_one() {

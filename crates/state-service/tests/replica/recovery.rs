@@ -153,7 +153,7 @@ fn transfer_of_given_up_blocks_restarts_although_the_chain_stays_below_them() {
     }
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "has copied given-up blocks")]
 fn empty_replica_copies_no_given_up_blocks_from_a_peer_that_has_not_exited_yet() {

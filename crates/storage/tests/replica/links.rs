@@ -304,7 +304,7 @@ fn inventory_of_an_expired_segment_prevents_no_start() {
     assert_eq!(directory.open_replica().unwrap().get_height(), 30);
 }
 
-/// See "Known issues" in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "block 2 is lost")]
 fn older_copy_over_a_sealed_segment_loses_no_retained_block() {
@@ -373,7 +373,7 @@ fn older_copy_that_deletes_the_current_segment_is_refused_after_a_sync_or_a_clea
     }
 }
 
-/// See "Known issues" in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "that the node left")]
 fn inventory_of_an_earlier_stop_prevents_no_start() {
@@ -383,7 +383,7 @@ fn inventory_of_an_earlier_stop_prevents_no_start() {
     assert_eq!(directory.open_replica().unwrap().get_height(), 2);
 }
 
-/// See "Known issues" in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "move_count is missing")]
 fn scrub_restores_a_deleted_move_count() {

@@ -413,7 +413,7 @@ fn refusal_of_a_given_up_height_does_not_end_the_wait_for_it() {
     assert_feed_waits(&fixture, 1, Duration::from_secs(5));
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "follow different recoveries")]
 fn export_without_a_majority_passes_over_a_disk_that_lags_since_an_earlier_recovery() {
@@ -427,7 +427,7 @@ fn export_without_a_majority_passes_over_a_disk_that_lags_since_an_earlier_recov
     );
 }
 
-/// A known issue; see README.md.
+/// A known issue; see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the export has given-up blocks")]
 fn export_without_a_majority_leaves_out_a_given_up_continuation_with_an_equal_epoch() {

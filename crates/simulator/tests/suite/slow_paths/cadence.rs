@@ -95,7 +95,7 @@ fn statuses_bypass_a_link_with_a_low_rate() {
     assert_seeds_pass(scenario, 100);
 }
 
-/// A known issue; see README.md. Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
+/// A known issue; see docs/known-issues.md. Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
 /// low too, and return to the slower direct link when that relay has a queue.
 #[test]
 #[should_panic(expected = "cadence")]
@@ -130,7 +130,7 @@ fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     assert_seeds_pass(scenario, 3000);
 }
 
-/// A known issue; see README.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
+/// A known issue; see docs/known-issues.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
 /// usable shard has a low rate, and blocks do not overlap.
 #[test]
 #[should_panic(expected = "cadence")]
@@ -157,7 +157,7 @@ fn leader_whose_only_route_to_a_shard_has_a_low_rate_is_replaced_in_time() {
     assert_seeds_pass(scenario, 2000);
 }
 
-/// A known issue; see README.md. Seed 7036583 at `d1c0908`: the leader's rate suffices for its
+/// A known issue; see docs/known-issues.md. Seed 7036583 at `d1c0908`: the leader's rate suffices for its
 /// probes, but not for the runs that it forwards for a burst of proposals.
 #[test]
 #[should_panic(expected = "cadence")]
@@ -176,7 +176,7 @@ fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
     assert_seeds_pass(scenario, 2000);
 }
 
-/// A known issue; see README.md. Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
+/// A known issue; see docs/known-issues.md. Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
 /// heartbeats to the replicas fill its link, and assignments and programs queue behind them.
 #[test]
 #[should_panic(expected = "cadence")]
@@ -193,7 +193,7 @@ fn leader_that_is_slow_only_under_its_heartbeats_is_replaced_in_time() {
     assert_seeds_pass(scenario, 2000);
 }
 
-/// A known issue; see README.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
+/// A known issue; see docs/known-issues.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
 /// link with a low rate, and few of its relays work.
 #[test]
 #[should_panic(expected = "cadence")]
@@ -222,7 +222,7 @@ fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
     assert_seeds_pass(scenario, 2000);
 }
 
-/// A known issue; see README.md. Probes pass between the shards, so only blocks find each pair that
+/// A known issue; see docs/known-issues.md. Probes pass between the shards, so only blocks find each pair that
 /// drops their data, with a retry each time.
 #[test]
 #[should_panic(expected = "cadence")]
