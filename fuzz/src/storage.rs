@@ -40,7 +40,7 @@ static FILES: LazyLock<BTreeMap<String, Vec<u8>>> = LazyLock::new(|| {
             ..header
         };
         let record = BlockRecord {
-builds: vec![kiroa_types::BuildId(7)],
+            builds: vec![kiroa_types::BuildId(7)],
             version: header.version,
             base_version,
             block_hash,

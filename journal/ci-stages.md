@@ -1,0 +1,19 @@
+# Concurrent CI stages, and known issues that can fail
+
+**Problem.** `.ci/run` took 1,962 s on 32 cores, because its stages and Cargo's test executables ran one at a time. The tests of known issues had a non-strict `xfail` that accepted any error.
+
+**Options.** All times are single runs on 32 cores that also ran other builds.
+
+| option | result | kept |
+|---|---|---|
+| nextest, 14 tests at a time | 337 s for 1,306 tests; one simulator test took 228 s and ended last | yes |
+| the longest tests first, 20 at a time, with thread pools of 2 or 3 in the end-to-end fixture | 259 s beside the Python tests; the three changes were not timed separately | yes |
+| pytest-xdist for `python/tests` | 149 s beside the Rust tests | yes |
+| the debug, release, clippy and fuzz builds at once | 218 s for the slowest | yes |
+| one build for every stage | not tried: the timing of the load tests means nothing with debug assertions | no |
+
+The tests of known issues overload their cores on purpose, so they get 12 of the 32 to themselves. At 360 s they are now the longest stage.
+
+**Wrong guess.** `cargo test --no-run` builds a package's binaries only if it has integration tests, so `kiroa-checker` was missing.
+
+**Known issues.** A test may now raise only `KnownIssueError`, at the point where it observes its issue. Any other error fails the run. A deterministic case is strict; one that depends on a race or on timing may also pass.
