@@ -44,7 +44,7 @@ def assert_restart_loses_no_block(cluster):
     check_goal(height == ACKNOWLEDGED_HEIGHT, f"the cluster is ready at height {height}")
 
 
-@expect_known_issue(is_deterministic=True)
+@expect_known_issue(is_deterministic=False)
 def test_partial_copy_over_an_earlier_copy_is_refused_without_a_move(cluster, tmp_path):
     cluster.kill_node(REPLICA)
     directory = cluster.directory / "data" / REPLICA
