@@ -4,7 +4,9 @@ import re
 import shutil
 
 import pytest
-from support import REPOSITORY, Cluster, Vector, run_command
+from support import PROGRAM, REPOSITORY, Cluster, Vector, run_command
+
+from expectation import KnownIssueError, check_goal, expect_known_issue
 
 
 @pytest.fixture

@@ -119,7 +119,7 @@ fn first_host_gets_its_missing_run_if_the_backup_hangs() {
     assert!(violation.is_none(), "{violation:?}");
 }
 
-/// A known issue; see README.md. A shard of 100 kbit/s holds a slice whose first backup is paused.
+/// A known issue; see docs/known-issues.md. A shard of 100 kbit/s holds a slice whose first backup is paused.
 #[test]
 #[should_panic(expected = "within the known bound: cadence")]
 fn slow_shard_with_a_paused_backup_delays_no_block() {
