@@ -15,7 +15,7 @@ use kiroa_coordinator::Coordinator;
 use kiroa_ed25519::Backend;
 use kiroa_protocol::Endpoint;
 use kiroa_shard::Shard;
-use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
+use kiroa_state_service::{Replica, ReplicaDisk};
 use kiroa_storage::{FileDisk, StorageError};
 use kiroa_transport::{Faults, Transport, create_listener};
 use kiroa_types::{GenesisSource, NodeId, Runtime};

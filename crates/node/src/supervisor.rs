@@ -130,7 +130,7 @@ impl Supervisor {
         self.start_node_with(node, &[])
     }
 
-    /// Starts `node` with `extra_arguments`, such as `--trust-disk`, for this start only.
+    /// Starts `node` with `extra_arguments`, such as `--enable-fault-control`, for this start only.
     pub fn start_node_with(&mut self, node: NodeId, extra_arguments: &[&str]) -> io::Result<()> {
         if let Some(child) = self.children.get_mut(&node)
             && child.try_wait()?.is_none()
