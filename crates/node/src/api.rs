@@ -52,6 +52,7 @@ pub(crate) trait Role: Machine {
 /// with query credentials cannot keep a block out.
 pub(crate) struct Service<M: Machine> {
     driver: Arc<Driver<M>>,
+    history_id: kiroa_types::HistoryId,
     limits: QueryLimits,
     commits: Arc<CommitWatch>,
     byte_permits: Arc<Semaphore>,
@@ -65,6 +66,7 @@ impl<M: Machine> Clone for Service<M> {
     fn clone(&self) -> Self {
         Self {
             driver: self.driver.clone(),
+            history_id: self.history_id,
             limits: self.limits.clone(),
             commits: self.commits.clone(),
             byte_permits: self.byte_permits.clone(),
@@ -76,8 +78,13 @@ impl<M: Machine> Clone for Service<M> {
 }
 
 impl<M: Machine> Service<M> {
-    fn new(driver: Arc<Driver<M>>, query_timeout: Duration) -> Self {
+    fn new(
+        driver: Arc<Driver<M>>,
+        history_id: kiroa_types::HistoryId,
+        query_timeout: Duration,
+    ) -> Self {
         Self {
+            history_id,
             driver,
             limits: QueryLimits::new(query_timeout),
             commits: Arc::default(),

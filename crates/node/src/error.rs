@@ -116,7 +116,7 @@ impl NodeError {
                 | ReplicaError::ForeignRules(_)
                 | ReplicaError::DamagedWithoutPeer(_)
                 | ReplicaError::ForeignHistory { .. }
-                | ReplicaError::AbandonedHistory { .. },
+                | ReplicaError::Removed,
             ) => STARTUP_EXIT_CODE,
             _ if cause.is::<kiroa_protocol::ForeignRules>() => STARTUP_EXIT_CODE,
             _ => 1,

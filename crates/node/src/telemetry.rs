@@ -8,6 +8,7 @@ use std::{
 
 use kiroa_api::{format_stage, proto};
 use kiroa_protocol::{MetricKind, Metrics, Sample, Stage};
+use kiroa_types::HistoryId;
 use kiroa_types::{SessionId, limits::MAX_LIVE_SESSIONS};
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -141,6 +142,7 @@ impl Telemetry {
         &self,
         metrics: Metrics,
         trace_index: Option<u64>,
+        history_id: HistoryId,
     ) -> proto::NodeDiagnostics {
         let traces = self.traces.lock();
         let next_trace_index = traces.next_index;
@@ -156,6 +158,7 @@ impl Telemetry {
         let usage = Usage::measure();
         proto::NodeDiagnostics {
             incarnation: self.incarnation,
+            history_id: history_id.to_string(),
             samples: metrics.samples.into_iter().map(Into::into).collect(),
             resident_bytes: usage.resident_bytes,
             peak_resident_bytes: usage.peak_resident_bytes,
@@ -322,7 +325,8 @@ mod tests {
             telemetry.record_stage(create_session(height), Stage::Received, Instant::now());
         }
         let list_heights = |index| {
-            let diagnostics = telemetry.build_diagnostics(Metrics::default(), index);
+            let history_id = HistoryId(kiroa_types::Hash::ZERO);
+            let diagnostics = telemetry.build_diagnostics(Metrics::default(), index, history_id);
             assert_eq!(diagnostics.next_trace_index, event_count);
             diagnostics
                 .trace_events

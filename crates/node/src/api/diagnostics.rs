@@ -21,7 +21,8 @@ impl<M: Machine> Diagnostics for Service<M> {
         let permit = (trace_index.map(|_| self.limits.admit_query(MAX_QUERY_KEYS))).transpose()?;
         let metrics = self.collect_metrics().await?;
         let telemetry = &self.driver.resources.telemetry;
-        let mut response = Response::new(telemetry.build_diagnostics(metrics, trace_index));
+        let mut response =
+            Response::new(telemetry.build_diagnostics(metrics, trace_index, self.history_id));
         if let Some(permit) = permit {
             response.extensions_mut().insert(permit);
         }

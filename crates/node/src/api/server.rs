@@ -156,7 +156,7 @@ impl<M: Role> ApiServer<M> {
     pub(crate) fn new(driver: Arc<Driver<M>>, options: ApiOptions) -> Self {
         let admin_runtime = options.admin_runtime.clone();
         let _context = admin_runtime.enter();
-        let service = Service::new(driver.clone(), options.query_timeout);
+        let service = Service::new(driver.clone(), options.history_id, options.query_timeout);
         let (reporter, health) = tonic_health::server::health_reporter();
         M::spawn_watchers(service.clone(), reporter);
         let transport =

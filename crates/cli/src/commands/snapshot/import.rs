@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kiroa_config::{Cluster, ClusterEditor, ClusterSpec};
 use kiroa_ledger::{ChainConfig, Ledger, RecordId};
 use kiroa_storage::{BASE_SNAPSHOT_NAME, FileDisk, Progress, Snapshot};

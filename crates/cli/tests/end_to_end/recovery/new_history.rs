@@ -168,7 +168,7 @@ fn three_of_five_replicas_continue_after_a_restart() {
 
 #[test]
 fn recover_refuses_a_majority_that_is_only_paused_p3() {
-    let mut fixture = Fixture::start("dense", REPLICATED);
+    let fixture = Fixture::start("dense", REPLICATED);
     fixture.submit_prefix(4);
     fixture.wait_for_logged_header(REPLICAS[0], 4);
     for &node in &REPLICAS[1..] {
