@@ -356,7 +356,7 @@ async fn client_without_a_revocation_does_not_confirm_the_address_of_a_replica()
         assert_eq!(count_connections(node).await, 0);
     }
     let fetch_evidence = async |client: &kiroa_client::Client| {
-        while let Err(error) = client.get_disk_evidence(replica).await {
+        while let Err(error) = client.get_subtree_root(replica, 0).await {
             assert!(error.is_retryable(), "{error}");
         }
     };

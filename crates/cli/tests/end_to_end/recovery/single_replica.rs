@@ -1,7 +1,6 @@
 //! A partition without another replica is stale, lost or damaged. Every test proves P3: the
 //! cluster refuses blocks instead of starting a second history.
 
-use kiroa_api::proto::Standing;
 use kiroa_types::NodeId;
 
 use super::{FIRST_SEGMENT, Files, count_written_bytes, name_replica};
@@ -131,8 +130,8 @@ fn export_of_restarted_sole_replicas_advises_a_coordinator_and_succeeds_with_one
     let client = runtime.block_on(async { fixture.open_client() });
     for node in [OTHER_NODE, NODE] {
         wait_until("the restarted replica has loaded its state", || {
-            let evidence = runtime.block_on(client.get_disk_evidence(node));
-            evidence.is_ok_and(|it| it.standing() == Standing::Unverified)
+            let diagnostics = runtime.block_on(client.get_diagnostics(node, None));
+            diagnostics.is_ok_and(|it| it.sum_values("committed_height") > 0)
         });
     }
     let mut export = create_export_command(&fixture);
