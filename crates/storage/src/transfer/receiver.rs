@@ -244,6 +244,10 @@ impl TransferReceiver {
             return Err(self.context.report_closed(CLOSE_CAUSE));
         };
         phase.writer.sync_frames()?;
+        // A replacement keeps the old record, and a load under a sole voter's requires the extent.
+        if (self.manifest.record.as_ref()).is_some_and(|it| self.context.is_sole_voter(it)) {
+            phase.writer.write_extent()?;
+        }
         let manifest = Manifest {
             is_complete: true,
             log_synced_end: phase.writer.get_end(),

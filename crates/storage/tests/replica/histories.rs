@@ -177,6 +177,20 @@ fn record_survives_truncation_checkpoints_and_a_replacement() {
 }
 
 #[test]
+fn replacement_is_installed_under_the_record_of_a_sole_voter() {
+    let (disk, replica) = create_replica(2);
+    let record = MembershipRecord::new(3, 0, VoterSet::new([CHAIN.identity.replica]));
+    let storage = &replica.0.storage;
+    let entries = [LogEntry::Record(record.clone())];
+    storage.append(&entries, true).unwrap();
+    let mut receiver = storage.open_replacement().unwrap();
+    receive_state(&mut receiver, &create_replica(90).1);
+    storage.install_replacement(receiver).unwrap();
+    let replica = Replica::open(&disk).unwrap();
+    assert_eq!((replica.get_height(), replica.0.record), (90, Some(record)));
+}
+
+#[test]
 fn replacement_from_before_an_installation_is_neither_installed_nor_continued() {
     let (disk, replica) = create_replica(2);
     let storage = &replica.0.storage;
