@@ -25,7 +25,7 @@ use self::{
     quorums::LogHistory,
     records::{RecordHistory, is_majority},
     replicas::ObservedReplica,
-    responses::QueryRefusals,
+    responses::{QueryRefusals, ReceivedStream},
     results::ConfirmedResults,
 };
 use crate::{
@@ -71,6 +71,8 @@ pub(crate) struct Checker {
     final_blocks: BTreeSet<Hash>,
     /// The streams whose responses the client no longer reads.
     closed_streams: BTreeSet<u64>,
+    /// For each coordinator, the streams that its running process has seen.
+    streams: Vec<BTreeMap<u64, ReceivedStream>>,
     /// The proposals that the client has not declared final, by block hash.
     speculative_versions: BTreeMap<Hash, StateVersion>,
     /// The keys of every read request, by shard and replica.
@@ -160,6 +162,7 @@ impl Checker {
             oracle,
             final_blocks: BTreeSet::new(),
             closed_streams: BTreeSet::new(),
+            streams: Vec::from_iter((0..topology.coordinator_count).map(|_| BTreeMap::new())),
             speculative_versions: BTreeMap::new(),
             read_keys: HashMap::default(),
             replicas: nodes.iter().filter_map(create_replica).collect(),

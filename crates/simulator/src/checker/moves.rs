@@ -12,6 +12,7 @@ impl Checker {
         self.led_epochs.resize(slot + 1, 0);
         if let NodeId::Coordinator(id) = node {
             self.led_epochs.swap(id.into(), slot);
+            self.streams[usize::from(id)].clear();
             self.coverage.count_event("move.coordinator");
         } else {
             self.may_fail_slices = true;

@@ -35,6 +35,8 @@ pub(crate) struct ObservedReplica {
     pub(crate) is_foreign: bool,
     /// Whether a recovery may have changed its disk, so that it answers no election.
     pub(crate) is_detached: bool,
+    /// Whether the running process got a request to install. Its link may still send older statuses.
+    pub(super) is_installing: bool,
     /// Whether it was removed, and can never run again.
     pub(crate) is_deleted: bool,
     /// Whether the running process has reported that it is verified.
@@ -90,6 +92,7 @@ impl Checker {
         };
         let replica = self.get_replica_mut(node);
         replica.start_decisions = decisions;
+        replica.is_installing = false;
         replica.start_promised_epoch = replica.promised_epoch;
     }
 
@@ -104,6 +107,7 @@ impl Checker {
     /// Records that the replica `node` is about to install another history.
     pub(crate) fn record_installation(&mut self, node: NodeId) {
         let replica = self.get_replica_mut(node);
+        replica.is_installing = true;
         if !std::mem::replace(&mut replica.is_detached, true) {
             replica.lost_disks.push(replica.disk.copy_contents());
             self.satisfied_triggers.push(Trigger::Installation);
@@ -164,8 +168,10 @@ impl Checker {
         // A verified disk has its own identity: the foreign disk was replaced, or was a copy of this
         // node's disk. With `is_foreign` still set, `handle_stop` would wipe it at the next stop.
         replica.is_foreign = false;
-        replica.is_detached = false;
-        replica.lost_disks.clear();
+        if !replica.is_installing {
+            replica.is_detached = false;
+            replica.lost_disks.clear();
+        }
         let was_new = std::mem::take(&mut replica.is_new);
         if std::mem::take(&mut replica.is_faulty) {
             self.coverage.count_event("check.lost_disk_recovered");

@@ -6,7 +6,7 @@ use kiroa_protocol::{
     Message, Query, ReadRefusal,
     api::{ApiError, BlockResult, Record, Request, Response},
 };
-use kiroa_types::{Hash, Header, Key, NodeId, Value, limits::MAX_QUERY_KEYS};
+use kiroa_types::{Hash, Header, Key, NodeId, StateVersion, Value, limits::MAX_QUERY_KEYS};
 
 use super::Checker;
 use crate::report::{CheckResult, require, violation};
@@ -20,6 +20,16 @@ pub(crate) struct ReceivedRequest {
     /// The lowest committed height that the answer may assume. It is 0 for a deposed coordinator,
     /// whose queries may be stale.
     min_height: u64,
+    /// Whether it follows a submission of its stream that did not reach this process.
+    is_after_gap: bool,
+}
+
+/// The submissions of one stream that one coordinator process has received.
+#[derive(Default)]
+pub(super) struct ReceivedStream {
+    last_height: Option<u64>,
+    /// Whether a block has named its parent only by following one that was lost.
+    has_gap: bool,
 }
 
 /// Which replicas have told a coordinator that they lack a height.
@@ -63,13 +73,39 @@ impl Checker {
         if let Request::CloseStream { stream } = request {
             self.closed_streams.insert(stream);
         }
+        let is_after_gap = self.record_submission(coordinator, &request);
         let (height, epoch) = self.acknowledged;
         let is_current = self.led_epochs[coordinator] >= epoch;
         ReceivedRequest {
             coordinator,
             request,
             min_height: if is_current { height } else { 0 },
+            is_after_gap,
         }
+    }
+
+    /// Returns whether `request` is a submission whose stream has a gap.
+    fn record_submission(&mut self, coordinator: usize, request: &Request) -> bool {
+        let Request::Submit {
+            block,
+            acknowledged_height,
+            stream: Some(stream),
+        } = request
+        else {
+            return false;
+        };
+        let stream = self.streams[coordinator].entry(*stream).or_default();
+        let height = block.context.height;
+        stream.has_gap |= stream.last_height.replace(height) != Some(height - 1)
+            && block.parent_lineage.is_none()
+            && *acknowledged_height < height - 1;
+        stream.has_gap
+    }
+
+    /// Forgets what the process of `coordinator` knew.
+    pub(crate) fn record_coordinator_exit(&mut self, coordinator: usize) {
+        self.led_epochs[coordinator] = 0;
+        self.streams[coordinator].clear();
     }
 
     pub(crate) fn check_response(
@@ -246,13 +282,19 @@ impl Checker {
                 "error.conflicting_block",
                 self.is_conflict(existing, submitted),
             ),
-            ApiError::UnknownVersion { .. } => (
-                "error.unknown_version",
-                matches!(
-                    request,
-                    Request::Speculate { .. } | Request::Finalize { .. }
-                ),
-            ),
+            ApiError::UnknownVersion {
+                version,
+                has_final_rival,
+            } => {
+                let is_true = match request {
+                    Request::Speculate { .. } | Request::Finalize { .. } => true,
+                    Request::Submit { .. } => {
+                        *has_final_rival && self.has_committed_rival(*version)
+                    }
+                    _ => false,
+                };
+                ("error.unknown_version", is_true)
+            }
             ApiError::Abandoned => (
                 "error.abandoned",
                 matches!(request, Request::Speculate { .. }),
@@ -271,7 +313,8 @@ impl Checker {
             ),
             ApiError::InvalidRequest(_) => (
                 "error.invalid_request",
-                matches!(request, Request::GetRecords { keys, .. } if keys.len() > MAX_QUERY_KEYS),
+                received.is_after_gap
+                    || matches!(request, Request::GetRecords { keys, .. } if keys.len() > MAX_QUERY_KEYS),
             ),
             // No scenario sets a halt height.
             ApiError::Halted { .. } => ("error.halted", false),
@@ -301,6 +344,11 @@ impl Checker {
                 .iter_sets()
                 .any(|set| set.voters.iter().all(has_refused))
         })
+    }
+
+    fn has_committed_rival(&self, version: StateVersion) -> bool {
+        let commit = self.commits.get(version.height as usize);
+        commit.is_some_and(|commit| commit.header.version != version)
     }
 
     fn is_conflict(&self, existing: &Hash, submitted: &Hash) -> bool {

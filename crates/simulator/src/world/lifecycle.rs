@@ -237,7 +237,7 @@ impl World<'_> {
         }
         match id {
             NodeId::Coordinator(coordinator) => {
-                self.checker.led_epochs[usize::from(coordinator)] = 0
+                self.checker.record_coordinator_exit(coordinator.into())
             }
             NodeId::Shard(_) => self.checker.may_fail_slices = true,
             NodeId::State { partition, replica } => {
