@@ -137,6 +137,17 @@ impl Directory {
         result.map_err(|cause| convert_error("rename", self.format_path(from), cause))
     }
 
+    /// Durably replaces the file `name` with `bytes`. After a crash it is the old or the new one.
+    pub(crate) fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let temporary_name = format!("{name}.tmp");
+        let file = self.create_file(&temporary_name)?;
+        file.write_at(0, bytes)?;
+        file.set_length(bytes.len() as u64)?;
+        file.sync_data()?;
+        self.rename_file(&temporary_name, name)?;
+        self.sync_entries()
+    }
+
     /// Returns whether `file`, which was opened as `name`, has been deleted or replaced.
     pub(crate) fn is_unlinked(&self, name: &str, file: &NamedFile) -> bool {
         self.disk.find_file_id(&self.qualify_name(name)) != file.file.get_id()

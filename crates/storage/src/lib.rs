@@ -20,7 +20,6 @@ mod ownership;
 mod recovery;
 mod replacement;
 mod sealed;
-mod shutdown;
 mod snapshot;
 mod startup;
 mod storage;
@@ -35,10 +34,9 @@ pub use identity::{DIRECTORY_VERSION, Identity};
 pub use log::{BlockRecord, LogEntry};
 pub use options::Options;
 pub use recovery::{RECOVERED_HEADER_COUNT, REQUIRED_HEADER_COUNT, Recovered, UncommittedBlock};
-pub use shutdown::ShutdownToken;
 pub use snapshot::{
-    BASE_SNAPSHOT_NAME, Export, ExportLayout, ExportTarget, LogTail, PieceSource, Progress,
-    Selection, Snapshot, SnapshotError, TailBlock, select_header, write_base_snapshot,
+    BASE_SNAPSHOT_NAME, Export, ExportLayout, ExportTarget, PieceSource, Progress, Snapshot,
+    SnapshotError, write_base_snapshot,
 };
 pub use startup::{
     Opened, count_quarantined_files, has_bootstrap_marker, is_genesis_needed, open,

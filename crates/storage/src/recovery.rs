@@ -16,7 +16,6 @@ use crate::{
     migration,
     replacement::has_replacement,
     sealed::SealedFile,
-    shutdown::{ShutdownToken, read_shutdown_tokens},
     storage::{Appender, Context},
 };
 
@@ -51,8 +50,6 @@ pub struct Recovered {
     pub uncommitted: Vec<UncommittedBlock>,
     /// Whether the directory has files of an unfinished [replacement](Storage::open_replacement).
     pub has_replacement: bool,
-    /// The tokens of the last clean stop, which only the peers can confirm as the latest.
-    pub shutdown_tokens: Vec<ShutdownToken>,
 }
 
 /// A durable block above the commit watermark.
@@ -136,7 +133,6 @@ pub(crate) fn recover(
         .map(|location| stage_block(context, &store, log::read_block(directory, location)?))
         .collect::<Result<_>>()?;
 
-    let shutdown_tokens = read_shutdown_tokens(directory, index.end)?;
     let salvage = Salvage::load_from(directory)?;
     directory.remove_files(migration::is_obsolete_file)?;
     let writer = tail.repair(directory, options, &salvage, is_sole_voter)?;
@@ -168,7 +164,6 @@ pub(crate) fn recover(
         recent_headers: recent_headers.iter().map(|entry| entry.header).collect(),
         uncommitted,
         has_replacement: has_replacement(directory)?,
-        shutdown_tokens,
     })
 }
 

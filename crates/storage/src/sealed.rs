@@ -76,14 +76,7 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
 
     /// Durably replaces the file. After a crash it is either the old or the new one.
     fn write_to(&self, directory: &Directory) -> Result<()> {
-        let bytes = seal_value(Self::MAGIC, Self::VERSION, self);
-        let temporary_name = format!("{}.tmp", Self::NAME);
-        let file = directory.create_file(&temporary_name)?;
-        file.write_at(0, &bytes)?;
-        file.set_length(bytes.len() as u64)?;
-        file.sync_data()?;
-        directory.rename_file(&temporary_name, Self::NAME)?;
-        directory.sync_entries()
+        directory.replace_file(Self::NAME, &seal_value(Self::MAGIC, Self::VERSION, self))
     }
 
     /// Replaces the existing file, unless it holds this value in the current version.

@@ -3,7 +3,6 @@
 mod download;
 mod export;
 mod file;
-mod selection;
 mod writer;
 
 use std::{
@@ -23,7 +22,6 @@ use rayon::prelude::*;
 pub use download::{ExportTarget, PieceSource};
 pub use export::{Export, ExportLayout};
 use file::{Chunk, Metadata, SnapshotFile};
-pub use selection::{LogTail, Selection, TailBlock, select_header};
 use writer::SnapshotWriter;
 pub use writer::write_base_snapshot;
 

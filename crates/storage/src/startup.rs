@@ -19,7 +19,6 @@ use crate::{
     recovery::recover,
     replacement::{REPLACEMENT_PREFIX, install_complete_replacement, remove_replacement},
     sealed::SealedFile,
-    shutdown::ShutdownRecord,
     storage::Context,
 };
 
@@ -40,7 +39,6 @@ pub enum Opened {
 
 pub(crate) fn is_data_file(name: &str) -> bool {
     name == HEADER_FILE_NAME
-        || name == ShutdownRecord::NAME
         || name == Salvage::NAME
         || name == LogExtent::NAME
         || CHECKPOINT_FILE_NAMES.contains(&name)

@@ -219,10 +219,12 @@ impl Storage {
         history_id.expect("recovery sets the history id")
     }
 
-    /// Overwrites and syncs one byte outside the log, to show that the disk completes writes.
+    /// Overwrites and syncs one byte outside the log, to show that the disk completes writes. Like a
+    /// synced append, it restores a deleted current segment.
     pub fn probe_disk(&self) -> Result<()> {
-        let _appender = self.appender.lock();
+        let writer = &mut self.appender.lock().writer;
         self.guard_write(|| {
+            self.restore_current_segment(writer)?;
             let file = self.context.directory.create_file(PROBE_FILE_NAME)?;
             file.write_at(0, &[0])?;
             file.sync_data()

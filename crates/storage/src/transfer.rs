@@ -21,8 +21,8 @@ pub use fragments::{Assembly, Fragment, PieceAssembler};
 pub use receiver::{AcceptOutcome, TransferReceiver};
 
 use crate::{
-    BlockRecord, CommittedHeader, LogTail, Options, SegmentData, Storage,
-    checkpoint::export_segments, error::Result,
+    BlockRecord, CommittedHeader, Options, SegmentData, Storage, checkpoint::export_segments,
+    error::Result,
 };
 
 /// A receiver's request. Any replica of the partition can answer it, any number of times.
@@ -51,8 +51,6 @@ pub enum TransferRequest {
         /// Height of the block.
         height: u64,
     },
-    /// Asks for the end of the durable log.
-    LogTail,
     /// As [`Self::Segments`], but from the checkpoint if the watermark is above `max_height`. If
     /// the checkpoint is above it too, the caller must undo the blocks between them, so the answer
     /// is empty unless the first of those is retained.
@@ -116,11 +114,6 @@ pub enum TransferPiece {
     },
     /// Answers [`TransferRequest::LoggedBlock`].
     LoggedBlock(Option<Box<BlockRecord>>),
-    /// Answers [`TransferRequest::LogTail`]. `None` unless the operator trusts the replica's disk
-    /// and the replica follows no coordinator, since only a coordinator may otherwise select blocks.
-    LogTail(Option<Box<LogTail>>),
-    /// Answers [`TransferRequest::LogTail`] while the replica reads its disk.
-    Loading,
     /// Answers [`TransferRequest::Fragment`], or a request for segments that are too large for one
     /// message. `None` if the source does not have the piece.
     Fragment(Option<Fragment>),
@@ -186,7 +179,6 @@ impl Storage {
                 let layout = self.context.identity.create_layout(segment_count);
                 export_piece(layout.unwrap_or(store.layout()), first_index)?
             }
-            TransferRequest::LogTail => TransferPiece::LogTail(None),
             TransferRequest::LoggedBlock { height } => {
                 let mut records = self.read_blocks(height..height.saturating_add(1), 0)?;
                 TransferPiece::LoggedBlock(records.pop().map(Box::new))

@@ -99,7 +99,7 @@ impl Cluster {
             headers: vec![base].into(),
             is_moving: false,
             is_corrupt: false,
-            target: ExportTarget::Unknown,
+            target: ExportTarget::Committed(0),
         }
     }
 
@@ -514,6 +514,10 @@ struct DividedCluster {
 }
 
 impl PieceSource for DividedCluster {
+    fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
+        Ok(ExportTarget::Committed(0))
+    }
+
     fn fetch_piece(
         &self,
         partition: u16,
@@ -581,7 +585,7 @@ fn partition_files_of_separate_exports_are_verified_alone_and_together() {
     cluster.export_to(&single_path).unwrap();
     assert!(fs::read(joined_path).unwrap() == fs::read(single_path).unwrap());
 
-    cluster.target = ExportTarget::Unknown;
+    cluster.target = ExportTarget::Committed(0);
     fs::remove_file(path.join("partition-1.snapshot")).unwrap();
     cluster.export_partitions(&path, &[1]).unwrap();
     let message = Snapshot::open(&path).err().unwrap().to_string();

@@ -268,6 +268,12 @@ impl LogWriter {
     /// The next segment appears only after this one is durable, so only the last can be torn.
     pub(crate) fn rotate_segment(&mut self) -> Result<()> {
         self.sync_frames()?;
+        // Synced frames must be in the directory (P3), and the open file still has them.
+        if self.check_current_segment().is_err() {
+            self.reject_longer_log()?;
+            let name = format_segment_name(self.segment);
+            self.directory.replace_file(&name, &self.file.read_all()?)?;
+        }
         // Retention by time takes a segment's age from its file.
         self.file.sync_write_time()?;
         let name = format_segment_name(self.end);

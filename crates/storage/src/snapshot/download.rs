@@ -9,10 +9,10 @@ use kiroa_trie::{Layout, Store, StoreBuilder};
 use kiroa_types::{Header, Partitioning, StateVersion};
 use rayon::prelude::*;
 
-use super::{Progress, SnapshotError, selection::fetch_header, wrap_io};
+use super::{Progress, SnapshotError, wrap_io};
 use crate::{
-    Assembly, PieceAssembler, StorageError, TransferPiece, TransferRequest, directory::NamedFile,
-    error::Result,
+    Assembly, CommittedHeader, PieceAssembler, StorageError, TransferPiece, TransferRequest,
+    directory::NamedFile, error::Result,
 };
 
 /// Bounds the block requests between two segment requests, so that segments always advance.
@@ -36,9 +36,7 @@ pub trait PieceSource: Sync {
     fn skip_replica(&self, _partition: u16) {}
 
     /// Returns what the snapshot must reach. It is called once, before any `fetch_piece`.
-    fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
-        Ok(ExportTarget::Unknown)
-    }
+    fn find_target(&self) -> Result<ExportTarget, SnapshotError>;
 }
 
 /// The height that a snapshot must reach. A replica serves committed blocks only up to its last
@@ -47,19 +45,26 @@ pub trait PieceSource: Sync {
 pub enum ExportTarget {
     /// An active coordinator's committed height, whose header the replicas are about to log.
     Committed(u64),
-    /// The result of [`select_header`](super::select_header).
+    /// A header that was selected from the logs of the replicas. It need not be logged itself.
     Selected(Header),
     /// Exactly this committed height. The replicas must retain every later block.
     Exact(u64),
-    /// At least `height`, whose header perhaps only `partition` has logged.
-    Logged {
-        /// The highest committed height that any replica reported.
-        height: u64,
-        /// The partition of that replica.
-        partition: u16,
-    },
-    /// The snapshot ends at the highest logged header.
-    Unknown,
+}
+
+/// Fetches the logged header at `first_height` from `partition`.
+pub(super) fn fetch_header(
+    source: &dyn PieceSource,
+    partition: u16,
+    first_height: u64,
+) -> Result<CommittedHeader, SnapshotError> {
+    let find_header = |piece: &TransferPiece| match piece {
+        TransferPiece::Headers { headers, .. } => headers.first().copied(),
+        _ => None,
+    };
+    let request = TransferRequest::Headers { first_height };
+    let piece = source.fetch_piece(partition, request, &|piece| find_header(piece).is_some());
+    let header = piece.and_then(|piece| find_header(&piece).ok_or("the header is missing".into()));
+    header.map_err(|reason| SnapshotError::Partition { partition, reason })
 }
 
 /// A segment or a write set in the spool file.
@@ -177,8 +182,7 @@ impl<'a> Spool<'a> {
     fn get_start_height(&self) -> u64 {
         match self.target {
             ExportTarget::Committed(height) | ExportTarget::Exact(height) => height,
-            ExportTarget::Logged { height, partition } if partition == self.partition => height,
-            _ => 0,
+            ExportTarget::Selected(_) => 0,
         }
     }
 
@@ -417,13 +421,6 @@ pub(super) fn download_partitions(
         }
         ExportTarget::Exact(height) => spools[0].fetch_header(height)?,
         ExportTarget::Selected(header) => header,
-        // Without a coordinator, a partition never learns a header that only another logged.
-        ExportTarget::Logged { .. } | ExportTarget::Unknown => {
-            let holder = spools
-                .iter()
-                .find(|spool| spool.get_block_height() >= height);
-            holder.unwrap_or(&spools[0]).fetch_header(height)?
-        }
     };
     for spool in spools {
         let segment_height = spool.get_highest_segment_height();

@@ -7,10 +7,8 @@ use rayon::prelude::*;
 
 use super::{
     Metadata, PieceSource, Progress, SnapshotError, check_root,
-    download::{Spool, download_partitions},
-    get_partition_path,
-    selection::fetch_header,
-    wrap_io,
+    download::{Spool, download_partitions, fetch_header},
+    get_partition_path, wrap_io,
     writer::{SnapshotWriter, get_parent},
 };
 use crate::{TransferPiece, TransferRequest, error::Result};

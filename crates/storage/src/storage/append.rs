@@ -67,6 +67,17 @@ impl Storage {
         self.append(&entries, true)
     }
 
+    /// Writes the current segment again if its file was deleted or replaced, and requests a repair
+    /// of the other files. The log continues in a new segment, so that an older copy of the restored
+    /// one causes a gap and not a shorter log.
+    pub(super) fn restore_current_segment(&self, writer: &mut LogWriter) -> Result<()> {
+        if let Err(error) = writer.check_current_segment() {
+            writer.rotate_to_new_file()?;
+            self.request_repair(error);
+        }
+        Ok(())
+    }
+
     pub(super) fn write_entries(
         &self,
         appender: &mut Appender,
@@ -87,11 +98,7 @@ impl Storage {
         let index_entries = writer.write_frame(entries)?;
         if should_sync {
             writer.sync_frames()?;
-            if let Err(error) = writer.check_current_segment() {
-                // Until the repair, the gap before a new segment shows that frames are missing.
-                writer.rotate_to_new_file()?;
-                self.request_repair(error);
-            }
+            self.restore_current_segment(writer)?;
         }
         entries.iter().for_each(|entry| appender.track_entry(entry));
         let mut index = self.index.write();

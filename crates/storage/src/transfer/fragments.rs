@@ -219,7 +219,7 @@ mod tests {
     fn finish_assembly(cache: &FragmentCache, assembler: &mut PieceAssembler) -> Assembly {
         loop {
             let TransferRequest::Fragment { digest, offset } =
-                assembler.adapt_request(TransferRequest::LogTail)
+                assembler.adapt_request(TransferRequest::Rules { height: 0 })
             else {
                 panic!("expected an unfinished piece");
             };
@@ -250,8 +250,8 @@ mod tests {
             };
             assert_eq!(finish_assembly(&cache, assembler), expected);
             assert_eq!(
-                assembler.adapt_request(TransferRequest::LogTail),
-                TransferRequest::LogTail
+                assembler.adapt_request(TransferRequest::Rules { height: 0 }),
+                TransferRequest::Rules { height: 0 }
             );
         }
         assert!(cache.0.lock().pieces.is_empty());

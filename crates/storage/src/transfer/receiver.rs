@@ -282,7 +282,7 @@ impl TransferReceiver {
     ) -> Result<AcceptOutcome> {
         let directory = &self.context.directory;
         let is_continuation = match (&self.last_header, headers.first()) {
-            // A recovery has given up the stored header.
+            // The stored headers came from a peer with another chain, after a fault beyond the model.
             (Some(last), Some(first))
                 if first.get_height() == self.get_header_end() && !first.is_child_of(last) =>
             {

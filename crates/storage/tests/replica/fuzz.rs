@@ -96,7 +96,7 @@ proptest! {
             TransferRequest::Segments { first_index: first_height as usize },
             TransferRequest::Blocks { first_height, last_height },
             TransferRequest::LoggedBlock { height: first_height },
-            TransferRequest::LogTail,
+            TransferRequest::Rules { height: first_height },
             TransferRequest::SegmentsOfCount { first_index: first_height as usize, segment_count: last_height as usize },
             TransferRequest::SegmentsUpTo { first_index: first_height as usize, max_height: last_height },
         ] {

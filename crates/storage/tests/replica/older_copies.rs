@@ -179,20 +179,61 @@ fn running_replica_keeps_its_blocks_under_an_older_copy() {
 }
 
 #[test]
-fn older_copy_that_deletes_the_current_segment_is_refused_after_a_sync_and_a_crash() {
-    let mut setup = create_setup(1);
-    setup.options.log_segment_bytes = 1 << 20;
-    let (directory, old_files) = DataDirectory::create(setup, 1);
-    let replica = directory.start_replica(2);
-    directory.mirror_files(&old_files);
-    replica
-        .0
-        .storage
-        .append(&[create_block_entry(3)], true)
-        .unwrap();
-    assert!(replica.0.storage.list_damage()[0].contains("deleted or replaced"));
-    drop(replica);
-    assert!(directory.assert_refused().contains("is missing"));
+fn deleted_current_segment_is_restored_by_a_sync_or_a_probe_before_a_crash() {
+    let operations: [fn(&Storage) -> Result<()>; 2] = [
+        |storage| storage.append(&[create_block_entry(4)], true),
+        Storage::probe_disk,
+    ];
+    // With the smaller size, the append begins a new segment before it syncs.
+    for log_segment_bytes in [4 << 10, 1 << 20] {
+        for (run_operation, uncommitted_count) in operations.into_iter().zip([1, 0]) {
+            let mut setup = create_setup(1);
+            setup.options.log_segment_bytes = log_segment_bytes;
+            let (directory, _) = DataDirectory::create(setup, 1);
+            let replica = directory.start_replica(3);
+            let mut names = directory.read_files().into_keys();
+            let name = names.rfind(|name| name.starts_with("log-")).unwrap();
+            fs::remove_file(directory.get_path(&name)).unwrap();
+            run_operation(&replica.0.storage).unwrap();
+            drop(replica);
+            let replica = directory.open_replica().unwrap();
+            assert_eq!(replica.get_height(), 3);
+            assert_eq!(replica.0.uncommitted.len(), uncommitted_count);
+        }
+    }
+}
+
+#[test]
+fn older_copy_that_deletes_or_replaces_the_current_segment_loses_no_synced_block() {
+    for is_copy_of_this_run in [false, true] {
+        let mut setup = create_setup(1);
+        setup.options.log_segment_bytes = 1 << 20;
+        setup.options.min_checkpoint_log_bytes = 1 << 20;
+        let (directory, mut old_files) = DataDirectory::create(setup, 1);
+        let replica = directory.start_replica(2);
+        if is_copy_of_this_run {
+            old_files = directory.read_files();
+        }
+        replica.commit_through(3).unwrap();
+        directory.mirror_files(&old_files);
+        let storage = &replica.0.storage;
+        storage.append(&[create_block_entry(4)], true).unwrap();
+        assert!(storage.list_damage()[0].contains("deleted or replaced"));
+        drop(replica);
+        let files = directory.read_files();
+        let restarted = directory.open_replica().unwrap();
+        assert_eq!(
+            (restarted.get_height(), restarted.0.uncommitted.len()),
+            (3, 1)
+        );
+        drop(restarted);
+
+        if is_copy_of_this_run {
+            directory.mirror_files(&files);
+            directory.overwrite_files(&old_files);
+            assert!(directory.assert_refused().contains("is missing"));
+        }
+    }
 }
 
 #[test]

@@ -229,7 +229,7 @@ fn transfer_begins_again_if_one_of_its_files_is_missing_or_unreadable() {
             receiver = open_receiver(&disk).unwrap();
         }
         let recovered = (0..2).find_map(|_| {
-            accept_until(&mut receiver, &source, TransferRequest::LogTail);
+            accept_until(&mut receiver, &source, TransferRequest::Rules { height: 0 });
             receiver.finish().ok()
         });
         Replica::verify(recovered.unwrap()).unwrap();
