@@ -18,6 +18,7 @@ Each rule of replication matters only in a schedule of four or more coincidences
 | symptom | frequency | cause | fix |
 |---|---|---|---|
 | A replica reported a commit that no leader of its history had made. | 2 of the first 3,750 seeds or fewer | Between an installation and its publication, both histories share a transport, and catch-up did not distinguish them. | A request names the history on the sender's disk. |
+| An idle replica kept live attempts. | 1740, 3502, 80002735 | The leader dropped a spare from the record, and then only probed it. | A probe from the leader's own process ends the leadership and its attempts. |
 | A healthy cluster elected twice. | 3 named scenarios | A path probe reached a shard before it knew the voters and got no answer, so the leader looked slow. | The shard forwards pending probes when its voters change. |
 
 ## Wrong guesses
@@ -31,7 +32,6 @@ Each rule of replication matters only in a schedule of four or more coincidences
 
 | seeds | symptom | diagnosis |
 |---|---|---|
-| 1740, 3502, 80002735 | An idle replica keeps live attempts. | In 1740, a recovery made a spare a voter, and the leader then dropped it from the record. |
 | 2939 | A verified replica's files hold no state. | Probably the checker: a first verified status that is sent after an installation clears `is_detached`. |
 | 80002292 | A submission gets `UnknownVersion`. | Probably the checker, which does not expect that error for a named parent. |
 | 1543, before the two fixes above | An interrupted recovery cannot be repeated. | One partition had committed the target when the other's only source lost its disk. The fixes only changed this seed's timing. |

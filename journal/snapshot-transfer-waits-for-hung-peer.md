@@ -1,4 +1,4 @@
-# A snapshot transfer waits for a peer whose disk hangs (open)
+# A snapshot transfer waits for a peer whose disk hangs
 
 - **Found by** the simulator, with seed 71040488 at 7f0f78a. It was not shown on real processes.
 - **Symptom.** One replica needed a snapshot when the jobs of a second began to hang. The third could serve it, but
@@ -9,5 +9,10 @@
   for its request timeout, which grows to 8.25 s. Every second round asks for log records, and adds no answer.
 - **Attempt.** Clearing the latencies in `Peers` at each denial shortened the stall to about 15 s. It was not kept: it
   also shortens the wait for a peer that is only slow, and the copy would then lack the blocks that only that peer
-  retains. A fix must let the replica vote first, and fetch those blocks afterwards.
-- **Test.** `snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang` is expected to fail.
+  retains.
+- **Fix.** A replica whose log write has run for a second answers each request with `Delayed` at once, and the idle probe
+  makes sure that there is such a write. The receiver then ends the round without a timeout, and still accepts a late
+  reply. A peer that is only slow keeps its whole timeout.
+- **Wrong guess.** That the replica must vote first and fetch those blocks afterwards. That needs a list of missing
+  blocks that no peer may have, and would report them as damage.
+- **Test.** `snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang`.

@@ -129,6 +129,17 @@ impl Attempts {
         Some(released)
     }
 
+    /// Returns the successor of the installed revision, without attempts. The epoch may continue.
+    pub(crate) fn create_empty_revision(&self) -> LiveAttempts {
+        let installed = self.fence.live_attempts();
+        LiveAttempts {
+            revision: installed.revision.saturating_add(1),
+            attempts: Vec::new(),
+            unlisted: Vec::new(),
+            ..*installed
+        }
+    }
+
     /// Returns the last possible revision before `epoch`, which makes every older attempt stale.
     pub(crate) fn create_retired_revision(&self, epoch: u64) -> LiveAttempts {
         LiveAttempts {

@@ -6,8 +6,8 @@ mod recovery;
 use std::collections::BTreeSet;
 
 use kiroa_protocol::{
-    Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase, ReadRefusal,
-    ReplicaHeartbeat, RequestId, RulesFence, Timestamp, VotingStatus, get_epoch_owner,
+    HeartbeatId, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
+    ReadRefusal, ReplicaHeartbeat, RequestId, RulesFence, Timestamp, VotingStatus, get_epoch_owner,
 };
 use kiroa_storage::{Identity, StorageError};
 use kiroa_types::{ClusterMembers, HistoryId, NodeId, Topology};
@@ -261,7 +261,7 @@ impl Replica {
         self.request_pass();
         self.stop.record_heartbeat(now);
         let (epoch, leadership) = match heartbeat.phase {
-            Phase::Probe { .. } => return Ok(()),
+            Phase::Probe { .. } => return self.handle_probe(now, from, heartbeat.id),
             Phase::Elect { epoch } => (epoch, None),
             Phase::Lead(leadership) => (leadership.live_attempts.epoch, Some(leadership)),
         };
@@ -283,6 +283,22 @@ impl Replica {
         );
         (self.lease).update_latency(now, heartbeat.id, heartbeat.latency);
         leadership.map_or(Ok(()), |leadership| self.follow_leader(now, leadership))
+    }
+
+    /// Stops following the leader if the probe `id` is from its process. That process has resigned
+    /// or has dropped this replica from the record, so no heartbeat will retire its attempts.
+    fn handle_probe(&mut self, now: Timestamp, from: NodeId, id: HeartbeatId) -> Result {
+        let epoch = self.epochs.promise();
+        let is_from_leader = self.epochs.leader().is_some()
+            && get_epoch_owner(epoch) == from
+            && self.promisees.get_incarnation(epoch) == Some(id.incarnation);
+        if !is_from_leader {
+            return Ok(());
+        }
+        self.epochs.forget_leader();
+        let empty_revision = self.intake.attempts().create_empty_revision();
+        self.intake
+            .install_live_attempts(now, empty_revision, &mut self.slot)
     }
 
     /// Promises `epoch` if it is new, and drops all that older epochs have not logged yet.

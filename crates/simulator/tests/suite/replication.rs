@@ -5,8 +5,7 @@ use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, N
 use kiroa_types::NodeId;
 
 use crate::support::{
-    SEED_COUNT, assert_no_known_delay, assert_scenario_passes, build_scenario, build_topology,
-    millis, name_replica,
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, millis, name_replica,
 };
 
 /// P3: blocks that only the wiped and the isolated replica synced must survive.
@@ -514,9 +513,8 @@ fn standby_supplies_the_headers_that_all_replicas_lost_with_their_power() {
     assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }
 
-/// A known issue; see docs/known-issues.md. Replica 0 needs a snapshot when the jobs of replica 2 begin to hang.
+/// Replica 0 needs a snapshot when the jobs of replica 2 begin to hang.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang() {
     let (isolation, stall) = (FaultKind::isolate_nodes(), FaultKind::StallJobs(None));
     let faults = vec![
@@ -525,5 +523,5 @@ fn snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang() {
     ];
     let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(2100), faults);
     scenario.phases.last_mut().unwrap().required_block_count = 10;
-    assert_no_known_delay(scenario, 0..SEED_COUNT, millis(100_000));
+    assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }

@@ -293,7 +293,7 @@ mod tests {
     fn send_request(peers: &mut Peers, now: Timestamp) -> Option<NodeId> {
         let (mut deadlines, body) = (
             Deadlines::new(now),
-            Request::Piece(TransferRequest::LogTail),
+            Request::Piece(TransferRequest::Rules { height: 0 }),
         );
         (peers.poll_ready(&mut deadlines)).then(|| {
             peers

@@ -127,11 +127,16 @@ fn replay_of_small_blocks_syncs_once() {
 #[test]
 fn p1_replay_that_misses_the_peers_root_stops_the_node_and_logs_nothing() {
     let mut cluster = create_replaying_cluster();
-    cluster.peer_filter = Box::new(|sender, message| {
-        if let (1 | 2, Some(Message::CatchUp(bytes))) = (sender, message) {
-            // A reply ends with the root of its last block.
+    let last_root = cluster.leader.compute_root(cluster.leader.get_committed());
+    let root_bytes = postcard::to_stdvec(&last_root).unwrap();
+    cluster.peer_filter = Box::new(move |sender, message| {
+        if let (1 | 2, Some(Message::CatchUp(bytes))) = (sender, message)
+            && let Some(offset) = bytes
+                .windows(root_bytes.len())
+                .rposition(|it| it == root_bytes)
+        {
             let mut altered = bytes.to_vec();
-            *altered.last_mut().unwrap() ^= 1;
+            altered[offset + root_bytes.len() - 1] ^= 1;
             *bytes = altered.into();
         }
     });
@@ -562,4 +567,38 @@ fn p5_record_that_does_not_apply_in_a_replay_is_fetched_from_another_peer() {
     cluster.run_heartbeats(1000);
     cluster.assert_current(0);
     assert_eq!(cluster.get_metric(0, "loaded_states"), 2);
+}
+
+#[test]
+fn transfer_continues_while_its_source_is_ahead_of_the_last_heartbeat() {
+    let mut cluster = create_lagging_cluster(1, false);
+    cluster.peer_filter = Box::new(|_, message| *message = None);
+    cluster.nodes[0].disk.wipe_contents();
+    cluster.restart_node(0);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.run_heartbeats(300);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(5);
+    cluster.advance_time(100);
+    cluster.release_jobs(0);
+    cluster.nodes[0].is_isolated = false;
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.advance_time(3000);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 8);
+}
+
+#[test]
+fn p3_copy_of_a_peer_has_no_record_after_a_restart_until_it_is_admitted() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.nodes[0].disk.wipe_contents();
+    cluster.restart_node(0);
+    for is_admitting in [false, true] {
+        cluster.leader.is_admitting = is_admitting;
+        cluster.run_heartbeats(2000);
+        cluster.restart_node(0);
+        assert_eq!(cluster.get_metric(0, "durable_height"), 3);
+        assert_eq!(cluster.probe_status(0).record.is_some(), is_admitting);
+    }
 }

@@ -120,7 +120,10 @@ fn empty_replica_promises_durably() {
 fn p5_overtaken_heartbeat_is_ignored() {
     let mut cluster = Cluster::create_voting(1);
     let id = cluster.leader.issue_id();
-    let newer_id = cluster.probe_status(0).heartbeat;
+    cluster.take_statuses(0);
+    let committed_height = 0;
+    cluster.send_phase(NodeId::Coordinator(0), 0, Phase::Probe { committed_height });
+    let newer_id = cluster.take_statuses(0).pop().unwrap().heartbeat;
     let phase = Phase::Elect {
         epoch: create_epoch(4),
     };
@@ -252,4 +255,26 @@ fn pause_of_the_replica_does_not_make_the_leader_silent() {
     assert!(!cluster.probe_status(0).is_leader_silent);
     cluster.advance_time(300);
     assert!(cluster.probe_status(0).is_leader_silent);
+}
+
+#[test]
+fn probe_of_the_leader_drops_the_live_attempts_until_it_leads_the_replica_again() {
+    let mut cluster = Cluster::create_voting(3);
+    let attempt = cluster.announce_next_block();
+    cluster.probe_status(0);
+    assert_eq!(cluster.get_metric(0, "live_attempts"), 1);
+    let committed_height = 0;
+    cluster.send_phase(
+        cluster.leader.get_node(),
+        0,
+        Phase::Probe { committed_height },
+    );
+    assert_eq!(cluster.get_metric(0, "live_attempts"), 0);
+    for index in [1, 2] {
+        cluster.send_output(index, &attempt);
+    }
+    cluster.commit_block(&attempt);
+    cluster.commit_blocks(2);
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
 }

@@ -235,7 +235,7 @@ impl Cluster {
             record: kiroa_types::MembershipRecord::new(
                 leader.live_attempts.epoch,
                 0,
-                kiroa_types::VoterSet::new(0..3),
+                kiroa_types::VoterSet::new(0..self.topology.replica_count),
             ),
             is_removed: false,
             is_lease_withheld: false,
@@ -271,13 +271,12 @@ impl Cluster {
 
     pub(crate) fn probe_status(&mut self, index: usize) -> ReplicaStatus {
         self.take_statuses(index);
-        self.send_phase(
-            self.leader.get_node(),
-            index,
-            Phase::Probe {
-                committed_height: u64::MAX,
-            },
-        );
+        let NodeId::Coordinator(leader_index) = self.leader.get_node() else {
+            unreachable!("the leader is a coordinator");
+        };
+        let committed_height = u64::MAX;
+        let standby = NodeId::Coordinator(1 - leader_index);
+        self.send_phase(standby, index, Phase::Probe { committed_height });
         self.take_statuses(index).pop().unwrap()
     }
 

@@ -14,6 +14,34 @@ fn send_step(cluster: &mut Cluster, index: usize, request: RecoveryRequest) -> R
     }
 }
 
+/// Returns the installation of a new history at the watermark of replica 0, its only source.
+fn create_installation(cluster: &mut Cluster) -> Installation {
+    let source = send_step(cluster, 0, RecoveryRequest::GetEvidence);
+    let target = *source.headers.last().unwrap();
+    Installation {
+        incarnation: source.incarnation,
+        history_id: source.history_id.derive_child([1; 16]),
+        target,
+        headers: vec![target.header],
+        record: MembershipRecord::new(0, target.get_height(), VoterSet::new(0..3)),
+        sources: [0].into(),
+    }
+}
+
+fn install_history(cluster: &mut Cluster, index: usize, installation: &Installation) {
+    let incarnation = cluster.nodes[index].incarnation;
+    send_step(cluster, index, RecoveryRequest::Detach { incarnation });
+    let installation = Installation {
+        incarnation,
+        ..installation.clone()
+    };
+    send_step(
+        cluster,
+        index,
+        RecoveryRequest::Install(installation.into()),
+    );
+}
+
 #[test]
 fn history_is_installed_on_a_source_and_on_a_lagging_and_an_empty_replica() {
     for block_count in [5, 300] {
@@ -23,26 +51,9 @@ fn history_is_installed_on_a_source_and_on_a_lagging_and_an_empty_replica() {
         cluster.nodes[1].is_isolated = false;
         cluster.nodes[2].disk.wipe_contents();
         cluster.restart_node(2);
-        let source = send_step(&mut cluster, 0, RecoveryRequest::GetEvidence);
-        let target = *source.headers.last().unwrap();
-        let history_id = source.history_id.derive_child([1; 16]);
-        let record = MembershipRecord::new(0, block_count, VoterSet::new(0..3));
+        let installation = create_installation(&mut cluster);
         for index in 0..3 {
-            let incarnation = cluster.nodes[index].incarnation;
-            send_step(&mut cluster, index, RecoveryRequest::Detach { incarnation });
-            let installation = Installation {
-                incarnation,
-                history_id,
-                target,
-                headers: vec![target.header],
-                record: record.clone(),
-                sources: [0].into(),
-            };
-            send_step(
-                &mut cluster,
-                index,
-                RecoveryRequest::Install(installation.into()),
-            );
+            install_history(&mut cluster, index, &installation);
             cluster.advance_time(2000);
         }
         for index in 0..3 {
@@ -50,10 +61,35 @@ fn history_is_installed_on_a_source_and_on_a_lagging_and_an_empty_replica() {
             let evidence = send_step(&mut cluster, index, RecoveryRequest::GetEvidence);
             assert_eq!(
                 (evidence.history_id, evidence.record.as_ref()),
-                (history_id, Some(&record))
+                (installation.history_id, Some(&installation.record))
             );
-            assert_eq!(evidence.headers.last(), Some(&target));
+            assert_eq!(evidence.headers.last(), Some(&installation.target));
             assert!(evidence.is_detached);
+        }
+    }
+}
+
+/// Until the publication, a replica of the old history can still reach the installed one.
+#[test]
+fn p3_replica_serves_catch_up_only_to_peers_with_the_history_on_its_disk() {
+    for is_peer_empty in [false, true] {
+        for is_installed in [false, true] {
+            let mut cluster = Cluster::create_voting(3);
+            cluster.nodes[1].is_isolated = true;
+            cluster.commit_blocks(5);
+            cluster.advance_time(100);
+            if is_installed {
+                let installation = create_installation(&mut cluster);
+                install_history(&mut cluster, 0, &installation);
+            }
+            if is_peer_empty {
+                cluster.nodes[1].disk.wipe_contents();
+                cluster.restart_node(1);
+            }
+            (cluster.nodes[1].is_isolated, cluster.nodes[2].is_isolated) = (false, true);
+            cluster.run_heartbeats(3000);
+            let expected_height = if is_installed { 0 } else { 5 };
+            assert_eq!(cluster.get_metric(1, "durable_height"), expected_height);
         }
     }
 }

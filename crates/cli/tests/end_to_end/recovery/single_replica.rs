@@ -135,7 +135,10 @@ fn export_of_restarted_sole_replicas_advises_a_coordinator_and_succeeds_with_one
         });
     }
     let mut export = create_export_command(&fixture);
-    assert_refused(export.args(["--timeout", "1s"]), "start a coordinator");
+    assert_refused(
+        export.args(["--timeout", "1s"]),
+        "start the missing nodes and a coordinator",
+    );
     fixture
         .supervisor
         .start_nodes([NodeId::Coordinator(0), NodeId::Shard(0)])
