@@ -49,7 +49,7 @@ impl Cluster {
     }
 
     /// Adds the revocations that `node` has stored for this cluster to the configuration.
-    /// A damaged file adds nothing, because a replica's peers would adopt a wrong value.
+    /// A damaged file adds nothing, because a wrong value could revoke a valid key.
     pub fn restore_revocations(
         &mut self,
         node: NodeId,

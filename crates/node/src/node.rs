@@ -15,7 +15,7 @@ use kiroa_coordinator::Coordinator;
 use kiroa_ed25519::Backend;
 use kiroa_protocol::Endpoint;
 use kiroa_shard::Shard;
-use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions};
+use kiroa_state_service::{Replica, ReplicaDisk};
 use kiroa_storage::{FileDisk, StorageError};
 use kiroa_transport::{Faults, Transport, create_listener};
 use kiroa_types::{GenesisSource, NodeId, Runtime};
@@ -35,7 +35,7 @@ use crate::{
     process_metrics::ProcessMetrics,
     reload::Reloader,
     settings::Settings,
-    signals::{CleanStop, stop_on_signal},
+    signals::stop_on_signal,
     stopped_peers::report_stopped_nodes,
     supervisor::{bind_to_supervisor, restore_process_name},
     telemetry::Telemetry,
@@ -58,7 +58,7 @@ pub struct NodeOptions {
 ///
 /// `genesis` supplies the records of the cluster's base header; only a state node's first start
 /// reads it. Any signal that ends the process is a safe way to stop the node; a state node delays
-/// SIGTERM and SIGINT by up to 2 s to record a clean stop. A panic on any thread
+/// SIGTERM and SIGINT by a few seconds while a silent peer's demotion is pending. A panic on any thread
 /// aborts the process, because a node without one of its threads would stall instead of failing.
 ///
 /// When `cluster.toml` names another history, the process executes its program again with the same
@@ -85,9 +85,9 @@ pub fn run_node(
     raise_descriptor_limit().map_err(NodeError::Resource)?;
     let cluster = Cluster::open(directory)?;
     let node = Node::start(&cluster, node, runtime, genesis, options)?;
-    if let Some(clean_stop) = node.clean_stop.clone() {
+    if let Some(replica) = node.replica.clone() {
         let _context = node.api_runtime.handle.enter();
-        stop_on_signal(clean_stop).map_err(NodeError::Resource)?;
+        stop_on_signal(replica).map_err(NodeError::Resource)?;
     }
     let error = node.wait_for_failure();
     if let NodeError::Stopped(cause) = &error
@@ -122,7 +122,9 @@ pub struct Node {
     _upload_runtime: Option<Executor>,
     reloader_guard: Option<mpsc::Sender<()>>,
     /// `None` unless the node is a replica.
-    clean_stop: Option<Arc<CleanStop>>,
+    replica: Option<Arc<Driver<Replica>>>,
+    /// Holds the lock of the data directory, also for a node that stores nothing in it.
+    _disk: Arc<FileDisk>,
 }
 
 /// A tokio runtime that may be dropped within another one.
@@ -273,7 +275,8 @@ impl Node {
             handshake_runtime,
             _upload_runtime: upload_runtime,
             reloader_guard: None,
-            clean_stop: None,
+            replica: None,
+            _disk: disk.clone(),
         };
         let launch = Launch {
             cluster,
@@ -342,10 +345,9 @@ impl Node {
                     rules: runtime.get_rules(),
                     genesis,
                 };
-                let options = ReplicaOptions { ..settings.replica };
-                let driver = started
-                    .start_machine(launch, Replica::new(topology, incarnation, disk, options));
-                driver.map(|driver| started.clean_stop = Some(CleanStop::new(driver)))
+                let replica = Replica::new(topology, incarnation, disk, settings.replica);
+                let driver = started.start_machine(launch, replica);
+                driver.map(|driver| started.replica = Some(driver))
             }
         }?;
         tracing::debug!(?threads, "threads started");

@@ -130,7 +130,7 @@ impl Supervisor {
         self.start_node_with(node, &[])
     }
 
-    /// Starts `node` with `extra_arguments`, such as `--trust-disk`, for this start only.
+    /// Starts `node` with `extra_arguments`, such as `--enable-fault-control`, for this start only.
     pub fn start_node_with(&mut self, node: NodeId, extra_arguments: &[&str]) -> io::Result<()> {
         if let Some(child) = self.children.get_mut(&node)
             && child.try_wait()?.is_none()
@@ -200,8 +200,8 @@ impl Supervisor {
             .try_for_each(|child| child.wait().map(drop))
     }
 
-    /// Sends SIGTERM to all of `nodes` that are running, so that state nodes record a clean stop,
-    /// and waits for their exits. Those that are paused or hang are killed.
+    /// Sends SIGTERM to all of `nodes` that are running, and waits for their exits. Those that are
+    /// paused or hang are killed.
     pub fn stop_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> io::Result<()> {
         let nodes: Vec<_> = nodes.into_iter().collect();
         let deadline = std::time::Instant::now() + crate::signals::STOP_TIMEOUT;

@@ -196,17 +196,6 @@ impl Topology {
         }
     }
 
-    /// Returns whether `node` belongs or belonged to the cluster.
-    pub fn contains(&self, node: NodeId) -> bool {
-        match node {
-            NodeId::Coordinator(index) => index < self.coordinator_count,
-            NodeId::Shard(index) => index < self.shard_count,
-            NodeId::State { partition, replica } => {
-                partition < self.partitioning.partition_count() && replica < self.replica_count
-            }
-        }
-    }
-
     /// Lists the state nodes of a new cluster, partition by partition.
     pub fn list_state_nodes(self) -> impl Iterator<Item = NodeId> {
         (0..self.partitioning.partition_count()).flat_map(move |partition| {

@@ -3,7 +3,12 @@
 mod local_nodes;
 
 use std::{
-    collections::BTreeMap, fmt::Display, io, path::PathBuf, process::ExitStatus, time::Duration,
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    io,
+    path::PathBuf,
+    process::ExitStatus,
+    time::Duration,
 };
 
 use anyhow::ensure;
@@ -28,7 +33,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// Start every local node, each as its own process, and restart those that crash
 ///
 /// Ctrl-C, SIGTERM or the death of this process ends them all. So does an error in a node's first
-/// start, such as a port in use. Nodes restart from this process's binary, even if its file changes.
+/// start, such as a port in use, unless other replicas can replace that node. Nodes restart from
+/// this process's binary, even if its file changes.
 /// Nodes that are later added to this host are started too, and removed ones stop.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -69,17 +75,13 @@ impl Restart {
         }
     }
 
-    fn handle_exit(&mut self, node: NodeId, status: ExitStatus) -> anyhow::Result<()> {
+    /// Returns whether an exit with `status` is a failure of the node's first start.
+    fn is_failed_start(&self, status: ExitStatus) -> bool {
         let start_failures =
             [STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE].map(|code| Some(code.into()));
-        ensure!(
-            self.delay.is_some()
-                || self.started_at.elapsed() >= START_TIMEOUT
-                || !start_failures.contains(&status.code()),
-            "{node} cannot start; its log has the cause"
-        );
-        self.schedule_restart(node, status);
-        Ok(())
+        self.delay.is_none()
+            && self.started_at.elapsed() < START_TIMEOUT
+            && start_failures.contains(&status.code())
     }
 
     /// Only a failure of the first start ends the other nodes.
@@ -114,6 +116,7 @@ async fn supervise_nodes(
     let mut child_exit = signal(SignalKind::child())?;
     let create_entry = |node| (node, Restart::new(None));
     let mut restarts = BTreeMap::from_iter(local_nodes.list_nodes().into_iter().map(create_entry));
+    let mut failed_nodes = BTreeSet::new();
     loop {
         let starts = restarts.values().filter_map(|restart| restart.due_at);
         let next_poll = starts.fold(Instant::now() + RELOAD_INTERVAL, Instant::min);
@@ -148,11 +151,20 @@ async fn supervise_nodes(
         }
         for (&node, restart) in &mut restarts {
             if let Some(&status) = exits.get(&node) {
-                if local_nodes.is_leaving(node) && status.code() == Some(STARTUP_EXIT_CODE.into()) {
+                let needs_operator = status.code() == Some(STARTUP_EXIT_CODE.into());
+                if needs_operator && local_nodes.is_leaving(node) {
                     tracing::info!(%node, "a leaving replica exited; not restarting it");
-                } else {
-                    restart.handle_exit(node, status)?;
+                    continue;
                 }
+                if restart.is_failed_start(status) {
+                    // A recovery or a change that this host lacks may have left a replica out.
+                    failed_nodes.insert(node);
+                    ensure!(
+                        needs_operator && local_nodes.can_run_without(&failed_nodes),
+                        "{node} cannot start; its log has the cause"
+                    );
+                }
+                restart.schedule_restart(node, status);
             } else if restart
                 .due_at
                 .take_if(|due_at| *due_at <= Instant::now())
@@ -209,8 +221,7 @@ mod tests {
         for (uptime, is_restarted) in [(Duration::ZERO, false), (START_TIMEOUT, true)] {
             let mut restart = Restart::new(None);
             restart.started_at -= uptime;
-            let result = restart.handle_exit(NodeId::Shard(0), status);
-            assert_eq!(result.is_ok(), is_restarted);
+            assert_eq!(restart.is_failed_start(status), !is_restarted);
         }
     }
 }

@@ -197,9 +197,9 @@ fn changed_partition_count_is_refused() {
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     let mut config = fixture.cluster.config.clone();
     config.topology = kiroa_config::build_topology(1, 1, 1, 1).unwrap();
-    config
-        .nodes
-        .retain(|&node, _| config.topology.contains(node));
+    config.targets.truncate(1);
+    let nodes = Vec::from_iter(config.topology.list_nodes());
+    config.nodes.retain(|node, _| nodes.contains(node));
     fs::write(
         fixture.cluster.directory.join("cluster.toml"),
         config.to_toml(),

@@ -72,9 +72,14 @@ async fn list_partition_problems(client: &Client, config: &ClusterConfig) -> Vec
     let mut problems = Vec::new();
     for partition in 0..config.topology.partitioning.partition_count() {
         let summary = status.partitions.get(usize::from(partition));
-        if summary
-            .is_some_and(|it| it.is_target_reached && it.record.config_revision >= config.revision)
-        {
+        if let Some(summary) = summary.filter(|it| it.is_target_reached) {
+            // The coordinator may have reached the target of an older file.
+            let revision = summary.record.config_revision;
+            if revision < config.revision {
+                problems.push(format!(
+                    "the membership record of partition {partition} follows revision {revision}"
+                ));
+            }
             continue;
         }
         let nodes = config.list_replicas(partition);

@@ -112,6 +112,19 @@ impl LocalNodes {
         self.cluster.config.is_leaving(node)
     }
 
+    /// Returns whether `failed_nodes` are only replicas, and leave a replica of each partition and a
+    /// local node.
+    pub(super) fn can_run_without(&self, failed_nodes: &BTreeSet<NodeId>) -> bool {
+        let is_replaceable = |node: &NodeId| match *node {
+            NodeId::State { partition, .. } => {
+                let replicas = self.cluster.config.list_replicas(partition);
+                replicas.iter().any(|it| !failed_nodes.contains(it))
+            }
+            NodeId::Coordinator(_) | NodeId::Shard(_) => false,
+        };
+        failed_nodes.iter().all(is_replaceable) && !self.list_nodes().is_subset(failed_nodes)
+    }
+
     /// Returns the address of `node`, unless it was removed.
     pub(super) fn get_address(&self, node: NodeId) -> Option<&NodeAddress> {
         self.cluster.config.nodes.get(&node)

@@ -131,6 +131,42 @@ fn up_starts_the_successor_of_a_sole_replica_and_does_not_restart_the_old_one() 
 }
 
 #[test]
+fn up_runs_beside_a_replica_that_cannot_start_unless_its_partition_has_no_other() {
+    let [mut fixture, other] = [(); 2].map(|()| Fixture::create("tiny", &format!("{LAYOUT} 3")));
+    let directories = [&other, &fixture].map(|it| it.cluster.clone());
+    let install_foreign_disk = |replica| {
+        let [source, target] = directories
+            .each_ref()
+            .map(|it| it.get_data_directory(get_replica(replica)));
+        copy_directory(&source, &target);
+        target
+    };
+    fixture.start_all_nodes();
+    fixture.submit_prefix(1);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let foreign_directory = install_foreign_disk(2);
+    let log_path = fixture.directory.path().join("up.log");
+    let mut command = fixture.create_command("up");
+    command.stderr(fs::File::create(&log_path).unwrap());
+    let mut up = Process(command.spawn().unwrap());
+    wait_until("the replica is refused twice", || {
+        assert_eq!(up.0.try_wait().unwrap(), None);
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.matches("has cluster id").count() >= 2
+    });
+    fs::rename(foreign_directory, fixture.directory.path().join("foreign")).unwrap();
+    fixture.wait_until_healthy();
+    fixture.submit_prefix(2);
+
+    drop(up);
+    wait_until("the nodes have ended", || fixture.poll_status().is_null());
+    for replica in 0..3 {
+        install_foreign_disk(replica);
+    }
+    assert_refused(&mut fixture.create_command("up"), "has cluster id");
+}
+
+#[test]
 fn old_host_of_a_sole_replica_elects_no_coordinator_that_lacks_the_move() {
     let mut fixture = start_cluster(1);
     let directory = fixture.cluster.directory.clone();

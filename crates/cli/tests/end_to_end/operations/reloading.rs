@@ -8,8 +8,10 @@ use std::{
     process::{Command, Stdio},
 };
 
+use kiroa_api::proto::{RecoverRequest, state_client::StateClient};
 use kiroa_config::{Cluster, ClusterEditor};
 use kiroa_node::{STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE};
+use kiroa_state_service::RecoveryRequest;
 use kiroa_types::NodeId;
 
 use crate::fixture::{
@@ -232,12 +234,10 @@ fn node_does_not_start_on_another_host_than_its_own() {
 /// and the peers reach the node all the same. The address is reserved, and no node dials its own.
 fn create_nat_bundle(fixture: &Fixture, node: NodeId) -> PathBuf {
     let directory = fixture.directory.path().join(node.to_string());
-    let mut config = Cluster::open(&fixture.cluster.directory).unwrap().config;
-    config.nodes.get_mut(&node).unwrap().host = "192.0.2.1".into();
     for name in ["credentials", "data"] {
         fs::create_dir_all(directory.join(name)).unwrap();
     }
-    fs::write(directory.join("cluster.toml"), config.to_toml()).unwrap();
+    publish_to_nat_bundle(fixture, node);
     for path in [
         "genesis.json".to_owned(),
         "credentials/ca.crt".to_owned(),
@@ -249,6 +249,17 @@ fn create_nat_bundle(fixture: &Fixture, node: NodeId) -> PathBuf {
         run_successfully((Command::new("cp").arg("-a").arg(source)).arg(directory.join(path)));
     }
     directory
+}
+
+fn publish_to_nat_bundle(fixture: &Fixture, node: NodeId) {
+    let path = fixture
+        .directory
+        .path()
+        .join(format!("{node}/cluster.toml"));
+    let mut config = Cluster::open(&fixture.cluster.directory).unwrap().config;
+    config.nodes.get_mut(&node).unwrap().host = "192.0.2.1".into();
+    fs::write(path.with_extension("new"), config.to_toml()).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
 }
 
 fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
@@ -324,12 +335,17 @@ fn replicas_behind_nat_commit_blocks_and_are_recovered_without_a_coordinator() {
         let replicas = &nodes[2..4 + usize::from(has_coordinator)];
         let _processes = Vec::from_iter(replicas.iter().map(|&it| start_behind_nat(&fixture, it)));
         if !has_coordinator {
-            let mut recovery = fixture.create_command("recover --yes");
-            wait_until("both disks are trusted", || {
-                let output = recovery.output().unwrap();
-                output.status.success()
-                    && String::from_utf8_lossy(&output.stdout).contains("on 2 of")
-            });
+            for &node in replicas {
+                wait_until("the replica answers", || {
+                    fixture.read_metric(node, "config_revision").is_some()
+                });
+            }
+            fixture.run_change("recover --yes");
+            let config = Cluster::open(&fixture.cluster.directory).unwrap().config;
+            assert_ne!(config.history_id, fixture.cluster.config.history_id);
+            replicas
+                .iter()
+                .for_each(|&it| publish_to_nat_bundle(&fixture, it));
         }
         fixture.supervisor.start_nodes(nodes[..2].to_vec()).unwrap();
         fixture.submit_prefix(2);
@@ -356,9 +372,17 @@ async fn client_without_a_revocation_does_not_confirm_the_address_of_a_replica()
         assert_eq!(count_connections(node).await, 0);
     }
     let fetch_evidence = async |client: &kiroa_client::Client| {
-        while let Err(error) = client.get_subtree_root(replica, 0).await {
-            assert!(error.is_retryable(), "{error}");
-        }
+        let request = RecoverRequest {
+            payload: postcard::to_stdvec(&RecoveryRequest::GetEvidence)
+                .unwrap()
+                .into(),
+            generation: client
+                .get_config()
+                .get_credential_record("state-0-0")
+                .generation,
+        };
+        let mut service = StateClient::new(client.get_channel(replica).unwrap());
+        service.recover(request).await.unwrap();
     };
     let check_connections = async {
         fetch_evidence(&outdated_client).await;
