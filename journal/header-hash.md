@@ -15,8 +15,17 @@ and an index: about 830 bytes.
 ## What a replay can prove
 
 An overlap with transactions used to count as evidence, but [files of two chains can be equal](f16-replay-of-another-chain.md#what-no-check-can-decide).
-Only a file from height 1 lists its own ancestors, so every other input now needs a lineage or a header file. This breaks
-scripts that replay partial files without a flag.
+The first replacement still took one file from height 1 without a flag, because it lists its own ancestors. That was a wrong
+guess: it does not name its genesis, so a cluster of another genesis committed it and exited with 0.
+
+| option for a file from height 1 | outcome |
+|---|---|
+| Accept it, and report the roots as unchecked | Rejected: the wrong blocks are committed by then. |
+| Compare the transactions' `chain_id`, or execute the first block as a trial | Rejected: two genesis files can share both, and a block may be empty or fail. |
+| Put the genesis root into the file | Rejected: released files lack it, and `kiroa pack` does not know it. |
+| Add no block without a lineage | Chosen. One rule replaces the cases for whole files and for snapshots with the genesis state. |
+
+This breaks every script that replays without a flag. The refusal prints the lineage for an operator who wrote the files.
 
 A header hash alone cannot be checked before execution. `--header` supplies its fields from any source, so the lineage and
 the rules are compared before the first commit.

@@ -8,5 +8,5 @@
   committed one, before it submits any, and replays up to the block that has the trusted value. The file format is unchanged.
 - **Test.** `replay_takes_a_file_without_overlap_only_up_to_a_trusted_lineage`.
 - **Cost.** Scripts that replay adjacent files need the flag, with which every feeder reads all new blocks once more.
-- **Limit.** Without the flag, a cluster at height 0 takes any file from height 1, and a file may fork after its overlap.
-  Both are valid continuations, which only a trusted value can tell from the intended one.
+- **Later.** Without the flag, a cluster at height 0 still took any file from height 1. Now
+  [every added block needs a lineage](header-hash.md#what-a-replay-can-prove).

@@ -4,6 +4,7 @@ from contextlib import ExitStack
 
 import grpc
 import pytest
+from blake3 import blake3
 from support import Cluster, run_command, wait_until
 
 import kiroa
@@ -59,12 +60,14 @@ def test_cut_off_leader_returns_a_result_only_after_a_quorum_confirms_it(
 def test_replay_continues_from_the_height_of_the_successor(start_isolated_leader, dense, tmp_path):
     cluster, client, _ = start_isolated_leader("--coordinators 2")
     cluster.start_node("coordinator-1")
-    list(client.submit_blocks(dense.blocks[1:5]))
+    header = list(client.submit_blocks(dense.blocks[1:5]))[-1].header
+    lineage = blake3(header.lineage + bytes.fromhex(dense.expected[6]["block_hash"])).hexdigest()
     path = tmp_path / "blocks.bin"
-    kiroa.write_block_file(path, dense.blocks[:6])
+    kiroa.write_block_file(path, dense.blocks[2:6])
     # Either coordinator can be the first to answer.
     for _ in range(10):
-        output = run_command("replay", "--dir", cluster.directory, "--blocks", path)
+        flags = ["--dir", cluster.directory, "--blocks", path, "--trusted-lineage", lineage]
+        output = run_command("replay", *flags)
         assert output.startswith("height 6 ")
 
 

@@ -23,8 +23,8 @@ use tokio::time::Instant;
 
 use self::{
     files::{
-        Source, check_new_blocks, check_whole_chain, derive_skipped_version, derive_version,
-        find_block_hash, inspect_files,
+        Source, check_new_blocks, derive_skipped_version, derive_version, find_block_hash,
+        inspect_files,
     },
     target::TargetArguments,
 };
@@ -39,8 +39,8 @@ pub(crate) struct Arguments {
     /// The cluster directory or a client bundle.
     #[arg(long)]
     dir: PathBuf,
-    /// The block files, in any order. Without --header or --trusted-lineage, one of them must hold
-    /// the whole chain from height 1.
+    /// The block files, in any order. Without --header or --trusted-lineage, they are only compared
+    /// with the committed blocks, and the command fails if they have later ones.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
     blocks: Vec<PathBuf>,
     #[command(flatten)]
@@ -108,13 +108,17 @@ async fn check_chain(
     let base = client.cluster().config.base;
     run_blocking(move || {
         check_new_blocks(&sources, base.version.height, committed.height)?;
+        let StateVersion { height, lineage } = derive_version(&sources, committed, trusted_lineage)?;
         let Some(trusted) = trusted_lineage else {
-            check_whole_chain(&sources, &base, committed)?;
+            // Files of two chains can be equal in any number of blocks, so no overlap is a proof.
+            ensure!(
+                height == committed.height,
+                "the blocks above height {} may belong to another chain, because a block file names neither its genesis nor its parent. Pass --header with the output of `kiroa status --json` for a cluster that you trust, or --trusted-lineage. On this cluster, these files give the lineage {lineage} at height {height}",
+                committed.height
+            );
             let last_height = sources.iter().map(|source| source.last_height).max();
-            let last_height = last_height.unwrap_or(committed.height);
-            return Ok((sources, committed.height + 1..=last_height));
+            return Ok((sources, height + 1..=last_height.unwrap_or(height)));
         };
-        let StateVersion { height, lineage } = derive_version(&sources, committed, Some(trusted))?;
         ensure!(
             lineage == trusted,
             "no height from {} to {height} has the trusted lineage {trusted}: the files or the cluster belong to another chain, or that lineage is of another height",

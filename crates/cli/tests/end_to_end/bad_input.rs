@@ -259,8 +259,9 @@ fn largest_flag_values_mean_no_limit() {
     let path = fixture.directory.path().join("block.bin");
     fs::write(&path, encode_block_file(&fixture.vector.blocks[..1])).unwrap();
     let (blocks, max) = (format!("--blocks {}", path.display()), u64::MAX);
+    let lineage_flag = crate::uploads::format_lineage_flag(&fixture, &fixture.vector.blocks[..1]);
     for arguments in [
-        format!("replay {blocks} --timeout {max}s"),
+        format!("replay {blocks} {lineage_flag} --timeout {max}s"),
         format!("submit {blocks} --timeout {max}s"),
         format!("submit {blocks} --max-pending {max}"),
         format!("submit {blocks} --interval {max}s"),

@@ -12,7 +12,7 @@ use std::{
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
 use kiroa_client::{ApiError, Client, ClientOptions, Commit, SubmitOptions};
 use kiroa_protocol::api::{BlockContent, ManifestRun};
-use kiroa_types::{Block, BlockContext, BlockReader, Hash, Header, NodeId, RunCutter};
+use kiroa_types::{Block, BlockContext, BlockReader, NodeId, RunCutter};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -222,11 +222,11 @@ fn feeder_does_not_follow_a_rival_of_an_earlier_block() {
     }
 }
 
-/// Returns the flag with the lineage of all blocks of the vector.
-fn format_lineage_flag(vector: &Vector, genesis_root: Hash) -> String {
-    let genesis = Header::from_genesis_root(genesis_root).version;
-    let hashes = vector.blocks.iter().map(Block::compute_hash);
-    let version = hashes.fold(genesis, |parent, hash| parent.derive_child(&hash));
+/// Returns the flag with the lineage of `blocks`, which follow the base of `fixture`.
+pub(crate) fn format_lineage_flag(fixture: &Fixture, blocks: &[Block]) -> String {
+    let hashes = blocks.iter().map(Block::compute_hash);
+    let base = fixture.cluster.config.base.version;
+    let version = hashes.fold(base, |parent, hash| parent.derive_child(&hash));
     format!("--trusted-lineage {}", version.lineage)
 }
 
@@ -247,7 +247,7 @@ fn replay_from_two_processes_skips_committed_blocks_and_joins_overlapping_files(
     fixture.submit_prefix(2);
     let [late, early, empty] =
         [4..9, 0..6, 0..0].map(|range| encode_block_file(&fixture.vector.blocks[range]));
-    let flag = format_lineage_flag(&fixture.vector, fixture.cluster.config.base.state_root);
+    let flag = format_lineage_flag(&fixture, &fixture.vector.blocks);
     let run_replay = |arguments: &str| {
         let arguments = format!("{flag} {arguments}");
         let mut replay = create_replay(&fixture, &arguments, &[&late, &empty, &early]);
@@ -360,7 +360,7 @@ fn replay_compares_every_file_with_the_cluster_and_with_the_files_that_it_overla
         fixture.assert_height(3);
     }
     let files = [&blocks[..2], &blocks[1..]].map(encode_block_file);
-    let flag = format_lineage_flag(&fixture.vector, fixture.cluster.config.base.state_root);
+    let flag = format_lineage_flag(&fixture, &fixture.vector.blocks);
     run_successfully(&mut create_replay(&fixture, &flag, &[&files[0], &files[1]]));
     fixture.assert_height(blocks.len());
 }
@@ -427,20 +427,33 @@ fn remove_transactions(block: &Block) -> Block {
     Block::from_batches(*block.context(), &[] as &[&[u8]]).unwrap()
 }
 
+/// The file starts at height 1, and the cluster has first none and then two of its blocks.
 #[test]
-fn replay_derives_the_lineage_of_a_snapshot_that_has_the_genesis_state() {
-    let mut blocks = Vector::load("dense").blocks[..4].to_vec();
-    for block in &mut blocks[..2] {
-        *block = remove_transactions(block);
+fn replay_refuses_a_file_of_another_genesis() {
+    let source = Fixture::start("dense", "--shards 1 --partitions 1");
+    source.submit_prefix(4);
+    let header_path = source.directory.path().join("header.json");
+    let status = source.get_status();
+    fs::write(&header_path, status.to_string()).unwrap();
+    let header_flag = format!("--header {}", header_path.display());
+    let hash_flag = format!(
+        "--trusted-header-hash {}",
+        status["header_hash"].as_str().unwrap()
+    );
+    let fixture = Fixture::start("tiny", "--shards 1 --partitions 1");
+    let blocks = &source.vector.blocks[..4];
+    for height in [0, 2] {
+        run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks[..height])));
+        for (flag, cause) in [
+            ("", "may belong to another chain"),
+            (&hash_flag, "may belong to another chain"),
+            (&header_flag, "has the trusted lineage"),
+        ] {
+            let mut replay = create_replay(&fixture, flag, &[&encode_block_file(blocks)]);
+            assert_refused(&mut replay, cause);
+            assert_eq!(fixture.get_status()["committed_height"], height);
+        }
     }
-    let fixture = start_imported_cluster(&blocks[..2]);
-    let early_fork = [&derive_other_chain(&blocks)[..1], &blocks[1..]].concat();
-    let mut replay = create_replay(&fixture, "", &[&encode_block_file(&early_fork)]);
-    assert_refused(&mut replay, "may belong to another chain");
-    assert_eq!(fixture.get_status()["committed_height"], 2);
-    let mut replay = create_replay(&fixture, "", &[&encode_block_file(&blocks)]);
-    run_successfully(&mut replay);
-    assert_eq!(fixture.get_status()["committed_height"], 4);
 }
 
 #[test]
@@ -464,7 +477,7 @@ fn replay_takes_no_overlap_of_only_empty_blocks_as_evidence() {
     }
     run_successfully(&mut create_replay(
         &fixture,
-        "",
+        &format_lineage_flag(&fixture, &blocks),
         &[&encode_block_file(&blocks)],
     ));
     assert_eq!(fixture.get_status()["committed_height"], 5);
@@ -483,8 +496,7 @@ fn replay_compares_the_files_with_each_other_below_the_snapshot() {
         "different chains",
     );
     fixture.assert_height(4);
-    let genesis_root = fixture.vector.expected[0]["state_root"].as_str().unwrap();
-    let flag = format_lineage_flag(&fixture.vector, genesis_root.parse().unwrap());
+    let flag = format_lineage_flag(&fixture, &blocks[4..]);
     run_successfully(&mut create_replay(&fixture, &flag, &[&early, &late]));
     fixture.assert_height(blocks.len());
 }
@@ -495,8 +507,9 @@ fn feeder_of_a_replay_does_not_follow_a_rival_block() {
     let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
     let mut blocks = derive_other_chain(&fixture.vector.blocks[..3]);
     blocks[0] = fixture.vector.blocks[0].clone();
-    let arguments = "--feeder-count 2 --feeder-index 1";
-    let mut replay = create_replay(&fixture, arguments, &[&encode_block_file(&blocks)]);
+    let flag = format_lineage_flag(&fixture, &blocks);
+    let arguments = format!("{flag} --feeder-count 2 --feeder-index 1");
+    let mut replay = create_replay(&fixture, &arguments, &[&encode_block_file(&blocks)]);
     std::thread::scope(|scope| {
         scope.spawn(|| assert_refused(&mut replay, "a rival is final at its height"));
         wait_until("the feeder commits height 1", || {
@@ -544,7 +557,8 @@ fn submit_and_replay_complete_the_block_of_an_interrupted_submitter() {
     fixture.submit_prefix(2);
     submit_manifest_without_runs(&fixture, 3);
     let content = encode_block_file(&fixture.vector.blocks);
-    run_successfully(&mut create_replay(&fixture, "--timeout 60s", &[&content]));
+    let arguments = format_lineage_flag(&fixture, &fixture.vector.blocks) + " --timeout 60s";
+    run_successfully(&mut create_replay(&fixture, &arguments, &[&content]));
     fixture.assert_height(4);
 }
 
@@ -556,9 +570,10 @@ fn halted_cluster_refuses_every_feeder_and_returns_committed_results() {
     );
     let [all, committed] =
         [&fixture.vector.blocks[..], &fixture.vector.blocks[..3]].map(encode_block_file);
+    let flag = format_lineage_flag(&fixture, &fixture.vector.blocks);
     std::thread::scope(|scope| {
         for index in 0..3 {
-            let arguments = format!("--feeder-count 3 --feeder-index {index}");
+            let arguments = format!("{flag} --feeder-count 3 --feeder-index {index}");
             let mut replay = create_replay(&fixture, &arguments, &[&all]);
             scope.spawn(move || assert_refused(&mut replay, "no block above height 3"));
         }

@@ -8,9 +8,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use kiroa_harness::create_progress_bar;
-use kiroa_types::{Block, BlockReader, Hash, Header, StateVersion};
+use kiroa_types::{Block, BlockReader, Hash, StateVersion};
 
 /// A block file that is not empty.
 #[derive(Clone)]
@@ -119,42 +119,6 @@ pub(super) fn check_new_blocks(
         source.visit_blocks(|it| repeated_heights.contains_key(&it), compare_block)?;
     }
     Ok(())
-}
-
-/// Returns whether `source` has every block from height 1, and these lead to `base`. An imported
-/// cluster knows the genesis root only if no block up to `base` has changed the state.
-fn has_base_ancestors(source: &Source, base: &Header) -> Result<bool> {
-    let genesis = Header::from_genesis_root(base.state_root).version;
-    Ok(source.first_height <= 1
-        && derive_skipped_version(source, genesis, base.version.height)? == base.version)
-}
-
-/// Fails if `sources` add blocks, unless one file holds the whole resulting chain. A block does not
-/// name its parent, so any later file may have other ancestors, whatever blocks it shares with the
-/// rest. `sources` must have passed the comparisons with the cluster and with each other.
-pub(super) fn check_whole_chain(
-    sources: &[Source],
-    base: &Header,
-    committed: StateVersion,
-) -> Result<()> {
-    let Some(last) = sources.iter().rev().max_by_key(|source| source.last_height) else {
-        return Ok(());
-    };
-    if last.last_height <= committed.height || has_base_ancestors(last, base)? {
-        return Ok(());
-    }
-    let reason = match last.first_height {
-        0 | 1 => format!(
-            "the cluster has no header below its snapshot of height {}",
-            base.version.height
-        ),
-        height => format!("it starts at height {height}, and blocks do not name their parent"),
-    };
-    let StateVersion { height, lineage } = derive_version(sources, committed, None)?;
-    bail!(
-        "{} may belong to another chain: {reason}. Pass --header with the output of `kiroa status --json` for a cluster that you trust, or --trusted-lineage. These files give the lineage {lineage} at height {height}",
-        last.path.display(),
-    )
 }
 
 /// Returns the version that the blocks above `committed` lead to: the one with `final_lineage`, or
