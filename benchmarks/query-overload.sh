@@ -20,7 +20,7 @@ for rate in "$@"; do
   up=$!
   "$kiroa" status --dir "$cluster" --wait 120s >/dev/null
   # Its own session keeps the generator out of the scheduling group of the nodes.
-  setsid -w target/release/examples/measure_overload "$cluster" --rate "$rate" \
+  setsid -w "${kiroa%/*}/examples/measure_overload" "$cluster" --rate "$rate" \
     --duration "$((block_count * 300))ms" >"$cluster/queries.json" &
   queries=$!
   "$kiroa" submit --dir "$cluster" --blocks "$directory/blocks.bin" --interval 300ms --json \

@@ -1,11 +1,10 @@
-"""Gives each worker its own cores and ports."""
+"""Gives each worker its own cores."""
 
 import os
 
 import pytest
 
 CORES_PER_WORKER = 4
-PORTS_PER_WORKER = 2000
 MAX_WORKER_COUNT = 8
 
 
@@ -18,4 +17,3 @@ def isolate_worker():
     index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[index * CORES_PER_WORKER :][:CORES_PER_WORKER])
-    os.environ["KIROA_BASE_PORT"] = str(10_000 + index * PORTS_PER_WORKER)

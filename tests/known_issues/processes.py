@@ -13,7 +13,7 @@ CLEANUP_SECONDS = 20
 
 def run_process_group(command: list, timeout_seconds: float, **variables: str) -> tuple[int, str]:
     """Returns the exit status and standard output of `command`, or raises `TimeoutExpired`."""
-    environment = os.environ | {"KIROA": str(PROGRAM), "KIROA_SOURCE": str(REPOSITORY)} | variables
+    environment = os.environ | {"KIROA": str(PROGRAM)} | variables
     with tempfile.TemporaryFile("w+") as output:
         process = subprocess.Popen(
             list(map(str, command)),

@@ -6,7 +6,7 @@ import re
 import subprocess
 
 import pytest
-from support import PROGRAM, REPOSITORY
+from support import PROGRAM, REPOSITORY, reserve_ports
 
 from expectation import KnownIssueError, check_goal, expect_known_issue
 from processes import limit_cores, run_process_group
@@ -56,9 +56,9 @@ def test_two_billion_keys_cause_no_late_block_and_no_election():
 
 
 @expect_known_issue(is_deterministic=False)
-def test_queries_beyond_capacity_do_not_delay_blocks():
+def test_queries_beyond_capacity_do_not_delay_blocks(resources):
     command = [REPOSITORY / "benchmarks/query-overload.sh", 0, 1600]
-    base_port = os.environ["KIROA_BASE_PORT"]
+    base_port = str(reserve_ports(24, resources))
     _, output = run_process_group(command, 300, BLOCKS="60", BASE_PORT=base_port)
     idle, loaded = (json.loads(line)["p99_ms"] for line in output.splitlines())
     check_goal(loaded <= 1.1 * idle, f"queries raised p99 from {idle} to {loaded} ms")
