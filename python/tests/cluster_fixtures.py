@@ -30,10 +30,10 @@ def create_cluster(tmp_path, dense, resources):
 
 @pytest.fixture
 def start_cluster(create_cluster, dense):
-    """Returns a function that starts two shards and two partitions, with further `flags`."""
+    """Returns a function that starts a cluster of `layout`, with further `flags`."""
 
-    def start(flags="", genesis=dense.genesis_path):
-        flags = f"--shards 2 --partitions 2 --set coordinator.min_slice_transactions=1 {flags}"
+    def start(flags="", genesis=dense.genesis_path, layout="--shards 2 --partitions 2"):
+        flags = f"{layout} --set coordinator.min_slice_transactions=1 {flags}"
         cluster = create_cluster(flags, genesis)
         cluster.start_all_nodes()
         return cluster

@@ -96,7 +96,7 @@ def test_feed_passes_a_silent_replica_and_takes_its_silence_for_no_refusal(start
 
 
 def test_feed_continues_while_every_replica_gets_another_name(start_cluster, dense):
-    cluster = start_cluster(f"--partitions 1 {FEED}")
+    cluster = start_cluster(FEED, layout="--shards 1 --partitions 1")
     client = cluster.open_client()
     feed = client.stream_changes(1)
     changes = ["update", "move state-0-0", "set-replicas 3", "move state-0-1", "add-spare 0"]
@@ -236,8 +236,10 @@ def test_indexer_refuses_to_resume_on_another_chain(start_cluster, dense, tmp_pa
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
     assert run_indexer(cluster, blocks[:2]).returncode == 0
-    if not has_versions:
-        with closing(sqlite3.connect(database_path)) as database:
+    assert "a recovery or restore separates them" in run_indexer(other, rivals).stderr
+    with closing(sqlite3.connect(database_path)) as database:
+        database.execute("DROP TABLE history")
+        if not has_versions:
             database.execute("DROP TABLE IF EXISTS versions")
     for file_blocks in (rivals[2:], rivals[:1]):
         assert "has another chain" in run_indexer(other, file_blocks).stderr

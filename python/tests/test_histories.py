@@ -14,7 +14,8 @@ import kiroa
 from kiroa.v1.kiroa_pb2 import GetStatusRequest, StreamResultsRequest
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
-FLAGS = "--shards 1 --partitions 1 --replicas 3 --coordinators 2 --set storage.is_feed_enabled=true"
+LAYOUT = "--shards 1 --partitions 1 --replicas 3"
+FLAGS = "--coordinators 2 --set storage.is_feed_enabled=true"
 RESTORED_REPLICAS = ["state-0-0", "state-0-1"]
 RECOVERED_NODES = ["coordinator-0", "shard-0", *RESTORED_REPLICAS]
 OLD_REPLICA, OLD_COORDINATOR = "state-0-2", "coordinator-1"
@@ -24,7 +25,7 @@ GIVEN_UP_HEIGHT = 4
 @pytest.fixture
 def cluster(start_cluster, dense, tmp_path):
     """Has committed `GIVEN_UP_HEIGHT`. `tmp_path` has older copies of `RESTORED_REPLICAS`."""
-    cluster = start_cluster(FLAGS)
+    cluster = start_cluster(FLAGS, layout=LAYOUT)
     client = cluster.open_client()
     list(client.submit_blocks(dense.blocks[: GIVEN_UP_HEIGHT - 1]))
     for node in RESTORED_REPLICAS:
@@ -135,7 +136,7 @@ def test_nodes_refuse_a_client_whose_directory_lacks_the_recovery(cluster, dense
 
 
 def test_stream_that_outlives_a_recovery_does_not_join_the_new_chain(start_cluster, dense):
-    cluster = start_cluster("--shards 1 --partitions 1 --replicas 3")
+    cluster = start_cluster(layout=LAYOUT)
     client = cluster.open_client()
     client.submit_block(dense.blocks[0])
     with client.open_channel("coordinator-0") as channel:
@@ -161,3 +162,47 @@ def test_indexer_does_not_resume_in_another_history(cluster, dense, tmp_path):
     assert run_indexer(1).returncode == 0
     give_up_block(cluster)
     assert "a recovery or restore separates them" in run_indexer(2).stderr
+
+
+def test_clients_leave_the_old_history_after_every_disk_was_restored(
+    start_cluster, dense, tmp_path
+):
+    cluster = start_cluster(FLAGS, layout=LAYOUT)
+    replicas, data_directory = [*RESTORED_REPLICAS, OLD_REPLICA], cluster.directory / "data"
+    client = cluster.open_client()
+
+    def commit_and_copy_disks(height, copy_name):
+        list(client.submit_blocks(dense.blocks[:height]))
+        for node in replicas:
+            wait_for_changes(client, node, height)
+            cluster.pause_node(node)
+            shutil.copytree(data_directory / node, tmp_path / copy_name / node)
+            cluster.resume_node(node)
+
+    def restore_disks(nodes, copy_name):
+        for node in nodes:
+            cluster.kill_node(node)
+        for node in nodes:
+            shutil.rmtree(data_directory / node)
+            shutil.move(tmp_path / copy_name / node, data_directory)
+            cluster.start_node(node)
+
+    commit_and_copy_disks(GIVEN_UP_HEIGHT - 1, "older")
+    commit_and_copy_disks(GIVEN_UP_HEIGHT, "newer")
+    feed = client.stream_changes(GIVEN_UP_HEIGHT)
+    next(feed)
+    restore_disks(replicas, "older")
+    command = [PROGRAM, "recover", "--yes", "--accept-data-loss", "--dir", cluster.directory]
+    subprocess.run(command, check=True)
+    rival = kiroa.Block(GIVEN_UP_HEIGHT, bytes(32), [])
+    header = cluster.open_client().submit_block(rival).header
+    assert_other_history(next, feed)
+    assert_other_history(cluster.open_client, history_id=client.history_id)
+
+    # The disk with the given-up block returns, and one replica of the new history remains.
+    wait_for_changes(cluster.open_client(), "state-0-0", GIVEN_UP_HEIGHT)
+    restore_disks([OLD_REPLICA], "newer")
+    cluster.kill_node("state-0-1")
+    assert cluster.processes[OLD_REPLICA].wait(TIMEOUT_SECONDS) == 78
+    assert "history" in (cluster.directory / f"{OLD_REPLICA}.log").read_text().splitlines()[-1]
+    assert next(cluster.open_client().stream_changes(GIVEN_UP_HEIGHT)).header == header

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use futures::{Stream, future::try_join_all, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::BlockResult;
-use kiroa_types::{Hash, Header, Key, RulesDigest, StateVersion};
+use kiroa_types::{Hash, Header, Key, StateVersion};
 
 /// A committed block with the records that it changed.
+// docs/feed.md destructures every field, so a new one would break its readers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockChanges {
     /// The header.
@@ -21,15 +22,6 @@ pub struct BlockChanges {
     pub receipts: Bytes,
     /// The changed keys, ascending, with their new values; an empty value is a deletion.
     pub records: Vec<(Key, Bytes)>,
-    /// The rules of the chain up to this block.
-    pub rules: RulesDigest,
-}
-
-impl BlockChanges {
-    /// Returns the hash that covers the header and the rules.
-    pub fn compute_header_hash(&self) -> Hash {
-        self.header.compute_hash(&self.rules)
-    }
 }
 
 fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<()> {
@@ -72,7 +64,6 @@ fn join_partitions(
         return Err(reject("have receipts that do not match receipts_root"));
     }
     Ok(BlockChanges {
-        rules: results[0].rules,
         header,
         receipts,
         records,
@@ -135,6 +126,8 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
+    use kiroa_types::RulesDigest;
+
     use super::*;
 
     #[test]

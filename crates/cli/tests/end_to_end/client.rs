@@ -482,12 +482,14 @@ fn assert_conflict(result: Result<impl std::fmt::Debug, ClientError>) {
     );
 }
 
+/// The rival's chain forks at `height`, or at the committed height if that is lower.
 pub(crate) async fn assert_interleaved_rival_is_refused(client: Client, height: u64) {
     let committed = client.get_committed_header().await.unwrap().version;
-    let parent = StateVersion {
-        height: height - 1,
-        lineage: Hash::ZERO,
-    };
+    let ancestor = client.get_result((height - 1).min(committed.height - 1));
+    let ancestor = ancestor.await.unwrap().header.version;
+    let parent = (ancestor.height + 1..height).fold(ancestor, |parent, height| {
+        parent.derive_child(&create_rival(height).compute_hash())
+    });
     let result = submit_interleaved_rival(client, parent).await;
     match height <= committed.height {
         true => assert_conflict(result),

@@ -35,9 +35,18 @@ fn assert_reference_states(fixture: &Fixture, blocks: &[BlockChanges]) {
     let mut records = BTreeMap::from_iter(reference.list_records());
     assert_eq!(blocks.len(), fixture.vector.blocks.len());
     for (changes, block) in blocks.iter().zip(&fixture.vector.blocks) {
-        reference.execute_block(block).unwrap();
-        assert_eq!(&changes.header, reference.header());
-        for (key, value) in &changes.records {
+        // The pattern of docs/feed.md, which names every field.
+        let BlockChanges {
+            header,
+            receipts,
+            records: changed_records,
+        } = changes;
+        assert_eq!(
+            receipts[..],
+            reference.execute_block(block).unwrap().statuses[..]
+        );
+        assert_eq!(header, reference.header());
+        for (key, value) in changed_records {
             let value = Value::new(value).unwrap();
             assert_ne!(records.insert(*key, value).unwrap_or_default(), value);
         }

@@ -9,6 +9,7 @@ mod client;
 mod failures;
 mod feed;
 mod fixture;
+mod histories;
 mod operations;
 mod process;
 mod recovery;
