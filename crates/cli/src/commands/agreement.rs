@@ -101,10 +101,8 @@ async fn fetch_partition_roots(
 ) -> Vec<Option<Hash>> {
     let topology = client.topology();
     let fetch_root = |partition| async move {
-        let calls = (0..topology.replica_count).map(|replica| {
-            let node = NodeId::State { partition, replica };
-            Box::pin(poll_subtree_root(client, node, height))
-        });
+        let replicas = client.get_config().list_replicas(partition).into_iter();
+        let calls = replicas.map(|node| Box::pin(poll_subtree_root(client, node, height)));
         let answer = timeout_at(deadline, future::select_all(calls)).await;
         answer.ok().map(|(root, ..)| root)
     };

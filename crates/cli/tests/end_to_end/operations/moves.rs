@@ -12,10 +12,11 @@ use kiroa_config::Cluster;
 use kiroa_node::STARTUP_EXIT_CODE;
 use kiroa_types::NodeId;
 use serde_json::{Value, json};
+use tempfile::NamedTempFile;
 
 use crate::fixture::{
-    Fixture, Process, assert_refused, create_command, list_children, parse_lines, run_successfully,
-    wait_until,
+    Fixture, Process, Vector, assert_refused, create_command, list_children, parse_lines,
+    run_successfully, wait_until,
 };
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas";
@@ -356,4 +357,18 @@ fn spare_replaces_a_silent_replica_which_is_then_removed() {
     fixture.complete_change("remove state-0-0");
     fixture.supervisor.kill_node(get_replica(1)).unwrap();
     fixture.submit_prefix(2);
+}
+
+#[test]
+fn agreement_records_the_root_of_a_partition_whose_replica_has_moved() {
+    let genesis = NamedTempFile::new().unwrap();
+    let mut generate = create_command("generate --accounts 100 --force --genesis");
+    run_successfully(generate.arg(genesis.path()));
+    let layout = format!("{LAYOUT} 1");
+    let mut fixture = Fixture::create_with_genesis(Vector::load("tiny"), genesis.path(), &layout);
+    fixture.start_all_nodes();
+    fixture.complete_change("move state-0-0");
+    let mut record = create_command("agreement record --blocks 1 --transactions 10 --dir");
+    let lines = parse_lines(&run_successfully(record.arg(&fixture.cluster.directory)));
+    assert!(lines[0]["partition_roots"][0].is_string(), "{}", lines[0]);
 }
