@@ -18,7 +18,7 @@ The tests of known issues overload their cores on purpose, so they get 12 of the
 
 **Known issues.** A test may now raise only `KnownIssueError`, at the point where it observes its issue. Any other error fails the run. A deterministic case is strict; one that depends on a race or on timing may also pass.
 
-The strict marks exposed two results that the blanket one had hidden. Neither is diagnosed.
+The strict marks exposed two results that the blanket one had hidden.
 
-- `kiroa chaos` at 80% of peak throughput did not end within 150 s in one of three runs. That is now part of its known issue, and the test accepts that timeout, so it does not detect a stall.
+- `kiroa chaos` at 80% of peak throughput did not end within 150 s in one of three runs. It looked like a hang in "checking the history", but the reference was executing all 600 generated blocks, 12 million signatures on 4 cores, although the run ends with its faults. It now stops at the highest height that a client saw.
 - `test_partial_copy_over_an_earlier_copy_is_refused_without_a_move` passed in all three runs, although nothing fixed its issue. It is not strict, and may no longer show the issue.

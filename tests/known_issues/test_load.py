@@ -8,7 +8,7 @@ import subprocess
 import pytest
 from support import PROGRAM, REPOSITORY, reserve_ports
 
-from expectation import KnownIssueError, check_goal, expect_known_issue
+from expectation import check_goal, expect_known_issue
 from processes import limit_cores, run_process_group
 
 SLOT_MS = 300
@@ -37,10 +37,7 @@ def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot():
     peak_rate = run_measurement(f"bench {layout} --blocks 100")["transactions_per_second"]
     interval_us = round(20_000e6 / (0.8 * peak_rate))
     faults = "--faults shard-kill,shard-pause,replica-pause --count 3"
-    try:
-        report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
-    except subprocess.TimeoutExpired as error:
-        raise KnownIssueError(f"the run did not end within {error.timeout} s") from error
+    report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
     max_latency_ms = report["latency_ms"]["max"]
     check_goal(max_latency_ms <= SLOT_MS, f"{max_latency_ms=}")
 

@@ -313,27 +313,25 @@ impl BlockSet {
         Ok(Header::from_genesis_root(root))
     }
 
-    /// Returns the reference's result for every block, from the cache if it is there.
-    pub(crate) fn compute_expected_lines(&self) -> Result<Vec<BlockLine>> {
+    /// Returns the reference's result for each block up to `max_height`, from the cache if it is there.
+    pub(crate) fn compute_expected_lines(&self, max_height: u64) -> Result<Vec<BlockLine>> {
+        let block_count = self.last_height.min(max_height as usize);
         let path = self.get_cache_path("expected.jsonl");
         if let Some(path) = path.as_ref().filter(|path| path.exists()) {
-            let lines = read_json_lines(path)?;
-            if lines.len() >= self.last_height {
+            let mut lines = read_json_lines(path)?;
+            if lines.len() >= block_count {
+                lines.truncate(block_count);
                 return Ok(lines);
             }
         }
         let mut reference = Reference::new(Arc::new(Ledger), &self.genesis);
         let mut execute_block =
             |block: &Block| Ok((&reference.execute_block(block)?.header).into());
-        let progress = create_progress_bar("running the reference", self.blocks.len() as u64);
-        let mut lines: Vec<Result<BlockLine>> = (self
-            .blocks
-            .iter()
-            .progress_with(progress)
-            .map(&mut execute_block))
-        .collect();
+        let progress = create_progress_bar("running the reference", block_count as u64);
+        let blocks = self.blocks.iter().take(block_count).progress_with(progress);
+        let mut lines: Vec<Result<BlockLine>> = blocks.map(&mut execute_block).collect();
         if self.blocks.is_empty() {
-            generate_blocks(self.config, self.last_height as u64, |blocks| {
+            generate_blocks(self.config, block_count as u64, |blocks| {
                 lines.extend(blocks.iter().map(&mut execute_block));
                 true
             })?;
@@ -352,7 +350,10 @@ impl BlockSet {
         match &self.given_lines {
             _ if self.arguments.no_verify => Ok(0),
             Some(lines) => compare_lines(actual, lines),
-            None => compare_lines(actual, &self.compute_expected_lines()?),
+            None => {
+                let max_height = actual.iter().map(|line| line.height).fold(0, u64::max);
+                compare_lines(actual, &self.compute_expected_lines(max_height)?)
+            }
         }
     }
 }

@@ -37,6 +37,10 @@ fn assert_faults_are_survived(directory: &Path, kinds: &str, arguments: &str) ->
         .collect();
     assert_eq!(injected.join(","), kinds);
     assert!(report["chaos"]["entry_counts"]["proofs"].as_u64() > Some(0));
+    // The reference executes the genesis and the submitted blocks, and no other.
+    let lines = parse_lines(&fs::read(directory.join("history.jsonl")).unwrap());
+    let references = lines.iter().filter(|it| it["event"]["type"] == "reference");
+    assert_eq!(report["block_count"], references.count() - 1);
     report
 }
 

@@ -208,6 +208,18 @@ impl Recorder {
         });
     }
 
+    /// Returns the highest height of any header that a client has received.
+    pub(super) fn find_highest_height(&self) -> u64 {
+        let entries = self.entries.lock().expect("no holder panics");
+        let heights = entries.iter().filter_map(|entry| match entry.event {
+            Event::Result { header, .. }
+            | Event::Status { header, .. }
+            | Event::Answer { header, .. } => Some(header.height),
+            _ => None,
+        });
+        heights.fold(0, u64::max)
+    }
+
     /// Returns the events so far, after the `expected` results.
     pub(super) fn build_history(&self, expected: impl Iterator<Item = BlockLine>) -> History {
         let references = expected.map(|header| Entry {

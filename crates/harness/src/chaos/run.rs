@@ -196,9 +196,10 @@ pub async fn run_chaos(mut run: RunArguments, arguments: ChaosArguments) -> Resu
     let (session, recorder) = (Arc::new(session), Recorder::new());
     let measurement = measure_faults(&session, cluster, &arguments, &recorder).await;
 
-    eprintln!("checking the history");
-    let block_set = session.block_set.clone();
-    let expected = run_blocking(move || block_set.compute_expected_lines()).await?;
+    // The run ends with its faults, usually long before the last generated block.
+    let (block_set, height) = (session.block_set.clone(), recorder.find_highest_height());
+    eprintln!("checking the history against the reference up to height {height}");
+    let expected = run_blocking(move || block_set.compute_expected_lines(height)).await?;
     let base = BlockLine::from(&session.client.cluster().config.base);
     let history = recorder.build_history([base].into_iter().chain(expected));
     if let Some(path) = &arguments.history {
