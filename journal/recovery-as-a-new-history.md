@@ -22,7 +22,28 @@ simulator runs the real decisions.
 | Who votes first? | Every replica with state, and empty ones up to twice the tolerance. | All configured replicas, which would need the lost hosts. Only those that hold the version, which lowers `min_tolerance` in the ordinary case of one lagging survivor. |
 | What if too few replicas run? | The recovery lowers `min_tolerance`, and `kiroa cluster wait` raises it. | Keeping it. All voters of a first record are unverified, so they would never be a quorum. |
 | How is a silent node given up? | By a new history. | The call that ended the coordinator's wait. It could revoke commits within a history. |
-| May an export include a block that is only durable? | No; a recovery commits it first. | Selecting it in the export. A later election of the same history may drop it. |
+| May an export include a block that is only durable? | No; an election commits it first. | Selecting it in the export. A later election of the same history may drop it. |
+
+## An installation commits nothing new
+
+The first version committed the selected blocks during the installation. Simulator seeds 1543, 80005067 and 90000670 then could
+not repeat an interrupted recovery. A block had a single copy among one partition's replicas, another partition committed it, and
+that copy's disk was lost. The repetition failed with `StalePartition`, although the faults were within the tolerance.
+
+| option | result |
+|---|---|
+| Select only blocks that may have been acknowledged | No help: a silent replica may have the second copy. |
+| Install one partition after another | Fails if two partitions have a single copy, as after a zone has lagged. |
+| Copy the blocks to every voter first, and then commit | Still fails for a first record with one voter. |
+| Let the log take an unpublished commit back | Checkpoints must wait, and a later start must tell a revoked header from damage. |
+| **Adopt the blocks, and let the first election commit them** | Chosen. It is an election's Adopt step, so a replica needs no new mechanism. |
+
+An installation commits only up to the highest watermark that a replica already had. Two consequences:
+
+- An installed log no longer ranks first by its watermark, and its record has epoch 0. That record therefore keeps the epoch of
+  the adopted log as its sequence, by which a repetition ranks it. As the record's own epoch it could exceed the promises from which
+  the first coordinator derives its epoch.
+- An export after a recovery needs a coordinator to include the last blocks.
 
 ## What stays
 

@@ -328,7 +328,7 @@ pub enum ApiError {
     #[error("partition {partition} has no quorum: {detail}")]
     PartitionUnavailable { partition: u16, detail: String },
     #[error(
-        "{node} is at height {height}, but height {committed_height} is committed; restore it from a peer or with `kiroa snapshot import` (see docs/operations.md)"
+        "{node} is at height {height}, but height {committed_height} is committed; start the replicas that have that block, or run `kiroa recover` (see docs/operations.md)"
     )]
     StalePartition {
         node: NodeId,

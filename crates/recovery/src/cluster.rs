@@ -36,6 +36,6 @@ pub enum RecoveryError {
     #[error("{0} is still loading its disk; run this command again when it has finished")]
     Loading(NodeId),
     /// The plan for the detached replicas is worse than the confirmed one.
-    #[error("the cluster has changed since its evidence was shown")]
-    Changed,
+    #[error("the cluster has changed since its evidence was shown: {0}")]
+    Changed(String),
 }

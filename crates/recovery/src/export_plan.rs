@@ -18,8 +18,8 @@ pub struct ExportPlan {
     pub warnings: Vec<Objection>,
 }
 
-/// Selects the header of an export, which is not above `max_height`. Only an election or a
-/// recovery commits a block, so an export includes none that is merely durable.
+/// Selects the header of an export, which is not above `max_height`. Only a leader commits
+/// a block, so an export includes none that is merely durable.
 pub fn plan_export(survey: &Survey, max_height: u64) -> Result<ExportPlan, PlanError> {
     let mut objections = survey.check_other_histories()?;
     let selection = Selection::new(survey)?;

@@ -9,11 +9,11 @@ use kiroa_protocol::VotingStatus;
 use kiroa_state_service::{Installation, ReplicaEvidence};
 use kiroa_storage::CommittedHeader;
 use kiroa_trie::fold_roots;
-use kiroa_types::{Header, HistoryId, MembershipRecord, NodeId, VoterSet};
+use kiroa_types::{BuildId, Header, HistoryId, MembershipRecord, NodeId, StateVersion, VoterSet};
 
 use crate::{
     Objection, PlanError, Survey,
-    selection::{BestLog, Selection, find_root},
+    selection::{BestLog, Selection, find_root, get_log_epoch},
     survey::get_committed_header,
 };
 
@@ -26,8 +26,11 @@ pub struct Plan {
     pub partitions: Vec<PartitionPlan>,
     /// What the operator must accept first.
     pub objections: Vec<Objection>,
-    /// The consecutive headers above the lowest watermark of any source, and at least `header`.
+    /// The consecutive committed headers above the lowest watermark of any source, and at least the last.
     headers: Vec<Header>,
+    /// The later versions. An installation must not commit them: another partition may have a single
+    /// copy, and after its loss no repetition could take that commit back.
+    adopted: Vec<(StateVersion, BuildId)>,
 }
 
 /// One partition's part of a [`Plan`].
@@ -47,10 +50,11 @@ pub struct PartitionPlan {
 pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError> {
     let other_histories = survey.check_other_histories()?;
     let selection = Selection::new(survey)?;
-    let header = selection.get_header();
+    let committed = selection.committed;
     check_watermarks(survey, &selection)?;
     let logs = selection.best_logs.iter().zip(survey.partitions());
-    let plans = logs.map(|(log, replicas)| PartitionPlan::new(header, log, replicas, tolerance));
+    let plans =
+        logs.map(|(log, replicas)| PartitionPlan::new(&selection, log, replicas, tolerance));
     let partitions = Vec::from_iter(plans);
     if let Some(index) = partitions.iter().position(|it| it.sources.is_empty()) {
         return Err(PlanError::StalledLog(NodeId::State {
@@ -59,25 +63,27 @@ pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError>
         }));
     }
     let roots = Vec::from_iter(partitions.iter().map(|it| it.target.subtree_root));
-    if fold_roots(&roots).ok() != Some(header.state_root) {
-        return Err(PlanError::WrongRoot(header.version.height));
+    if fold_roots(&roots).ok() != Some(committed.state_root) {
+        return Err(PlanError::WrongRoot(committed.version.height));
     }
     let first_height = survey
         .iter_replicas()
-        .filter(|(_, evidence)| find_root(evidence, header.version).is_some())
+        .filter(|(_, evidence)| find_root(evidence, committed.version).is_some())
         .filter_map(|(_, evidence)| Some(evidence.headers.last()?.get_height() + 1))
-        .fold(header.version.height, u64::min);
-    let heights = (first_height..=header.version.height).rev();
+        .fold(committed.version.height, u64::min);
+    let heights = (first_height..=committed.version.height).rev();
     let mut headers = Vec::from_iter(heights.map_while(|height| selection.find_header(height)));
     headers.reverse();
     let mut objections = selection.list_objections();
     objections.extend(survey.list_silence_objections());
     objections.extend(other_histories);
+    let computed_headers = selection.computed_headers.iter();
     Ok(Plan {
-        header,
+        header: selection.get_header(),
         partitions,
         objections,
         headers,
+        adopted: Vec::from_iter(computed_headers.map(|&(it, build)| (it.version, build))),
     })
 }
 
@@ -101,11 +107,12 @@ fn check_watermarks(survey: &Survey, selection: &Selection<'_>) -> Result<(), Pl
 
 impl PartitionPlan {
     fn new(
-        header: Header,
+        selection: &Selection<'_>,
         best_log: &BestLog<'_>,
         replicas: &BTreeMap<u16, ReplicaEvidence>,
         tolerance: u16,
     ) -> Self {
+        let header = selection.committed;
         // A logged outcome may be that of a build which did not commit, and a committed one is not.
         let mut all_evidence = replicas.values();
         let committer = all_evidence.find(|it| get_committed_header(it) == Some(header));
@@ -123,11 +130,17 @@ impl PartitionPlan {
             voters: voters.iter().map(|&(&replica, _)| replica).collect(),
             tolerance: tolerance.min(voters.len() as u16 / 2),
         };
-        let sources = voters
-            .iter()
-            .filter(|(_, it)| find_root(it, header.version) == Some(subtree_root));
+        let sources = voters.iter().filter(|(_, evidence)| {
+            let mut computed_headers = selection.computed_headers.iter();
+            find_root(evidence, header.version) == Some(subtree_root)
+                && computed_headers.all(|(it, _)| best_log.is_shared_with(evidence, it.version))
+        });
         Self {
-            record: MembershipRecord::new(0, header.version.height, set),
+            // A repetition must rank an installed log like the one that it was adopted from.
+            record: MembershipRecord {
+                sequence: get_log_epoch(best_log.evidence).unwrap_or(0),
+                ..MembershipRecord::new(0, selection.get_header().version.height, set)
+            },
             sources: sources.map(|&(&replica, _)| replica).collect(),
             target: CommittedHeader {
                 header,
@@ -143,8 +156,8 @@ impl PartitionPlan {
 }
 
 impl Plan {
-    /// Returns whether an operator who has accepted `confirmed` has accepted this plan too.
-    pub fn is_covered_by(&self, confirmed: &Self) -> bool {
+    /// Describes a part of this plan that an operator who has accepted `confirmed` has not accepted.
+    pub fn find_unconfirmed_change(&self, confirmed: &Self) -> Option<String> {
         // Which node reports a loss may change.
         let is_accepted = |objection: &Objection| {
             confirmed.objections.iter().any(|it| match (objection, it) {
@@ -155,9 +168,17 @@ impl Plan {
                 _ => objection == it,
             })
         };
-        self.header.version.height >= confirmed.header.version.height
-            && self.get_min_tolerance() >= confirmed.get_min_tolerance()
-            && self.objections.iter().all(is_accepted)
+        let (height, min_tolerance) = (self.header.version.height, self.get_min_tolerance());
+        if height < confirmed.header.version.height {
+            Some(format!("the replicas now end at height {height}"))
+        } else if min_tolerance < confirmed.get_min_tolerance() {
+            Some(format!(
+                "the replicas now permit a tolerance of {min_tolerance}"
+            ))
+        } else {
+            let objection = self.objections.iter().find(|it| !is_accepted(it));
+            objection.map(Objection::to_string)
+        }
     }
 
     /// Returns the highest `min_tolerance` under which every first record has a quorum.
@@ -191,6 +212,7 @@ impl Plan {
                     incarnation,
                     history_id,
                     target: plan.target,
+                    adopted: self.adopted.clone(),
                     headers: self.headers.clone(),
                     record: plan.record.clone(),
                     sources: plan.sources.clone(),

@@ -12,10 +12,10 @@ use crate::{KnownVersion, Objection, PlanError, Survey, survey::get_committed_he
 pub(crate) struct Selection<'a> {
     survey: &'a Survey,
     /// The last header of the chain that some replica has committed.
-    committed: Header,
-    /// The later headers, which are computed from the partitions' roots. An acknowledged block is
-    /// durable before any replica logs its header.
-    computed_headers: Vec<Header>,
+    pub(crate) committed: Header,
+    /// The later headers, which are computed from the partitions' roots, each with its common build.
+    /// An acknowledged block is durable before any replica logs its header.
+    pub(crate) computed_headers: Vec<(Header, BuildId)>,
     is_next_block_disputed: bool,
     /// By partition.
     pub(crate) best_logs: Vec<BestLog<'a>>,
@@ -36,12 +36,21 @@ enum LoggedOutcome<'a> {
     Agreed(&'a DurableBlock, Vec<BuildId>),
 }
 
-fn get_log_epoch(evidence: &ReplicaEvidence) -> Option<u64> {
-    evidence.record.as_ref().map(|record| record.epoch)
+/// The first record of an unpublished history keeps the epoch of the adopted log as its sequence.
+pub(crate) fn get_log_epoch(evidence: &ReplicaEvidence) -> Option<u64> {
+    let record = evidence.record.as_ref()?;
+    match evidence.history_id == evidence.configured_history_id {
+        true => Some(record.epoch),
+        false => Some(record.sequence),
+    }
 }
 
 fn find_block(evidence: &ReplicaEvidence, version: StateVersion) -> Option<&DurableBlock> {
     evidence.blocks.iter().find(|it| it.version == version)
+}
+
+fn has_same_outcome(block: &DurableBlock, other: &DurableBlock) -> bool {
+    (block.subtree_root, block.receipts_root) == (other.subtree_root, other.receipts_root)
 }
 
 /// Returns the replica's root at `version`, if that is its watermark or a durable block.
@@ -80,6 +89,12 @@ impl<'a> BestLog<'a> {
         })
     }
 
+    /// Returns whether `evidence` has this log's outcome for the uncommitted `version`.
+    pub(crate) fn is_shared_with(&self, evidence: &ReplicaEvidence, version: StateVersion) -> bool {
+        let blocks = find_block(self.evidence, version).zip(find_block(evidence, version));
+        blocks.is_some_and(|(expected, block)| has_same_outcome(block, expected))
+    }
+
     fn find_outcome(
         &self,
         replicas: &BTreeMap<u16, ReplicaEvidence>,
@@ -93,9 +108,7 @@ impl<'a> BestLog<'a> {
             let Some(block) = find_block(evidence, version) else {
                 continue;
             };
-            if block.subtree_root == expected.subtree_root
-                && block.receipts_root == expected.receipts_root
-            {
+            if has_same_outcome(block, expected) {
                 builds.extend(&block.builds);
             } else if get_log_epoch(evidence) >= get_log_epoch(self.evidence) {
                 return LoggedOutcome::Disputed;
@@ -137,15 +150,15 @@ impl<'a> Selection<'a> {
             best_logs,
         };
         if selection.committed == watermark {
-            while let Some(header) = selection.compute_next_header() {
-                selection.computed_headers.push(header);
+            while let Some(computed) = selection.compute_next_header() {
+                selection.computed_headers.push(computed);
             }
         }
         Ok(selection)
     }
 
     /// Returns the header of the next block if it may have committed, and records a dispute.
-    fn compute_next_header(&mut self) -> Option<Header> {
+    fn compute_next_header(&mut self) -> Option<(Header, BuildId)> {
         let height = self.get_header().version.height + 1;
         let mut blocks = self.best_logs[0].evidence.blocks.iter();
         let first = blocks.find(|block| block.version.height == height)?;
@@ -166,24 +179,26 @@ impl<'a> Selection<'a> {
         }
         // The outcomes of several builds can form a state that no build computes (P1).
         let is_common = |build: &&BuildId| build_lists.iter().all(|list| list.contains(build));
-        build_lists[0].iter().find(is_common)?;
-        Some(Header {
+        let build = *build_lists[0].iter().find(is_common)?;
+        let header = Header {
             version: first.version,
             block_hash: first.block_hash,
             state_root: fold_roots(&roots).ok()?,
             receipts_root: first.receipts_root,
-        })
+        };
+        Some((header, build))
     }
 
     /// Returns the last header of the chain.
     pub(crate) fn get_header(&self) -> Header {
-        *self.computed_headers.last().unwrap_or(&self.committed)
+        let last = self.computed_headers.last();
+        last.map_or(self.committed, |&(header, _)| header)
     }
 
     /// Returns the header of the chain at `height`.
     pub(crate) fn find_header(&self, height: u64) -> Option<Header> {
         match height.checked_sub(self.committed.version.height + 1) {
-            Some(index) => self.computed_headers.get(index as usize).copied(),
+            Some(index) => Some(self.computed_headers.get(index as usize)?.0),
             None if height == self.committed.version.height => Some(self.committed),
             None => self.survey.find_committed_header(height),
         }

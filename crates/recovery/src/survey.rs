@@ -39,6 +39,9 @@ pub struct Survey {
     partitions: Vec<BTreeMap<u16, ReplicaEvidence>>,
     /// The nodes that run another history. Nothing else of theirs counts.
     pub other_histories: BTreeMap<NodeId, HistoryId>,
+    /// Those of them that have installed the surveyed history, but still have the `cluster.toml` of
+    /// its parent.
+    pub outdated_nodes: BTreeSet<NodeId>,
     /// The versions that nodes have heard of, apart from the replicas' watermarks.
     pub known_versions: Vec<KnownVersion>,
     /// The nodes that neither answer nor refuse connections.
@@ -59,6 +62,7 @@ impl Survey {
             history_id,
             partitions: vec![BTreeMap::new(); partition_count.into()],
             other_histories: BTreeMap::new(),
+            outdated_nodes: BTreeSet::new(),
             known_versions: Vec::new(),
             silent_nodes: Vec::new(),
             older_headers: BTreeMap::new(),
@@ -77,6 +81,9 @@ impl Survey {
         let is_unpublished =
             evidence.history_id.is_child_of(self.history_id) && !has_followed_leader;
         if evidence.configured_history_id != self.history_id {
+            if evidence.history_id == self.history_id {
+                self.outdated_nodes.insert(node);
+            }
             self.other_histories
                 .insert(node, evidence.configured_history_id);
         } else if evidence.history_id != self.history_id && !is_unpublished {

@@ -3,6 +3,8 @@
 use kiroa_protocol::AdoptedBuild;
 use kiroa_types::{MembershipRecord, RecordPosition, StateVersion};
 
+use crate::recovery_request::Installation;
+
 /// Work and progress further below the leader's watermark are not urgent: no commit waits for them.
 const MAX_URGENT_LAG_BLOCKS: u64 = 8;
 
@@ -116,17 +118,21 @@ impl Epochs {
         leader.admission = is_admitted.then_some(admission);
     }
 
-    /// Follows a recovery as a leader that has committed `target` and admits this replica.
-    pub(crate) fn follow_installation(&mut self, target: StateVersion, record: &MembershipRecord) {
+    /// Follows a recovery as a leader that has committed its target, adopts the later versions and
+    /// admits this replica.
+    pub(crate) fn follow_installation(&mut self, installation: &Installation) {
+        let (committed, record) = (installation.target.header.version, &installation.record);
         self.leader = Some(Leader {
-            start: target,
-            committed: target,
+            start: installation.get_start(),
+            committed,
             record: record.clone(),
             admission: Some(Admission {
-                committed_height: target.height,
+                committed_height: committed.height,
                 record_position: record.get_position(),
             }),
         });
+        // The installation has left no block with another outcome in the log.
+        self.set_adoption(Vec::new(), 0);
     }
 
     pub(crate) fn adopted_builds(&self) -> &[AdoptedBuild] {

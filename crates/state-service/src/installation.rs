@@ -25,8 +25,8 @@ pub(crate) fn list_durable_blocks(chain: &Chain) -> Vec<DurableBlock> {
     chain.iter_logged().map_while(describe_block).collect()
 }
 
-/// Returns the entries that leave the log without an uncommitted block. That of a source then ends
-/// at the target. Returns `None` if `chain` contradicts `installation`.
+/// Returns the entries that end the log of a source at the start of `installation`, and any other
+/// at its watermark. Returns `None` if `chain` contradicts `installation`.
 pub(crate) fn list_installation_entries(
     chain: &Chain,
     installation: &Installation,
@@ -35,7 +35,8 @@ pub(crate) fn list_installation_entries(
     let target = installation.target;
     let mut last = *chain.headers().get_last_committed();
     let mut entries = Vec::new();
-    for block in list_durable_blocks(chain) {
+    let blocks = list_durable_blocks(chain);
+    for block in &blocks {
         if is_source && block.version.height <= target.get_height() {
             let mut headers = installation.headers.iter();
             last = CommittedHeader {
@@ -45,6 +46,16 @@ pub(crate) fn list_installation_entries(
             entries.push(LogEntry::Commit(last));
         }
     }
-    entries.push(LogEntry::TruncateAbove(last.get_height()));
-    (last == target || (!is_source && last.get_height() < target.get_height())).then_some(entries)
+    if !is_source {
+        let is_consistent = last == target || last.get_height() < target.get_height();
+        return is_consistent.then(|| vec![LogEntry::TruncateAbove(last.get_height())]);
+    }
+    for &(version, build) in &installation.adopted {
+        let block = blocks.iter().find(|block| block.version == version)?;
+        if !block.builds.contains(&build) {
+            entries.push(LogEntry::Build(version, build));
+        }
+    }
+    entries.push(LogEntry::TruncateAbove(installation.get_start().height));
+    (last == target).then_some(entries)
 }

@@ -30,15 +30,26 @@ pub struct Installation {
     pub incarnation: u64,
     /// A child of the configured history id.
     pub history_id: HistoryId,
-    /// The version at which the history starts. It is not below the replica's watermark.
+    /// The highest version that any replica has committed. It is not below this one's watermark.
     pub target: CommittedHeader,
+    /// The later versions with which the history starts, each with a build that produced it in every
+    /// partition. The replica only logs them, and the first election commits them.
+    pub adopted: Vec<(StateVersion, BuildId)>,
     /// Consecutive headers that end with that of `target`. They include every header that a replica
     /// in `sources` lacks.
     pub headers: Vec<Header>,
-    /// The first membership record, which the replica syncs only together with or after `target`.
+    /// The first membership record, which the replica syncs only together with or after those versions.
     pub record: MembershipRecord,
-    /// Indexes of the replicas whose logs hold `target`. They are installed before the others.
+    /// Indexes of the replicas whose logs hold them. They are installed before the others.
     pub sources: BTreeSet<u16>,
+}
+
+impl Installation {
+    /// Returns the version at which the history starts.
+    pub fn get_start(&self) -> StateVersion {
+        let last = self.adopted.last();
+        last.map_or(self.target.header.version, |&(version, _)| version)
+    }
 }
 
 /// What a replica can tell about its disk, in any voting status.

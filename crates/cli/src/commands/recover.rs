@@ -178,6 +178,16 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     replicas
         .retain(|it| matches!(it, NodeId::State { .. }) && !arguments.excluded_nodes.contains(it));
     write_evidence(output, &replicas, &survey)?;
+    if !survey.outdated_nodes.is_empty() {
+        recovery.complete_publication()?;
+        writeln!(
+            output,
+            "\nAn earlier run has started history {}, and only its cluster.toml is missing on {}. Copy the bundles to the hosts and clients.",
+            survey.history_id(),
+            join_items(&survey.outdated_nodes, ", ")
+        )?;
+        return Ok(());
+    }
     let has_coordinator = recovery.client().get_status().await.is_ok();
     if !recovery.is_necessary(&survey).await {
         writeln!(
@@ -196,13 +206,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (history_id, plan) = result.context("the recovery has not finished; run it again")?;
     let height = plan.header.version.height;
     writeln!(output, "History {history_id} starts at height {height}.")?;
-    write_next_steps(
-        output,
-        &Cluster::open(directory)?,
-        &survey,
-        &plan,
-        target_tolerance,
-    )?;
+    let cluster = Cluster::open(directory)?;
+    write_next_steps(output, &cluster, &survey, &plan, target_tolerance)?;
+    // No coordinator can lead before the operator has copied the bundles.
+    if cluster.has_host_bundles() {
+        return Ok(());
+    }
     let client = Client::open(directory, ClientOptions::default())?;
     report_outcome(&client, has_coordinator).await
 }

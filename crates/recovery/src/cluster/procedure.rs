@@ -112,8 +112,8 @@ impl Recovery {
             let surveyor = self.create_surveyor(Duration::ZERO);
             let survey = surveyor.survey_cluster(|| {}).await?;
             let plan = self.create_plan(&survey)?;
-            if !plan.is_covered_by(confirmed) {
-                return Err(RecoveryError::Changed);
+            if let Some(change) = plan.find_unconfirmed_change(confirmed) {
+                return Err(RecoveryError::Changed(change));
             }
             let mut voters = plan.list_voters();
             voters
@@ -151,16 +151,29 @@ impl Recovery {
         }
     }
 
+    /// Returns the editor, whose lock excludes a concurrent recovery.
+    fn open_editor(&self) -> Result<ClusterEditor, RecoveryError> {
+        let editor = ClusterEditor::open(&self.directory)?;
+        match editor.config().history_id {
+            id if id == self.client.history_id() => Ok(editor),
+            id => Err(RecoveryError::Changed(format!(
+                "another recovery has published history {id}"
+            ))),
+        }
+    }
+
+    /// Writes the bundles again, which an earlier run may have left with the previous history.
+    pub fn complete_publication(&self) -> Result<(), RecoveryError> {
+        self.open_editor()?.commit_changes()?;
+        Ok(())
+    }
+
     /// Installs a new history, and then writes its id to `cluster.toml` and the bundles. Returns that
     /// id and the executed plan, which has at least the blocks of `confirmed` and no other objection.
     ///
     /// After a failure or an interruption, replicas may be detached until a repetition succeeds.
     pub async fn start_history(self, confirmed: &Plan) -> Result<(HistoryId, Plan), RecoveryError> {
-        // The editor's lock excludes a concurrent recovery.
-        let mut editor = ClusterEditor::open(&self.directory)?;
-        if editor.config().history_id != self.client.history_id() {
-            return Err(RecoveryError::Changed);
-        }
+        let mut editor = self.open_editor()?;
         let plan = self.detach_voters(confirmed).await?;
         let history_id = self.client.history_id().derive_child(rand::random());
         // Each stage repeats the earlier ones, so that it notices the loss of a source.

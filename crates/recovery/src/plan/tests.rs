@@ -212,7 +212,9 @@ fn sources_are_installed_first_and_get_every_header_that_they_lack() {
     let stages = create_plan(&[&logs])
         .unwrap()
         .list_installations(HISTORY_ID);
-    assert_eq!(stages[0][0].1.headers, list_headers("abcd")[2..]);
+    let (installation, headers) = (&stages[0][0].1, list_headers("abcd"));
+    assert_eq!(installation.headers, headers[2..4]);
+    assert_eq!(installation.adopted, [(headers[4].version, BuildId(1))]);
     let names = stages.map(|it| Vec::from_iter(it.iter().map(|(node, _)| node.to_string())));
     assert_eq!(names, [vec!["state-0-1", "state-0-2"], vec!["state-0-0"]]);
 }
@@ -231,6 +233,20 @@ fn disk_of_an_interrupted_recovery_is_a_source_until_it_follows_a_leader() {
         create_plan(1),
         Err(PlanError::ReplacedHistory { .. })
     ));
+}
+
+#[test]
+fn installed_log_keeps_the_rank_of_the_log_that_it_adopted_p3() {
+    let plan = create_plan(&[&[create_log(5, "abc", 1)]]).unwrap();
+    let installed = ReplicaEvidence {
+        history_id: HISTORY_ID.derive_child([1; 16]),
+        record: Some(plan.partitions[0].record.clone()),
+        ..create_log(0, "abc", 1)
+    };
+    for (log_epoch, chain, expected) in [(5, "ab", "abc"), (4, "axyz", "abc"), (6, "ax", "ax")] {
+        let logs = [installed.clone(), create_log(log_epoch, chain, 1)];
+        assert_chain(&[&logs], expected);
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The replica's steps of a recovery.
 //!
 //! A source installs the new history in one write. Any other replica first drops its record and its
-//! uncommitted blocks under the new id, and then follows the installation as it would a leader that
-//! has committed the target: it catches up from the sources, and logs the record last.
+//! uncommitted blocks under the new id, and then follows the installation as it would a new
+//! leader: it catches up from the sources, and logs the record last.
 
 use kiroa_protocol::{JobClass, Outbox, RECENT_HEADER_COUNT, ReadRefusal, Timestamp, VotingStatus};
 
@@ -69,11 +69,12 @@ impl Replica {
             RecoveryRequest::Install(installation) if self.can_install(&installation) => {
                 if !matches!(&self.attachment, Attachment::Installing(current) if *current == installation)
                 {
-                    let (history_id, version) =
-                        (installation.history_id, installation.target.header.version);
+                    let (history_id, version) = (installation.history_id, installation.get_start());
                     tracing::warn!(%history_id, %version, "installing a new history");
                     self.detach_replica();
                     self.catch_up.set_peers(&installation.sources);
+                    // A peer serves uncommitted blocks only within one epoch, and promises differ.
+                    self.catch_up.end_epoch(installation.record.epoch);
                     self.attachment = Attachment::Installing(installation);
                     self.request_pass();
                 }
@@ -130,8 +131,7 @@ impl Replica {
             history_id, target, ..
         } = **installation;
         if self.stored_history_id == history_id {
-            self.epochs
-                .follow_installation(target.header.version, &installation.record);
+            self.epochs.follow_installation(installation);
             // The state is compared with the target's root before it can log the record (P1).
             return self.slot.get_loaded_mut().map_or(Ok(()), |state| {
                 state.insert_headers(&[target.header], &[Some(target.subtree_root)])

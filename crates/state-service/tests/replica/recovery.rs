@@ -22,6 +22,7 @@ fn create_installation(cluster: &mut Cluster) -> Installation {
         incarnation: source.incarnation,
         history_id: source.history_id.derive_child([1; 16]),
         target,
+        adopted: Vec::new(),
         headers: vec![target.header],
         record: MembershipRecord::new(0, target.get_height(), VoterSet::new(0..3)),
         sources: [0].into(),

@@ -1,6 +1,9 @@
 //! `kiroa recover`: its interruption, its publication, and the growth of its first record.
 
-use std::{fs, process::Stdio};
+use std::{
+    fs,
+    process::{Command, Stdio},
+};
 
 use kiroa_api::proto::{RecoverRequest, state_client::StateClient};
 use kiroa_client::{ApiError, ClientError};
@@ -10,7 +13,7 @@ use kiroa_recovery::{Survey, plan_recovery};
 use kiroa_state_service::{RecoveryRequest, ReplicaEvidence};
 use kiroa_types::NodeId;
 
-use super::{Files, REPLICATED, name_replica};
+use super::{Files, REPLICATED, name_replica, rival_histories::start_node_from};
 use crate::fixture::{Fixture, Process, assert_refused, run_successfully, wait_until};
 
 const REPLICAS: [NodeId; 3] = [name_replica(0, 0), name_replica(0, 1), name_replica(0, 2)];
@@ -84,7 +87,7 @@ impl Fixture {
     }
 
     /// Detaches `replicas` as `kiroa recover` does, and stops after `installation_count` of them.
-    fn interrupt_recovery(&self, replicas: &[NodeId], installation_count: usize) {
+    pub(super) fn interrupt_recovery(&self, replicas: &[NodeId], installation_count: usize) {
         let config = self.read_config();
         let partition_count = config.topology.partitioning.partition_count();
         let mut survey = Survey::new(config.history_id, partition_count);
@@ -131,6 +134,32 @@ fn recovery_is_repeated_after_an_interruption_at_any_step_p3() {
     }
 }
 
+/// No replica has logged the header of height 4, so the first run must not commit that block.
+#[test]
+fn recovery_is_repeated_after_the_only_source_of_a_partition_has_lost_its_disk() {
+    let layout = "--shards 1 --partitions 2 --replicas 3 --set replica.watermark_flush_delay=1h";
+    let [sources, lagging_nodes, missing_nodes] =
+        [0, 1, 2].map(|replica| [0, 1].map(|partition| name_replica(partition, replica)));
+    let mut fixture = Fixture::start("dense", layout);
+    fixture.submit_prefix(3);
+    for node in lagging_nodes {
+        wait_until("the replica has height 3", || {
+            fixture.read_metric(node, "durable_height") == Some(3)
+        });
+    }
+    fixture.supervisor.kill_nodes(lagging_nodes).unwrap();
+    fixture.submit_prefix(4);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let replicas = [sources, lagging_nodes].concat();
+    fixture.supervisor.start_nodes(replicas.clone()).unwrap();
+    fixture.interrupt_recovery(&replicas, sources.len());
+    fixture.stop_and_replace_files(sources[1], &Files::new());
+    fixture.restart_without_nodes(&missing_nodes);
+    fixture.recover_cluster("");
+    fixture.assert_height(3);
+    fixture.submit_prefix(10);
+}
+
 #[test]
 fn sole_survivor_continues_and_its_copy_cannot_elect_after_the_partition_has_grown_p3() {
     let [survivor, lost_nodes @ ..] = REPLICAS;
@@ -154,6 +183,32 @@ fn sole_survivor_continues_and_its_copy_cannot_elect_after_the_partition_has_gro
     fixture.wait_for_refusal("has no quorum");
     fixture.supervisor.start_nodes(lost_nodes).unwrap();
     fixture.assert_height(8);
+}
+
+#[test]
+fn repeated_recovery_writes_the_bundles_that_the_first_run_has_left_unchanged() {
+    let host = format!("127.{}.0.1", rand::random_range(1..255));
+    let fixture = Fixture::create("dense", &format!("{REPLICATED} --hosts {host}"));
+    let bundle = fixture.cluster.directory.join("bundles/hosts").join(host);
+    let copy = fixture.directory.path().join("host");
+    run_successfully(Command::new("cp").arg("-a").arg(&bundle).arg(&copy));
+    let mut nodes = fixture.list_nodes();
+    nodes.retain(|&node| node != REPLICAS[2]);
+    let _processes = Vec::from_iter(nodes.iter().map(|&it| start_node_from(&copy, it)));
+    fixture.wait_for_refusal("state-0-2 does not answer");
+    fixture.recover_cluster("");
+    let history_id = fixture.read_config().history_id;
+    let [bundled_path, copied_path] = [bundle, copy].map(|it| it.join("cluster.toml"));
+    fs::copy(&copied_path, &bundled_path).unwrap();
+    let output = run_successfully(&mut fixture.create_command("recover"));
+    assert!(String::from_utf8_lossy(&output).contains("Copy the bundles"));
+    assert_eq!(fixture.read_config().history_id, history_id);
+    fs::copy(&bundled_path, &copied_path).unwrap();
+    wait_until("the nodes run the new history", || {
+        let output = fixture.create_command("status").output();
+        output.unwrap().status.success()
+    });
+    fixture.submit_prefix(4);
 }
 
 #[test]

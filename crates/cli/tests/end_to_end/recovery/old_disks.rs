@@ -1,5 +1,7 @@
 //! Replicas have old disks, and a running node knows more than they do. Every test proves P3.
 
+use std::ops::RangeInclusive;
+
 use kiroa_types::{Block, BlockContext, NodeId};
 
 use super::{Files, REPLICATED, name_replica};
@@ -60,6 +62,45 @@ fn election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby
         fixture.wait_until_healthy();
         fixture.submit_prefix(10);
     }
+}
+
+/// Two of the three disks are faulty, and no node is left that has heard of the later blocks.
+#[test]
+fn old_disk_beside_an_empty_replica_or_in_a_recovery_is_refused_by_a_client_with_a_height() {
+    for is_recovered in [false, true] {
+        let (mut fixture, _) = restart_with_old_disks(|_| SHARD);
+        let nodes = fixture.supervisor.list_running_nodes();
+        fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.wait_for_refusal("state-0-2 does not answer");
+        match is_recovered {
+            true => fixture.recover_cluster(""),
+            false => fixture.restart_with_files(MISSING, &Files::new()),
+        }
+        fixture.assert_height(3);
+        let mut submit = fixture.create_submit(&encode_empty_blocks(1, 4..=4));
+        let cause = "the client saw height 8 committed";
+        assert_refused(submit.args(["--acknowledged-height", "8"]), cause);
+        fixture.assert_height(3);
+    }
+}
+
+/// The current disk fails after its installation, before the old ones have copied its blocks.
+#[test]
+fn repeated_recovery_of_old_disks_names_the_height_that_a_shard_still_knows() {
+    let (mut fixture, _) = restart_with_old_disks(|_| SHARD);
+    fixture.supervisor.kill_nodes(COORDINATORS).unwrap();
+    fixture.supervisor.start_node(MISSING).unwrap();
+    fixture.interrupt_recovery(&[RESTORED, LAGGING, MISSING], 1);
+    let replicas = [RESTORED, LAGGING, MISSING];
+    fixture.supervisor.kill_nodes(replicas).unwrap();
+    fixture.supervisor.start_nodes([RESTORED, LAGGING]).unwrap();
+    fixture.supervisor.start_nodes(COORDINATORS).unwrap();
+    let cause = "knows that height 8 is committed";
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    fixture.supervisor.start_node(MISSING).unwrap();
+    fixture.recover_cluster("");
+    fixture.assert_height(8);
 }
 
 #[test]
@@ -127,8 +168,8 @@ fn recover_names_the_height_that_any_node_knows_and_changes_nothing() {
     }
 }
 
-/// Commits empty blocks at `heights`. Each `chain_id` gives other blocks.
-fn submit_empty_blocks(fixture: &Fixture, chain_id: u8, heights: std::ops::RangeInclusive<u64>) {
+/// Returns a file of empty blocks at `heights`. Each `chain_id` gives other blocks.
+fn encode_empty_blocks(chain_id: u8, heights: RangeInclusive<u64>) -> Vec<u8> {
     let blocks = Vec::from_iter(heights.map(|height| {
         let context = BlockContext {
             height,
@@ -136,7 +177,11 @@ fn submit_empty_blocks(fixture: &Fixture, chain_id: u8, heights: std::ops::Range
         };
         Block::from_batches(context, &[] as &[&[u8]]).unwrap()
     }));
-    run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks)));
+    encode_block_file(&blocks)
+}
+
+fn submit_empty_blocks(fixture: &Fixture, chain_id: u8, heights: RangeInclusive<u64>) {
+    run_successfully(&mut fixture.create_submit(&encode_empty_blocks(chain_id, heights)));
 }
 
 /// Gives up heights 4 to `last_height + 1`, which only `MISSING` and a paused standby know, in a later
@@ -294,6 +339,8 @@ fn running_shard_follows_a_cluster_that_was_restored_from_old_copies() {
         fixture.supervisor.kill_nodes(nodes).unwrap();
         fixture.stop_and_replace_files(RESTORED, &copy);
         fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.wait_for_refusal(STALE_CAUSE);
+        fixture.recover_cluster("--accept-data-loss");
         fixture.submit_prefix(10);
     }
 }
@@ -315,5 +362,7 @@ fn running_shard_follows_two_replicas_that_were_both_restored() {
         fixture.stop_and_replace_files(*node, copy);
     }
     fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.wait_for_refusal(STALE_CAUSE);
+    fixture.recover_cluster("--accept-data-loss");
     fixture.submit_prefix(10);
 }

@@ -170,6 +170,9 @@ fn export_after_a_crash_in_mid_run_has_every_block_that_the_surviving_disks_hold
     let cause = "blocks up to height 8 may have been acknowledged";
     assert_refused(&mut create_export_command(&fixture), cause);
     fixture.recover_cluster("");
+    let nodes = [NodeId::Coordinator(0), NodeId::Shard(0)];
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.assert_height(8);
     let exported = ExportedFile::export_from(&fixture);
     assert_eq!(exported.get_height(), 8);
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
@@ -198,6 +201,7 @@ fn export_from_an_old_disk_reaches_the_height_that_a_shard_knows_or_fails() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1");
     let (node, shard) = (name_replica(0, 0), NodeId::Shard(0));
     fixture.submit_prefix(3);
+    fixture.wait_for_logged_header(node, 3);
     let copy = fixture.stop_and_read_files(node);
     fixture.supervisor.start_node(node).unwrap();
     fixture.submit_prefix(8);
@@ -335,7 +339,7 @@ fn recover_leaves_out_an_excluded_disk_and_its_blocks() {
         "{output}"
     );
     fixture.recover_cluster("--exclude state-0-0 --accept-data-loss");
-    assert!(fixture.get_status()["committed_height"].as_u64() <= Some(3));
+    assert!(fixture.get_status()["committed_height"].as_u64().unwrap() <= 3);
     fixture.wait_for_history_refusal(SURVIVORS[0]);
 }
 
@@ -370,6 +374,13 @@ fn clean_restart_of_a_second_host_does_not_halt_the_cluster_but_its_copy_cannot_
     fixture.supervisor.start_nodes(host).unwrap();
     crate::fixture::run_successfully(&mut fixture.create_command("status --wait 60s"));
     fixture.submit_prefix(8);
-    fixture.restart_with_files(SURVIVORS[1], &copy);
+    // The demoted replica and the copy are two of three, and both lack the last blocks.
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.stop_and_replace_files(SURVIVORS[1], &copy);
+    let mut nodes = fixture.list_nodes();
+    nodes.retain(|&node| node != SURVIVORS[0]);
+    fixture.supervisor.start_nodes(nodes).unwrap();
     fixture.wait_for_refusal("state-0-1 has restarted and is not verified");
+    fixture.supervisor.start_node(SURVIVORS[0]).unwrap();
+    fixture.assert_height(8);
 }

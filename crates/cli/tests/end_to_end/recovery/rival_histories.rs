@@ -9,6 +9,7 @@ use std::{
 use futures::{StreamExt, future::join_all};
 use kiroa_api::proto::{GetChangesRequest, state_client::StateClient};
 use kiroa_client::{BlockChanges, Client, ClientError, ClientOptions};
+use kiroa_config::Cluster;
 use kiroa_types::NodeId;
 use tokio::{
     io::{copy, copy_bidirectional, sink},
@@ -76,7 +77,7 @@ struct TwoHistories {
     fixture: Fixture,
 }
 
-fn start_node_from(directory: &Path, node: NodeId) -> Process {
+pub(super) fn start_node_from(directory: &Path, node: NodeId) -> Process {
     let mut command = create_command(&format!("node --name {node} --dir"));
     Process(command.arg(directory).spawn().unwrap())
 }
@@ -111,6 +112,7 @@ impl TwoHistories {
         });
         fixture.supervisor.start_nodes(CURRENT_REPLICAS).unwrap();
         fixture.recover_cluster(&format!("--accept-data-loss --exclude {RIVAL}"));
+        fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
         fixture.supervisor.start_node(COORDINATOR).unwrap();
         fixture.submit_prefix(current_height as usize);
         for node in CURRENT_REPLICAS {
@@ -352,20 +354,48 @@ fn old_history_neither_outranks_nor_fills_the_replicas_after_a_current_disk_is_l
     }
 }
 
-/// Without a recovery, both chains have one history id.
+/// Restores or empties every disk without a recovery, so that the history id stays, and commits the
+/// vector up to `current_height`. Returns the earlier disk of `RIVAL`, which ends at `rival_height`.
+fn restore_every_disk(rival_height: u64, current_height: u64) -> (Fixture, Files) {
+    let mut fixture = restore_majority(rival_height, Fixture::start_all_nodes);
+    fixture.supervisor.kill_node(SHARD).unwrap();
+    let rival_files = fixture.stop_and_read_files(RIVAL);
+    fixture.stop_and_replace_files(RIVAL, &Files::new());
+    fixture.start_all_nodes();
+    fixture.submit_prefix(current_height as usize);
+    for node in CURRENT_REPLICAS {
+        wait_for_changes(&fixture, node, current_height);
+    }
+    (fixture, rival_files)
+}
+
+#[test]
+fn feed_returns_no_block_of_a_newer_disk_that_returns_after_every_disk_was_restored() {
+    let (mut fixture, rival_files) = restore_every_disk(6, COMMON_HEIGHT);
+    let nodes = [COORDINATOR, CURRENT_REPLICAS[1]];
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    fixture.restart_with_files(RIVAL, &rival_files);
+    wait_until("the newer disk is loaded", || {
+        fixture.read_metric(RIVAL, "committed_height") > Some(COMMON_HEIGHT)
+    });
+    assert_feed_waits(&fixture, 4, TIMEOUT);
+}
+
+#[test]
+fn cluster_adopts_the_blocks_of_a_newer_disk_that_returns_after_every_disk_was_restored() {
+    let (mut fixture, rival_files) = restore_every_disk(6, COMMON_HEIGHT);
+    fixture.restart_with_files(RIVAL, &rival_files);
+    for node in CURRENT_REPLICAS {
+        wait_for_changes(&fixture, node, 6);
+    }
+    assert_eq!(fixture.get_status()["committed_height"], 6);
+}
+
 #[test]
 fn export_and_recover_refuse_two_chains_after_every_disk_was_restored() {
     // At height 300, the evidence of `RIVAL` no longer lists height 4.
     for rival_height in [6, 300] {
-        let mut fixture = restore_majority(rival_height, Fixture::start_all_nodes);
-        fixture.supervisor.kill_node(SHARD).unwrap();
-        let rival_files = fixture.stop_and_read_files(RIVAL);
-        fixture.stop_and_replace_files(RIVAL, &Files::new());
-        fixture.start_all_nodes();
-        fixture.submit_prefix(4);
-        for node in CURRENT_REPLICAS {
-            wait_for_changes(&fixture, node, 4);
-        }
+        let (mut fixture, rival_files) = restore_every_disk(rival_height, 4);
         fixture.supervisor.kill_node(COORDINATOR).unwrap();
         fixture.restart_with_files(RIVAL, &rival_files);
         let cause = "have committed different blocks at height 4";
@@ -376,6 +406,9 @@ fn export_and_recover_refuse_two_chains_after_every_disk_was_restored() {
             &mut fixture.create_command("recover --yes --accept-data-loss"),
             cause,
         );
+        for result in read_first_blocks(&fixture, 4, TIMEOUT) {
+            assert!(!result.unwrap().receipts.is_empty());
+        }
         assert_exported(&fixture, "--height 3", 3);
         fixture.supervisor.kill_node(RIVAL).unwrap();
         assert_exported(&fixture, "--height 4", 4);
