@@ -13,3 +13,7 @@ A repair covered only the damage that the pass had found so far. The pass is pac
 The costs: any damage causes one checkpoint, the retained blocks move to `salvage`, and the uncommitted blocks stay in memory.
 
 The first version started a repair only for files that a start reads. A test with random damage in a third of the files failed at seed 180: an old header was restored from the log and counted as repaired, while `identity` was corrupt. Now the one function that counts damage also requests the repair.
+
+A clean stop finishes the repair, but at first failed in two cases. The node ended 5 s after the signal, and `kiroa up` killed it then, although
+the checkpoint of a large state takes longer; both now wait while a repair runs. And the store could be pruned to a version whose header was not
+logged yet, which a stopped replica never logs; pruning now ends at the last logged header.

@@ -18,6 +18,8 @@ Restart=always
 RestartSec=200ms
 # Status 78 is a start-up error that a restart cannot fix.
 RestartPreventExitStatus=78
+# A node limits its own stop, unless it must finish a repair of damaged files.
+TimeoutStopSec=infinity
 LimitNOFILE=65536
 # Permits threads.realtime_priority up to 9.
 LimitRTPRIO=10

@@ -69,8 +69,6 @@ pub struct SupervisorOptions {
     pub log_directory: Option<PathBuf>,
 }
 
-const EXIT_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(5);
-
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
 /// The processes of a cluster's nodes. They are killed when this value is dropped, and by the
@@ -200,23 +198,21 @@ impl Supervisor {
             .try_for_each(|child| child.wait().map(drop))
     }
 
-    /// Sends SIGTERM to all of `nodes` that are running, and waits for their exits. Those that are
-    /// paused or hang are killed.
+    /// Sends SIGTERM to all of `nodes` that are running, resumes the paused ones, and waits for their
+    /// exits. There is no deadline, because a state node limits its own stop unless it is repairing files.
     pub fn stop_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> io::Result<()> {
         let nodes: Vec<_> = nodes.into_iter().collect();
-        let deadline = std::time::Instant::now() + crate::signals::STOP_TIMEOUT;
         let mut children: Vec<_> = (self.children.iter_mut())
             .filter_map(|(node, child)| nodes.contains(node).then_some(child))
             .collect();
         for child in &mut children {
             if child.try_wait()?.is_none() {
                 process::kill_process(Pid::from_child(child), Signal::TERM)?;
+                process::kill_process(Pid::from_child(child), Signal::CONT)?;
             }
         }
         for child in children {
-            while child.try_wait()?.is_none() && std::time::Instant::now() < deadline {
-                thread::sleep(EXIT_POLL_INTERVAL);
-            }
+            child.wait()?;
         }
         self.kill_nodes(nodes)
     }

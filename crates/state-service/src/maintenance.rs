@@ -141,7 +141,12 @@ impl Maintenance {
             deadlines.poll_deadline(expiry_time);
         }
         let pinned_height = storage.get_pinned_height().unwrap_or(u64::MAX);
-        let read_height = attempts.get_lowest_read_height().min(pinned_height);
+        // A checkpoint needs a version whose header is logged, and a stop logs no further header.
+        let logged_height = storage.get_committed().get_height();
+        let read_height = attempts
+            .get_lowest_read_height()
+            .min(pinned_height)
+            .min(logged_height);
         if let Some(oldest) = self.pruning.poll_job(read_height, pending_bytes) {
             // The job is short and takes locks that staging and hashing need, so it must not be
             // preempted for long. It also allocates the pages for the next blocks' new records.

@@ -33,8 +33,10 @@ pub enum ReplicaRequest {
     /// know that the version that it exports is committed.
     Export(TransferRequest),
     /// Stops voting for good, within [`MAX_STOP_DELAY`](crate::MAX_STOP_DELAY). Answered by
-    /// [`ReplicaResponse::Done`], after which the process should end.
+    /// [`ReplicaResponse::Done`], once any repair has finished, after which the process should end.
     Stop,
+    /// Answered by [`ReplicaResponse::RepairStatus`], in any voting status and after a stop.
+    GetRepairStatus,
     /// Answered by [`ReplicaResponse::Evidence`], in any voting status.
     Recovery(RecoveryRequest),
 }
@@ -48,6 +50,11 @@ pub enum ReplicaResponse {
     Root(Box<CommittedHeader>),
     /// The replica's evidence.
     Evidence(Box<ReplicaEvidence>),
+    /// The status of the repair of damaged files.
+    RepairStatus {
+        /// Whether a start may fail until it finishes.
+        is_running: bool,
+    },
     /// The command has taken effect.
     Done,
 }
@@ -167,7 +174,7 @@ fn prepare_client_request(
                 (piece.map(ReplicaResponse::Piece)).map_err(convert_storage_error)
             }))
         }
-        ReplicaRequest::Stop | ReplicaRequest::Recovery(_) => {
+        ReplicaRequest::Stop | ReplicaRequest::GetRepairStatus | ReplicaRequest::Recovery(_) => {
             unreachable!("the replica answers {request:?} itself")
         }
         ReplicaRequest::GetRoot { height } => {

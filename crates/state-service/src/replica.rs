@@ -189,6 +189,11 @@ impl Replica {
                 }
                 self.request_pass();
             }
+            ReplicaRequest::GetRepairStatus => {
+                let state = self.slot.get_loaded();
+                let is_running = state.is_some_and(|state| state.storage().is_repairing());
+                outbox.send_response(id, Ok(ReplicaResponse::RepairStatus { is_running }));
+            }
             ReplicaRequest::Recovery(request) => {
                 let evidence = self.handle_recovery_request(now, request).map(Box::new);
                 outbox.send_response(id, evidence.map(ReplicaResponse::Evidence));
@@ -476,7 +481,7 @@ impl Replica {
             .poll_stop(deadlines, survey, record, self.identity.replica)
         {
             tracing::info!("stopping");
-            let state = self.slot.get_loaded();
+            let state = self.slot.get_consistent();
             let files = state.map(|state| (state.storage().clone(), state.chain().store().clone()));
             run_job(outbox, JobClass::Log, move || {
                 Event::StopRecorded(

@@ -370,6 +370,8 @@ fn version_that_a_live_attempt_reads_is_not_pruned() {
     cluster.assert_read_answered(0, &reader);
     cluster.leader.remove_attempt(&reader);
     cluster.publish_live_attempts();
+    // A version is pruned only once the header of a later one is logged.
+    cluster.advance_time(cluster.options.watermark_flush_delay.as_millis() as u64);
     let outdated = cluster.announce_block(attempts[6].version, 1, false);
     cluster.send_read(0, &outdated, 0, &list_keys());
     assert_eq!(

@@ -1,7 +1,10 @@
 //! Stops, admissions and membership records.
 
+use std::time::Duration;
+
 use kiroa_protocol::{JobClass, Phase, VotingStatus};
 use kiroa_state_service::{RecoveryRequest, ReplicaRequest, ReplicaResponse};
+use kiroa_storage::Disk;
 use kiroa_types::{MembershipRecord, VoterSet};
 
 use crate::{cluster::Cluster, leader::create_epoch};
@@ -104,4 +107,50 @@ fn p3_promise_reports_the_watermark_of_the_last_leader_although_the_log_lacks_it
     assert_eq!(cluster.get_metric(0, "durable_height"), 0);
     let expected = (status.promised_epoch, cluster.leader.get_committed());
     assert_eq!(cluster.probe_status(0).announced_version, Some(expected));
+}
+
+/// With no retained version, the store would be pruned to a version whose header is not logged.
+#[test]
+fn p3_stop_of_a_sole_replica_repairs_deleted_files_right_after_a_commit() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.retained_version_bytes = 0;
+    cluster.start_nodes();
+    cluster.commit_blocks(3);
+    let disk = &cluster.nodes[0].disk;
+    for name in disk.list_files().unwrap() {
+        disk.remove_file(&name).unwrap();
+    }
+    assert_eq!(
+        cluster.send_request(0, ReplicaRequest::Stop),
+        Ok(ReplicaResponse::Done)
+    );
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_metric(0, "durable_height"), 3);
+}
+
+#[test]
+fn repair_is_reported_as_running_until_the_stop_has_finished_it() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.scrub_pass_interval = Duration::from_millis(200);
+    cluster.start_nodes();
+    cluster.commit_blocks(3);
+    cluster.nodes[0].disk.remove_file("identity").unwrap();
+    let is_repairing = |cluster: &mut Cluster| {
+        let response = cluster.send_request(0, ReplicaRequest::GetRepairStatus);
+        response == Ok(ReplicaResponse::RepairStatus { is_running: true })
+    };
+    assert!(!is_repairing(&mut cluster));
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.advance_time(200);
+    cluster.nodes[0].deferred_classes.push(JobClass::Log);
+    let scrub_job = cluster.nodes[0].deferred_jobs.pop().unwrap();
+    let now = cluster.now;
+    cluster.get_endpoint(0).handle_completion(now, scrub_job());
+    cluster
+        .get_endpoint(0)
+        .handle_request(now, 0, ReplicaRequest::Stop);
+    assert!(is_repairing(&mut cluster));
+    cluster.release_jobs(0);
+    assert_eq!(cluster.nodes[0].responses, [Ok(ReplicaResponse::Done)]);
+    assert!(!is_repairing(&mut cluster));
 }

@@ -40,7 +40,8 @@ impl Storage {
         Ok(())
     }
 
-    pub(super) fn is_repairing(&self) -> bool {
+    /// Returns whether a repair is requested or unfinished. Does not block.
+    pub fn is_repairing(&self) -> bool {
         self.damage.lock().repair.is_some()
     }
 

@@ -174,3 +174,28 @@ fn sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired() 
     fixture.start_all_nodes();
     fixture.assert_height(8);
 }
+
+const SOLE_REPLICA: &str = "--shards 1 --partitions 1";
+
+#[test]
+fn stop_of_a_sole_replica_repairs_deleted_files_that_no_pass_has_found() {
+    let (mut fixture, node) = (Fixture::start("dense", SOLE_REPLICA), name_replica(0, 0));
+    fixture.submit_prefix(8);
+    for name in read_files(&fixture.cluster.get_data_directory(node)).keys() {
+        fs::remove_file(fixture.get_data_path(node, name)).unwrap();
+    }
+    fixture.supervisor.stop_nodes(fixture.list_nodes()).unwrap();
+    fixture.start_all_nodes();
+    fixture.assert_height(8);
+}
+
+#[test]
+fn sole_replica_keeps_a_deleted_current_segment_through_a_crash_after_the_next_block() {
+    let (mut fixture, node) = (Fixture::start("dense", SOLE_REPLICA), name_replica(0, 0));
+    fixture.submit_prefix(7);
+    fs::remove_file(fixture.list_segments(node).into_iter().max().unwrap()).unwrap();
+    fixture.submit_prefix(8);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.start_all_nodes();
+    fixture.assert_height(8);
+}
