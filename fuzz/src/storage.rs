@@ -69,7 +69,7 @@ static FILES: LazyLock<BTreeMap<String, Vec<u8>>> = LazyLock::new(|| {
 fn open_disk(disk: &MemoryDisk) -> Result<Opened, StorageError> {
     kiroa_storage::open(
         Arc::new(disk.clone()),
-        &kiroa_storage::ReplicaConfig::new(IDENTITY, 3, Default::default()),
+        &kiroa_storage::ReplicaConfig::new(*IDENTITY, 3, Default::default()),
         &Options::for_tests(),
         Some(&*GENESIS),
     )
