@@ -7,6 +7,7 @@ mod decoders;
 mod elections;
 mod eviction;
 mod healthy_cluster;
+mod hung_shards;
 mod membership;
 mod mixed_rules;
 mod moves;

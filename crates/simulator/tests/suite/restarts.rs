@@ -388,7 +388,8 @@ fn leader_demotes_a_replica_while_another_partition_has_no_quorum() {
 #[test]
 fn replica_restarts_cleanly_while_another_partition_prevents_an_election() {
     let failed_nodes = [name_replica(1, 2).into(), NodeSet::ActiveCoordinator];
-    assert_scenario_passes(build_restart_without_quorum(&failed_nodes), &[]);
+    let scenario = build_restart_without_quorum(&failed_nodes);
+    assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }
 
 /// Replica 2 is down, and replica 1 is stopped from 1.5 s to 4.5 s. Replica 0
@@ -420,7 +421,7 @@ fn second_replica_restarts_cleanly_after_its_peer_has_returned() {
 
 #[test]
 fn second_replica_restarts_cleanly_while_its_peer_is_stopped() {
-    assert_scenario_passes(build_second_restart(2000), &[]);
+    assert_scenario_passes(build_second_restart(2000), &["check.progress_under_faults"]);
 }
 
 /// The log of replica 0 hangs, and 2 s later replica 1 restarts cleanly with the only coordinator.

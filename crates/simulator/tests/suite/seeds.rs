@@ -2,9 +2,7 @@
 
 use kiroa_simulator::{Scenario, run_scenario, run_seeds, trace_scenario};
 
-use crate::support::{
-    assert_counters_occur, assert_no_known_delay, assert_run_passes, draw_base_scenario, millis,
-};
+use crate::support::{assert_counters_occur, assert_run_passes, draw_base_scenario};
 
 const SEED_COUNT: u64 = 3750;
 
@@ -119,14 +117,6 @@ fn first_host_gets_its_missing_run_if_the_backup_hangs() {
     assert!(violation.is_none(), "{violation:?}");
 }
 
-/// A known issue; see docs/known-issues.md. A shard of 100 kbit/s holds a slice whose first backup is paused.
-#[test]
-#[should_panic(expected = "within the known bound: cadence")]
-fn slow_shard_with_a_paused_backup_delays_no_block() {
-    let seed = 72012695;
-    assert_no_known_delay(Scenario::from_seed(seed), seed..seed + 1, millis(600));
-}
-
 /// A stale partition defers each request while a replica is slow or silent.
 #[test]
 fn deferred_requests_are_answered_within_the_request_timeout() {
@@ -139,17 +129,4 @@ fn deferred_requests_are_answered_within_the_request_timeout() {
 #[test]
 fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
     assert_run_passes(&Scenario::from_seed(71026615));
-}
-
-/// A known issue; see docs/known-issues.md. The stall must end with the faults.
-#[test]
-#[should_panic(expected = "no block is acknowledged for 30s under tolerated faults")]
-fn serial_slice_leaves_two_hung_shards_for_the_only_healthy_one() {
-    let scenario = Scenario::from_seed(73017654);
-    let mut bounded_scenario = scenario.clone();
-    let mut phases = bounded_scenario.phases.iter_mut();
-    let phase = phases.find(|it| it.required_block_count > 0).unwrap();
-    (phase.duration, phase.required_block_count) = (scenario.progress_timeout, 0);
-    assert_run_passes(&bounded_scenario);
-    assert_run_passes(&scenario);
 }

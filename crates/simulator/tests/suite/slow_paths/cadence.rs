@@ -235,3 +235,40 @@ fn shards_that_all_drop_each_others_data_are_separated_in_time() {
     scenario.phases[2].faults.push(fault);
     assert_no_known_delay(scenario, 0..2000, millis(1500));
 }
+
+/// A known issue; see docs/known-issues.md. Seed 72012695 at `3e42cad`: a shard of 100 kbit/s holds a slice whose
+/// first backup is paused.
+#[test]
+#[should_panic(expected = "within the known bound: cadence")]
+fn slow_shard_with_a_paused_backup_delays_no_block() {
+    let links = [
+        (LEADER, name_replica(0, 0), Drop),
+        (LEADER, Shard(0), Drop),
+        (Shard(0), Shard(2), Drop),
+        (Shard(2), Shard(0), Drop),
+        (Shard(3), Shard(0), Drop),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 5, 1, 1), &links);
+    let faults = [
+        (Shard(1), FaultKind::LimitRate(100_000)),
+        (Shard(4), FaultKind::Pause),
+    ];
+    let create_fault = |(node, kind)| Fault::new(millis(60), Fault::WHOLE_PHASE, node, kind);
+    scenario.phases[2].faults.extend(faults.map(create_fault));
+    scenario.options.coordinator.pipeline_depth = 1;
+    scenario.options.coordinator.min_slice_transactions = 3;
+    scenario.options.shard.max_preloaded_bytes = 8192;
+    scenario.workload = Workload::Generated(TrafficProfile {
+        account_count: 8,
+        idle_account_count: 0,
+        max_transactions: 6,
+        min_fee: 0,
+        chain_probability: 0.3,
+        sweep_probability: 0.6,
+    });
+    scenario.client.interval = millis(100);
+    scenario.client.speculation_probability = 0.8;
+    scenario.client.preload_probability = 0.9;
+    scenario.client.upload_probability = 1.0;
+    assert_no_known_delay(scenario, 0..2000, millis(600));
+}
