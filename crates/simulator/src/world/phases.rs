@@ -325,9 +325,18 @@ impl World<'_> {
                 return Some(format!("{} has not answered request {id}", node.id));
             }
             let metrics = node.process.as_ref()?.collect_metrics();
+            let get_limit = |name| match (name, node.id) {
+                // Only a leader may remove a logged block, and none leads a replica outside the record.
+                ("staged_versions", NodeId::State { partition, replica })
+                    if !(self.checker.get_durable_record(partition)).is_member(replica) =>
+                {
+                    metrics.sum_values("durable_height") - metrics.sum_values("committed_height")
+                }
+                _ => 0,
+            };
             let name = IDLE_GAUGES
                 .into_iter()
-                .find(|name| metrics.sum_values(name) > 0)?;
+                .find(|&name| metrics.sum_values(name) > get_limit(name))?;
             Some(format!(
                 "{} has {name} = {}",
                 node.id,
