@@ -143,7 +143,8 @@ pub(crate) fn summarize_partition(
         record: record.clone(),
         is_durable,
         is_target_reached: is_durable
-            && config_revision <= Some(record.config_revision)
+            // The target below is that of this coordinator's revision, which may be older (P3).
+            && config_revision == Some(record.config_revision)
             && record.set == partition.target().set
             && record.next_set.is_none()
             && record.learners.is_empty()

@@ -172,6 +172,22 @@ fn leader_with_an_older_revision_reverts_no_change() {
     assert_eq!(fixture.list_voters(), [0, 1, 2, 3, 4]);
 }
 
+/// `kiroa cluster wait` would take it for the target of the record's revision, and delete voters.
+#[test]
+fn p3_leader_with_an_older_revision_does_not_report_its_own_target_as_reached() {
+    let mut fixture = start_leader("vvv");
+    let previous_members = fixture.members.clone();
+    // The `min_tolerance` of replica 0 defers the change, so only the record's revision rises.
+    fixture.set_target(&[0]);
+    fixture.run_milliseconds(500);
+    fixture.members = previous_members;
+    fixture.restart_coordinator();
+    fixture.run_milliseconds(5000);
+    assert!(fixture.is_active());
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+    assert!(!fixture.is_target_reached());
+}
+
 #[test]
 fn decrease_of_the_tolerance_waits_for_the_min_tolerance_of_the_remaining_voter() {
     let mut fixture = start_leader("vvv");
