@@ -175,34 +175,32 @@ impl Survey {
         records.max_by_key(|record| record.get_position())
     }
 
-    /// Lists the silent coordinators and shards, and the silent replicas that could still commit.
+    /// Lists the silent nodes that may know later blocks. Only a quorum has every committed one:
+    /// without it, even the latest record that answers may have been replaced.
     pub(crate) fn list_silence_objections(&self) -> Vec<Objection> {
         let is_relevant = |node: &NodeId| match *node {
-            NodeId::State { partition, .. } => {
-                self.find_latest_record(partition).is_none_or(|it| {
-                    it.has_majority(|replica| {
-                        self.silent_nodes
-                            .contains(&NodeId::State { partition, replica })
-                    })
-                })
-            }
+            NodeId::State { partition, .. } => !self.has_quorum_among(partition, |_| true),
             _ => true,
         };
         let nodes = self.silent_nodes.iter().copied().filter(is_relevant);
         nodes.map(Objection::SilentNode).collect()
     }
 
-    /// Returns whether the replicas of `partition` that can promise an epoch are a quorum of its
-    /// latest record, with a member of every majority among those that have state.
+    /// Returns whether the replicas of `partition` that can promise an epoch are a quorum.
     pub fn has_quorum(&self, partition: u16) -> bool {
+        self.has_quorum_among(partition, |it| !it.is_detached && !it.is_log_stalled)
+    }
+
+    /// Returns whether the replicas of `partition` that `is_counted` accepts are a quorum of its
+    /// latest record, with a member of every majority among those that have state.
+    fn has_quorum_among(&self, partition: u16, is_counted: fn(&ReplicaEvidence) -> bool) -> bool {
         let replicas = &self.partitions[usize::from(partition)];
         let Some(record) = self.find_latest_record(partition) else {
             return false;
         };
         let find_voter = |replica| {
-            replicas.get(&replica).filter(|it| {
-                !it.is_detached && !it.is_log_stalled && it.voting_status != VotingStatus::Loading
-            })
+            let evidence = replicas.get(&replica);
+            evidence.filter(|it| is_counted(it) && it.voting_status != VotingStatus::Loading)
         };
         let lacks_state = |replica| find_voter(replica).is_none_or(|it| it.record.is_none());
         let get_answer = |replica| match find_voter(replica) {

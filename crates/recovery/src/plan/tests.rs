@@ -162,6 +162,27 @@ fn known_version_above_the_chain_or_beside_it_is_an_objection_p3() {
 }
 
 #[test]
+fn silent_replica_is_an_objection_unless_the_others_are_a_quorum_p3() {
+    let silent_node = NodeId::State {
+        partition: 0,
+        replica: 2,
+    };
+    for voting_status in [VotingStatus::Unverified, VotingStatus::Voting] {
+        let log = ReplicaEvidence {
+            voting_status,
+            is_detached: true,
+            ..create_log(1, "ab", 1)
+        };
+        let mut survey = create_survey(&[&[log.clone(), log]]);
+        survey.silent_nodes.push(silent_node);
+        let expected =
+            (voting_status != VotingStatus::Voting).then_some(Objection::SilentNode(silent_node));
+        let objections = plan_recovery(&survey, 1).unwrap().objections;
+        assert_eq!(objections, Vec::from_iter(expected));
+    }
+}
+
+#[test]
 fn rival_watermark_below_the_recent_headers_is_a_conflict() {
     let mut current = create_log(2, "abcd", 4);
     current.headers.drain(..3);

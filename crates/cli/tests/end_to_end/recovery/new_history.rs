@@ -236,6 +236,26 @@ fn recover_refuses_a_majority_that_is_only_paused_p3() {
 }
 
 #[test]
+fn recover_refuses_a_lagging_replica_while_one_current_replica_is_only_paused_p3() {
+    let [paused, stopped, lagging] = REPLICAS;
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(3);
+    fixture.supervisor.kill_node(lagging).unwrap();
+    fixture.submit_prefix(8);
+    fixture.supervisor.pause_node(paused).unwrap();
+    let others = [NodeId::Coordinator(0), NodeId::Shard(0)];
+    fixture.supervisor.kill_node(stopped).unwrap();
+    fixture.supervisor.kill_nodes(others).unwrap();
+    fixture.supervisor.start_nodes(others).unwrap();
+    fixture.supervisor.start_node(lagging).unwrap();
+    let cause = "nothing was changed: state-0-0 is not known to be stopped";
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    fixture.supervisor.resume_node(paused).unwrap();
+    fixture.supervisor.start_node(stopped).unwrap();
+    fixture.assert_height(8);
+}
+
+#[test]
 fn client_and_unused_data_directory_of_the_old_history_are_refused() {
     let mut fixture = Fixture::create("dense", REPLICATED);
     let unused_files = fixture.stop_and_read_files(REPLICAS[2]);
