@@ -206,16 +206,16 @@ impl<'a> Selection<'a> {
 
     /// A version whose header no replica could supply counts as contained.
     fn contains_version(&self, known: &KnownVersion) -> bool {
-        let lineages = self.find_header(known.height).zip(known.lineage_prefix);
+        let header = self.find_header(known.height);
         known.height <= self.get_header().version.height
-            && lineages.is_none_or(|(header, prefix)| header.version.get_lineage_prefix() == prefix)
+            && header.is_none_or(|it| it.version.get_lineage_prefix() == known.lineage_prefix)
     }
 
     /// Returns the highest height of the chain that some node knows to be committed.
     pub(crate) fn find_committed_height(&self) -> u64 {
         let known_versions = self.survey.known_versions.iter();
         known_versions
-            .filter(|known| known.lineage_prefix.is_some() && self.contains_version(known))
+            .filter(|known| self.contains_version(known))
             .map(|known| known.height)
             .fold(self.committed.version.height, u64::max)
     }

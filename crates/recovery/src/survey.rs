@@ -16,8 +16,8 @@ pub struct KnownVersion {
     pub height: u64,
     /// The node.
     pub node: NodeId,
-    /// [`StateVersion::get_lineage_prefix`]; `None` if the node reports only the height.
-    pub lineage_prefix: Option<u64>,
+    /// [`StateVersion::get_lineage_prefix`].
+    pub lineage_prefix: u64,
 }
 
 impl KnownVersion {
@@ -26,7 +26,7 @@ impl KnownVersion {
         Self {
             height: version.height,
             node,
-            lineage_prefix: Some(version.get_lineage_prefix()),
+            lineage_prefix: version.get_lineage_prefix(),
         }
     }
 }

@@ -68,6 +68,7 @@ impl Coordinator {
         let (status, (block_count, transaction_count)) =
             (self.describe_cluster(), self.commits.get_totals());
         let ignored_count = self.ignored_message_count + self.pipeline.unexpected_message_count();
+        let known_version = self.election.find_known_version(status.committed.version);
         macro_rules! add_metrics {
             ($method:ident: $($name:ident = $value:expr, $help:literal;)*) => {
                 $(metrics.$method(stringify!($name), $help, $value);)*
@@ -83,6 +84,8 @@ impl Coordinator {
         }
         add_metrics! { add_gauge:
             committed_height = self.get_committed_height(), "The highest height that this node knows to be committed.";
+            announced_height = known_version.height, "The highest committed height that this node has, or that another one has reported.";
+            announced_lineage = known_version.get_lineage_prefix(), "The first 48 bits of the lineage at the announced height.";
             epoch = status.epoch, "The highest epoch seen.";
             coordinator_active = status.is_active.into(), "1 if this coordinator leads the cluster.";
             coordinator_ready = status.problem.is_none().into(), "1 if this coordinator can take blocks, and pending ones make progress.";

@@ -233,6 +233,13 @@ impl Election {
         });
     }
 
+    /// Returns `committed`, or a higher version that some node has reported as committed.
+    pub(crate) fn find_known_version(&self, committed: StateVersion) -> StateVersion {
+        let is_reached = |version: StateVersion| version.height <= committed.height;
+        let known = self.witnesses.find_missing_version(is_reached);
+        known.map_or(committed, |known| known.version)
+    }
+
     pub(crate) fn set_members(&mut self, members: &ClusterMembers) {
         let is_witness = |node: &NodeId| {
             !matches!(node, NodeId::State { .. }) && *node != NodeId::Coordinator(self.id)

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kiroa_api::proto::{self, state_client::StateClient};
-use kiroa_client::{ApiError, Client, ClientError};
+use kiroa_client::{Client, ClientError};
 use kiroa_node::is_node_stopped;
 use kiroa_protocol::VotingStatus;
 use kiroa_state_service::{RecoveryRequest, ReplicaEvidence};
@@ -99,6 +99,7 @@ enum Knowledge {
     Silent,
 }
 
+/// Reads gauges, because a coordinator defers its status until the replicas answer.
 async fn request_known_version(client: &Client, node: NodeId) -> Result<Knowledge, ClientError> {
     let diagnostics = client.get_diagnostics(node, None).await?;
     let history_id = diagnostics.history_id.parse();
@@ -107,24 +108,10 @@ async fn request_known_version(client: &Client, node: NodeId) -> Result<Knowledg
     if history_id != client.history_id() {
         return Ok(Knowledge::OtherHistory(history_id));
     }
-    let NodeId::Coordinator(index) = node else {
-        return Ok(Knowledge::Version(KnownVersion {
-            height: diagnostics.sum_values("announced_height"),
-            node,
-            lineage_prefix: Some(diagnostics.sum_values("announced_lineage")),
-        }));
-    };
-    let status = client.get_coordinator_status(index).await?;
-    Ok(Knowledge::Version(match status.problem {
-        // A coordinator keeps the version of a node that has become unreachable since.
-        Some(ApiError::StalePartition {
-            committed_height, ..
-        }) if committed_height > status.committed.version.height => KnownVersion {
-            height: committed_height,
-            node,
-            lineage_prefix: None,
-        },
-        _ => KnownVersion::new(node, status.committed.version),
+    Ok(Knowledge::Version(KnownVersion {
+        height: diagnostics.sum_values("announced_height"),
+        node,
+        lineage_prefix: diagnostics.sum_values("announced_lineage"),
     }))
 }
 
