@@ -12,4 +12,7 @@
 
 **Cost.** A subscriber holds up to two answers of each partition. Python uses a thread for each partition while it reads a backlog.
 
-**Remains.** The first case now reads its 100 blocks at 6.9 blocks/s, instead of 2.0. The answers still have to grow, so blocks 2 to 30 take 8.6 s, about the chain's 8.7 s, and longer on an overloaded host. `test_feed_with_a_long_round_trip_is_faster_than_the_cadence` is therefore still expected to fail. Keeping one replica while the answers grow showed no consistent gain on that host, and was undone. Subtracting the round trip from an answer's time was not tried: a proxy that forwards in bursts would then cause oversized requests.
+**What remained.** The first case then read its 100 blocks at 6.9 blocks/s, instead of 2.0. The answers still have to grow, so blocks 2 to 30 take 8.6 s, about the chain's 8.7 s, and longer on an overloaded host. Keeping one replica while the answers grow showed no consistent gain on that host, and was undone. Subtracting the round trip from an answer's time was not tried: a proxy that forwards in bursts would then cause oversized requests.
+
+**Closed by** the [history id](histories-in-clients.md), which removed the second round trip of each answer. Blocks 2 to 30 took
+4.8, 5.1 and 5.2 s on an overloaded host. `test_distant_subscriber_needs_fewer_round_trips_than_the_cadence_allows` counts the calls.

@@ -16,7 +16,7 @@ No crash causes a refusal. Each value is written after the sync that makes it tr
 
 **What remains.** Two copies that have files of full length:
 
-- *Over an earlier copy.* Let A be the directory after a crash at height 3, and B the same one at height 8. A must open. Until a copy of B over A has changed a byte, it is A, so no format can refuse it. `test_partial_copy_over_an_earlier_copy_is_refused_without_a_move` is expected to fail.
+- *Over an earlier copy.* Let A be the directory after a crash at height 3, and B the same one at height 8. A must open. Until a copy of B over A has changed a byte, it is A, so no format can refuse it. `partial_copy_over_an_earlier_copy_is_refused_while_a_node_or_a_client_knows_a_later_block` covers the cases with other evidence.
 - *Into preallocated files, after a power loss.* The synced position in `extent` can then be as old as the kernel's write-back time. The copy that has reached any later frame has the bytes of a power loss at that frame. Only a second sync in each commit would separate them.
 
 A missing `salvage` is not detected either; it holds no part of the state.

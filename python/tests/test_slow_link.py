@@ -5,14 +5,16 @@ import threading
 from itertools import islice
 from pathlib import Path
 
+import grpc
 import pytest
 from proxy import ProxiedBundle
-from support import TIMEOUT_SECONDS, run_command
+from support import TIMEOUT_SECONDS, run_command, wait_for_changes
 
 import kiroa
 from kiroa._feed_download import Download
 from kiroa._feed_selection import ReplicaSelection
 from kiroa.v1.kiroa_pb2 import GetChangesResponse, PartitionChanges
+from kiroa.v1.kiroa_pb2_grpc import StateStub
 
 BYTES_PER_SECOND = 100_000
 
@@ -94,6 +96,38 @@ def test_partitions_share_the_round_trips_of_a_backlog(start_with_blocks, monkey
     while len(blocks) < 100:
         blocks.append(next(feed))
     assert len(awaited_indexes) < 30
+
+
+def test_distant_subscriber_needs_fewer_round_trips_than_the_cadence_allows(
+    start_with_blocks, monkeypatch
+):
+    block_count, slot_seconds, round_trip_seconds = 30, 0.3, 0.6
+    cluster = start_with_blocks(
+        3, f"--accounts 20000 --block-count {block_count} --transactions 2000"
+    )
+    accept_response, start_heights = Download.accept_response, []
+
+    class CallRecorder(grpc.UnaryUnaryClientInterceptor):
+        def intercept_unary_unary(self, continuation, details, request):
+            start_heights.append(request.start_height)
+            return continuation(details, request)
+
+    def accept_distant_response(download, node, response, _, timeout):
+        return accept_response(download, node, response, round_trip_seconds, timeout)
+
+    monkeypatch.setattr(Download, "accept_response", accept_distant_response)
+    monkeypatch.setattr(
+        "kiroa._feed.StateStub",
+        lambda channel: StateStub(grpc.intercept_channel(channel, CallRecorder())),
+    )
+    client = cluster.open_client()
+    for node in "state-0-0", "state-0-1", "state-0-2":
+        wait_for_changes(client, node, block_count)
+    blocks = list(islice(client.stream_changes(1), block_count))
+    assert [block.header.height for block in blocks] == list(range(1, block_count + 1))
+    # The probes of a replica's height run in the background.
+    call_count = sum(height <= block_count for height in start_heights)
+    assert 0 < call_count * round_trip_seconds < block_count * slot_seconds
 
 
 def test_lagging_subscriber_measures_each_replica_and_selects_the_fastest(monkeypatch):

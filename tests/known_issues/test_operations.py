@@ -1,26 +1,17 @@
-"""The issues that show on a small cluster."""
+"""The issue of blocks that 0.1.0 logged without their old values."""
 
 import re
 import shutil
+import subprocess
 
-import pytest
-from support import PROGRAM, REPOSITORY, Cluster, Vector, run_command
+from support import PROGRAM, REPOSITORY, Vector
 
-from expectation import KnownIssueError, check_goal, expect_known_issue
-
-
-@pytest.fixture
-def vector():
-    return Vector("tiny")
+from expectation import check_goal, expect_known_issue
 
 
-@pytest.fixture
-def create_cluster(tmp_path, vector, resources):
-    return lambda flags: Cluster(tmp_path / "cluster", vector.genesis_path, flags, resources)
-
-
+@expect_known_issue(is_deterministic=True)
 def test_every_height_that_the_first_release_logged_can_be_exported(create_cluster, tmp_path):
-    cluster = create_cluster("--shards 1 --partitions 2")
+    cluster = create_cluster("--shards 1 --partitions 2", Vector("tiny").genesis_path)
     stored = REPOSITORY / "testdata/releases/adf248b/used"
     config = cluster.directory / "cluster.toml"
     cluster_id = f'cluster_id = "{(stored / "cluster_id").read_text().strip()}"'
@@ -28,6 +19,9 @@ def test_every_height_that_the_first_release_logged_can_be_exported(create_clust
     shutil.rmtree(cluster.directory / "data")
     shutil.copytree(stored, cluster.directory / "data")
     cluster.start_all_nodes()
-    for height in range(1, 5):
-        paths = ["--dir", cluster.directory, "--file", tmp_path / f"{height}.snapshot"]
-        run_command("snapshot", "export", *paths, "--height", height)
+    for height in range(4, 0, -1):
+        command = [PROGRAM, "snapshot", "export", "--dir", cluster.directory]
+        command += ["--file", tmp_path / f"{height}.snapshot", "--height", str(height)]
+        result = subprocess.run(command, capture_output=True, text=True)
+        check_goal(height > 1 or "kept no old values" not in result.stderr, result.stderr)
+        assert result.returncode == 0, result.stderr

@@ -4,6 +4,7 @@ The client measures TCP's acknowledgements, which a proxy would send at once. Th
 runs this file in its own user and network namespaces, with `unshare`, `nsenter`, `ip` and `tc`.
 """
 
+import os
 import re
 import subprocess
 import sys
@@ -12,7 +13,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import kiroa
-from support import PROGRAM, REPOSITORY, Cluster, run_command, start_process, wait_until
+from support import PROGRAM, Cluster, run_command, start_process, wait_until
 
 from expectation import check_goal, expect_known_issue
 from processes import run_process_group
@@ -66,7 +67,7 @@ def test_submit_sends_each_block_once_over_a_slow_link(tmp_path):
     flags = "--accounts 50000 --block-count 20 --transactions 20000"
     run_command("generate", *files, *flags.split())
     command = ["unshare", "-rn", sys.executable, __file__, tmp_path]
-    status, output = run_process_group(command, 900, PYTHONPATH=str(REPOSITORY / "python/tests"))
+    status, output = run_process_group(command, 900, PYTHONPATH=os.pathsep.join(sys.path))
     assert status == 0
     ratio = int(output) / blocks.stat().st_size
     check_goal(ratio <= 1.1, f"`kiroa submit` sent {ratio:.2f} times the bytes of its blocks")
