@@ -3,18 +3,18 @@
 mod policy;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use kiroa_protocol::Timestamp;
-use kiroa_types::{MembershipRecord, VoterSet};
+use kiroa_types::{MembershipRecord, NodeId, VoterSet};
 
 use self::policy::{Readiness, select_next_set};
 use crate::{
     election::Admissions,
     replicas::{Partition, Replica, get_durable_height, has_log},
-    timeouts::{DEMOTION_TIMEOUT, MAX_BACKOFF, MAX_VOTER_LAG, MIN_LAG},
+    timeouts::{DEMOTION_TIMEOUT, MAX_BACKOFF, MAX_VOTER_LAG, MIN_LAG, REPLACEMENT_TIMEOUT},
 };
 
 /// The state of an active leader, as a membership step needs it.
@@ -46,12 +46,36 @@ pub(crate) fn is_removal_durable(partition: &Partition, index: u16, config_revis
         && is_record_durable(partition)
 }
 
+/// Returns whether `replica` delays a clean stop for a demotion.
+fn is_stopping(replica: &Replica, now: Timestamp) -> bool {
+    let status = replica.get_recent_status(now);
+    status.is_some_and(|status| status.is_demotion_awaited)
+}
+
+/// Rates the stopping replicas in `members`. A learner must not become a voter again. Voters that
+/// only wait for each other cannot all stay, so the one with the lowest index counts as silent.
+fn prepare_clean_stops(
+    partition: &Partition,
+    members: &mut BTreeMap<u16, Readiness>,
+    now: Timestamp,
+) {
+    let stopping = partition.members().iter().filter(|it| is_stopping(it, now));
+    let (voters, learners): (Vec<_>, Vec<_>) = stopping
+        .map(Replica::index)
+        .partition(|&index| partition.record().is_voter(index));
+    let is_silent = |voter| members[voter] == Readiness::Silent;
+    if voters.len() > 1 && !partition.record().set.voters.iter().any(is_silent) {
+        members.insert(voters[0], Readiness::Silent);
+    }
+    members.extend(learners.into_iter().map(|it| (it, Readiness::Unavailable)));
+}
+
 /// The measurements on which one epoch's membership changes depend.
 #[derive(Default)]
 pub(crate) struct Reconciler {
-    /// For each partition, since when a majority has answered without interruption. An earlier
-    /// silence may be the leader's own.
-    connected_since: BTreeMap<u16, Timestamp>,
+    /// For each configured replica, since when a majority of its partition has answered without
+    /// interruption. An earlier silence may be the leader's own, or precede the replica's addition.
+    observed_since: BTreeMap<NodeId, Timestamp>,
     /// Recent samples of the committed height, oldest first.
     committed_heights: VecDeque<(Timestamp, u64)>,
 }
@@ -94,9 +118,12 @@ impl Reconciler {
 
     fn record_measurements(&mut self, partition: &Partition, context: &MembershipContext<'_>) {
         let now = context.now;
-        let connected_since = self.connected_since.entry(partition.index()).or_insert(now);
-        if !partition.has_majority(|replica| replica.get_recent_status(now).is_some()) {
-            *connected_since = now;
+        let is_connected = partition.has_majority(|it| it.get_recent_status(now).is_some());
+        for replica in partition.replicas() {
+            let observed_since = self.observed_since.entry(replica.node()).or_insert(now);
+            if !is_connected {
+                *observed_since = now;
+            }
         }
         let samples = &mut self.committed_heights;
         if samples
@@ -115,11 +142,11 @@ impl Reconciler {
         context: &MembershipContext<'_>,
     ) -> MembershipRecord {
         let (current, target) = (partition.record(), partition.target());
-        let mut indexes = &current.set.voters | &target.set.voters;
-        indexes.extend(current.learners.intersection(&target.leaving));
+        let indexes = self.select_members(partition, context.now);
         let rate_member = |index| (index, self.measure_readiness(partition, index, context));
         let mut members = BTreeMap::from_iter(indexes.into_iter().map(rate_member));
-        // A leaving replica remains a learner while it may have to replace a voter.
+        prepare_clean_stops(partition, &mut members, context.now);
+        // A leaving replica or a spare remains a learner while it may have to replace a voter.
         let is_verified = |index| members[index] >= Readiness::Verified;
         if current.set == target.set && target.set.voters.iter().all(is_verified) {
             members.retain(|index, _| target.set.voters.contains(index));
@@ -151,6 +178,31 @@ impl Reconciler {
         record
     }
 
+    /// Returns the target's voters, the configured members of the record, and a spare for each
+    /// voter that they cannot supply because they have been silent for the replacement timeout.
+    fn select_members(&self, partition: &Partition, now: Timestamp) -> BTreeSet<u16> {
+        let (record, target) = (partition.record(), partition.target());
+        let mut members = &record.set.voters | &target.set.voters;
+        members.extend(record.learners.iter().filter(|&&it| target.contains(it)));
+        let (replicas, others): (Vec<_>, Vec<_>) = partition
+            .replicas()
+            .iter()
+            .partition(|it| members.contains(&it.index()));
+        let is_present =
+            |it: &&Replica| self.measure_silence(partition, it, now) < REPLACEMENT_TIMEOUT;
+        let present_count = replicas.into_iter().filter(is_present).count();
+        let is_usable_spare = |it: &&Replica| {
+            let status = it.get_recent_status(now);
+            target.spares.contains(&it.index()) && status.is_some_and(|it| !it.is_log_stalled)
+        };
+        let spares = others
+            .into_iter()
+            .filter(is_usable_spare)
+            .map(Replica::index);
+        members.extend(spares.take(target.set.voters.len().saturating_sub(present_count)));
+        members
+    }
+
     fn measure_readiness(
         &self,
         partition: &Partition,
@@ -163,7 +215,12 @@ impl Reconciler {
         let status = replica.get_recent_status(context.now);
         let Some(status) = status.filter(|status| !status.is_log_stalled) else {
             let timeout = DEMOTION_TIMEOUT + replica.overload_margin();
-            return match self.measure_silence(partition, replica, context.now) >= timeout {
+            // A voter that is about to stop needs the demotion now, and has not heard from it either.
+            let is_demotion_due = self.measure_silence(partition, replica, context.now) >= timeout
+                || partition
+                    .iter_voters()
+                    .any(|it| is_stopping(it, context.now));
+            return match is_demotion_due {
                 true => Readiness::Silent,
                 false => Readiness::Unavailable,
             };
@@ -193,7 +250,7 @@ impl Reconciler {
         now: Timestamp,
     ) -> Duration {
         let measure_age = |replica: &Replica| now.saturating_sub(replica.responsive_at());
-        let silence = measure_age(replica).min(now - self.connected_since[&partition.index()]);
+        let silence = measure_age(replica).min(now - self.observed_since[&replica.node()]);
         silence.saturating_sub(partition.find_majority_latency(measure_age))
     }
 

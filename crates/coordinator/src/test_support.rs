@@ -72,6 +72,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
     ReplicaStatus {
         damage: None,
         is_log_stalled: false,
+        is_demotion_awaited: false,
         heartbeat: HeartbeatId::default(),
         incarnation: 1,
         sequence: 1,

@@ -17,6 +17,8 @@ pub(crate) const RESPONSE_WINDOW: Duration = Duration::from_secs(1);
 pub(crate) const HEIGHT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A voter that is silent for this long becomes a learner.
 pub(crate) const DEMOTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A member that is silent for this long is replaced by a spare.
+pub(crate) const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The majority of a new set must have the blocks that were committed this long ago, which bounds
 /// the delay that a membership change adds to a block.
 pub(crate) const MAX_VOTER_LAG: Duration = Duration::from_millis(100);

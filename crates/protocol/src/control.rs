@@ -355,6 +355,8 @@ pub struct ReplicaStatus {
     pub damage: Option<String>,
     /// Whether a log write has been running for over a second.
     pub is_log_stalled: bool,
+    /// Whether the replica delays a clean stop until the leader has demoted a voter.
+    pub is_demotion_awaited: bool,
 }
 
 impl ReplicaStatus {

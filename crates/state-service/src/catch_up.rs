@@ -281,9 +281,9 @@ impl CatchUp {
                 if let Some(state) = state.filter(|_| !is_stalled)
                     && let Some(record) = state.log().durable_record().cloned()
                 {
-                    let is_verified = state.is_voting() && !is_stop_requested;
                     let state = PeerState {
-                        is_verified,
+                        is_verified: state.is_voting(),
+                        is_stop_requested,
                         record,
                     };
                     self.send_message(peer, CatchUpMessage::StateReply { id, state });

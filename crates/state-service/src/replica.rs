@@ -264,7 +264,6 @@ impl Replica {
             return Ok(());
         }
         self.request_pass();
-        self.stop.record_heartbeat(now);
         let (epoch, leadership) = match heartbeat.phase {
             Phase::Probe { .. } => return self.handle_probe(now, from, heartbeat.id),
             Phase::Elect { epoch } => (epoch, None),
@@ -458,6 +457,7 @@ impl Replica {
             lease: &self.lease,
             rules: self.rules_fence.rules(),
             intake: &self.intake,
+            is_demotion_awaited: self.stop.is_demotion_awaited(),
         };
         while self.is_attached()
             && let Some((recipient, status)) = self.coordinators.poll_status(deadlines, &sources)

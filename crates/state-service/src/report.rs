@@ -18,6 +18,7 @@ pub(crate) struct StatusSources<'a> {
     pub(crate) promisees: &'a Promisees,
     pub(crate) lease: &'a Lease,
     pub(crate) intake: &'a Intake,
+    pub(crate) is_demotion_awaited: bool,
 }
 
 impl StatusSources<'_> {
@@ -53,6 +54,7 @@ impl StatusSources<'_> {
             missing_slices: self.intake.list_missing_slices(state),
             damage: state.and_then(LoadedState::get_damage).cloned(),
             is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
+            is_demotion_awaited: self.is_demotion_awaited,
         }
     }
 }

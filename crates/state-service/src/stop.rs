@@ -2,16 +2,18 @@
 //!
 //! A voter that restarts beside a silent one leaves its partition without a quorum, unless the
 //! leader has demoted the silent one first. So the voter keeps working until that has happened.
+//! A peer that stops too may never return, so it counts as silent. Each survey begins after its own
+//! request, so at least one of two stopping voters learns of the other.
 
 use std::time::Duration;
 
-use kiroa_protocol::{LEADER_LEASE, RequestId, Timestamp};
+use kiroa_protocol::{LEADER_LEASE, RequestId};
 use kiroa_types::{MembershipRecord, VoterAnswer, VoterSet};
 
 use crate::{deadlines::Deadlines, survey::PeerSurvey};
 
-/// A replica stops this long after the request at the latest. That covers the silence before a
-/// demotion, and an election before it.
+/// A replica stops this long after the request at the latest. That covers the restart of a
+/// coordinator, its election and a demotion.
 pub const MAX_STOP_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
@@ -25,8 +27,7 @@ enum Phase {
 #[derive(Default)]
 pub(crate) struct Stop {
     phase: Phase,
-    /// Until this time, some coordinator counts as running.
-    coordinator_deadline: Timestamp,
+    is_demotion_awaited: bool,
 }
 
 impl Stop {
@@ -34,14 +35,14 @@ impl Stop {
         matches!(self.phase, Phase::Requested(_))
     }
 
+    /// Returns whether the peers had time to answer, and the replica still must not stop.
+    pub(crate) fn is_demotion_awaited(&self) -> bool {
+        self.is_demotion_awaited
+    }
+
     /// Returns whether the replica must never again vote, promise or report.
     pub(crate) fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stopped)
-    }
-
-    /// Records a heartbeat of any coordinator. A standby counts, because it may soon lead.
-    pub(crate) fn record_heartbeat(&mut self, now: Timestamp) {
-        self.coordinator_deadline = now + LEADER_LEASE;
     }
 
     /// Records the request `id`, or returns false if it is not the first.
@@ -65,18 +66,19 @@ impl Stop {
         let Phase::Requested(id) = self.phase else {
             return None;
         };
-        let is_running = |voter| voter == own_index || survey.has_answer(voter);
+        let is_running = |voter| voter == own_index || survey.is_running(voter);
         let predict_answer = |voter| match (is_running(voter), survey.is_verified(voter)) {
             (false, _) => VoterAnswer::Silent,
             (true, false) => VoterAnswer::Unverified { min_tolerance: 0 },
             (true, true) => VoterAnswer::Verified,
         };
+        let is_survey_complete = survey.poll_elapsed(deadlines, LEADER_LEASE);
         if let Some(record) = record.filter(|record| record.is_voter(own_index))
             && !record.has_quorum(predict_answer)
-            && (can_demote(record, is_running) || !survey.poll_elapsed(deadlines, LEADER_LEASE))
-            && !deadlines.poll_deadline(self.coordinator_deadline)
+            && (can_demote(record, is_running) || !is_survey_complete)
             && !survey.poll_elapsed(deadlines, MAX_STOP_DELAY)
         {
+            self.is_demotion_awaited = is_survey_complete;
             return None;
         }
         self.phase = Phase::Stopped;

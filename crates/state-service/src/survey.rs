@@ -13,8 +13,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// The answer of a replica that has a record and a working disk.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PeerState {
-    /// Whether it is verified, and was not asked to stop.
     pub(crate) is_verified: bool,
+    pub(crate) is_stop_requested: bool,
     pub(crate) record: MembershipRecord,
 }
 
@@ -47,10 +47,15 @@ impl PeerSurvey {
         self.answers.contains_key(&replica)
     }
 
+    /// Returns whether `replica` has answered, and was not asked to stop.
+    pub(crate) fn is_running(&self, replica: u16) -> bool {
+        let state = self.answers.get(&replica);
+        state.is_some_and(|state| !state.is_stop_requested)
+    }
+
+    /// Returns whether `replica` is [running](Self::is_running) and verified.
     pub(crate) fn is_verified(&self, replica: u16) -> bool {
-        self.answers
-            .get(&replica)
-            .is_some_and(|state| state.is_verified)
+        self.is_running(replica) && self.answers[&replica].is_verified
     }
 
     pub(crate) fn find_latest_record(&self) -> Option<&MembershipRecord> {

@@ -141,6 +141,10 @@ impl Fixture {
         let mut target = PartitionTarget::new(voters.iter().copied());
         target.leaving = &self.members.targets[0].list_replicas() - &target.set.voters;
         self.members.targets.fill(target);
+        self.publish_members();
+    }
+
+    fn publish_members(&mut self) {
         self.members.revision += 1;
         self.send_input(
             self.coordinator.now,

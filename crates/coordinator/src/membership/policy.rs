@@ -7,7 +7,7 @@ use kiroa_types::VoterSet;
 /// What the leader can expect of a member, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Readiness {
-    /// It has been silent for the demotion timeout.
+    /// It has been silent for the demotion timeout, or another voter awaits its demotion.
     Silent,
     /// It has only just become silent, or is loading, copying a snapshot or awaiting its admission.
     Unavailable,
@@ -56,7 +56,7 @@ fn select_voters(
         false => members[index] >= Readiness::Verified,
     };
     let mut voters = Vec::from_iter(members.keys().copied().filter(is_eligible));
-    // A leaving replica votes until one of the target can replace it.
+    // A leaving replica or a spare votes until one of the target can replace it.
     voters.sort_by_key(|index| (!target.voters.contains(index), !is_voter(index)));
     voters.truncate(target.voters.len());
     if voters.len() % 2 == 0 && voters.len() < target.voters.len() {

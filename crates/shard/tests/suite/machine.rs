@@ -11,7 +11,7 @@ use rand::{Rng, seq::IndexedRandom};
 
 use crate::reads::take_statuses;
 use crate::support::{
-    cluster::{Cluster, EPOCH, Packet, TRANSACTION_COUNT},
+    cluster::{COORDINATOR, Cluster, EPOCH, Packet, TRANSACTION_COUNT},
     toy,
 };
 
@@ -237,6 +237,33 @@ fn heartbeat_from_a_node_that_does_not_own_its_epoch_is_ignored() {
     assert!(cluster.packets.is_empty());
     cluster.start_attempt(1);
     cluster.finish_attempt("after the foreign heartbeats");
+}
+
+/// A new leader announces a lower watermark until it has adopted its prefix.
+#[test]
+fn p3_height_report_has_the_highest_watermark_of_any_epoch() {
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    for (epoch, committed_height) in [(EPOCH, 7), (EPOCH + (1 << 16), 3)] {
+        cluster.live_attempts.epoch = epoch;
+        cluster.live_attempts.committed_height = committed_height;
+        cluster.queue_live_attempts(false);
+        cluster.run_until_idle();
+    }
+    cluster.deliver_packet(Packet {
+        from: COORDINATOR,
+        to: NodeId::Shard(0),
+        message: Message::HeightRequest(Default::default()),
+    });
+    let report = cluster
+        .packets
+        .iter()
+        .find_map(|packet| match packet.message {
+            Message::HeightReport {
+                epoch, committed, ..
+            } => Some((epoch, committed.height)),
+            _ => None,
+        });
+    assert_eq!(report, Some((EPOCH + (1 << 16), 7)));
 }
 
 #[test]

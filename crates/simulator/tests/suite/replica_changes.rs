@@ -94,9 +94,7 @@ fn four_replicas_continue_after_a_power_loss_from_which_one_never_returns() {
     assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn spare_replaces_a_lost_replica_so_that_a_second_one_may_fail() {
     let faults = vec![
         create_fault(0..0, NodeSet::All, FaultKind::AddSpares),
@@ -106,7 +104,10 @@ fn spare_replaces_a_lost_replica_so_that_a_second_one_may_fail() {
     let mut scenario = build_scenario(build_topology(1, 1, 1, 3), millis(63_100), faults);
     scenario.phases[1].client_interval = Some(millis(1000));
     scenario.phases[1].required_block_count = 4;
-    assert_no_known_stall(scenario);
+    assert_scenario_passes(
+        scenario,
+        &["record.promotion", "check.progress_under_faults"],
+    );
 }
 
 /// The cost of a demotion: both remaining voters are needed until the third is promoted again.

@@ -230,11 +230,12 @@ fn build_restart_without_coordinator(partition_count: u16) -> Scenario {
     scenario
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn sole_partition_restarts_cleanly_without_a_coordinator() {
-    assert_no_known_stall(build_restart_without_coordinator(1));
+    assert_scenario_passes(
+        build_restart_without_coordinator(1),
+        &["fault.clean_stop", "check.progress_under_faults"],
+    );
 }
 
 /// Replica 1 is admitted while it loads its disk. Replica 2 fails before the load or the copy ends.
@@ -261,11 +262,12 @@ fn admitted_replica_of_a_sole_partition_votes_although_a_peer_fails_during_its_l
     }
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn two_partitions_restart_cleanly_without_a_coordinator() {
-    assert_no_known_stall(build_restart_without_coordinator(2));
+    assert_scenario_passes(
+        build_restart_without_coordinator(2),
+        &["fault.clean_stop", "check.progress_under_faults"],
+    );
 }
 
 /// Replica 2 hangs at 0.5 s under a running leader, and replica 1 restarts cleanly `delay_ms` later.
@@ -300,9 +302,7 @@ fn replica_restarts_cleanly_before_the_leader_notices_a_failed_peer() {
     assert_scenario_passes(build_restart_after_peer_failure(10), &["fault.clean_stop"]);
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn second_of_two_replicas_that_stop_together_restarts_cleanly() {
     let create_stop = |index, duration| {
         Fault::new(
@@ -318,7 +318,10 @@ fn second_of_two_replicas_that_stop_together_restarts_cleanly() {
     ];
     let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(3000), faults);
     scenario.phases[1].required_block_count = 4;
-    assert_no_known_stall(scenario);
+    assert_scenario_passes(
+        scenario,
+        &["fault.clean_stop", "check.progress_under_faults"],
+    );
 }
 
 /// Replica 2 is down, and replica 1 restarts cleanly at 1.5 s and 2.5 s. From the first restart until

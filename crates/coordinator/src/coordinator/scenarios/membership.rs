@@ -14,6 +14,18 @@ impl Fixture {
         self.coordinator.describe_cluster().replicas[index].standing
     }
 
+    /// Publishes a revision with the spares `indexes`.
+    fn set_spares(&mut self, indexes: &[u16]) {
+        for target in &mut self.members.targets {
+            target.spares = indexes.iter().copied().collect();
+        }
+        self.publish_members();
+    }
+
+    fn list_learners(&self) -> Vec<u16> {
+        Vec::from_iter(self.records.last().unwrap().learners.iter().copied())
+    }
+
     fn is_joint(&self) -> bool {
         self.records.last().unwrap().next_set.is_some()
     }
@@ -36,6 +48,75 @@ fn voter_is_demoted_after_2_seconds_and_promoted_in_the_round_after_its_return()
         assert_eq!(fixture.list_voters(), [0, 1, 2]);
         assert!(fixture.is_target_reached());
     }
+}
+
+#[test]
+fn stopping_voter_shortens_the_timeout_of_a_silent_one() {
+    let mut fixture = start_leader("vvv");
+    fixture.disconnected.insert(2);
+    fixture.update_replica(1, |it| it.is_demotion_awaited = true);
+    fixture.run_milliseconds(1100);
+    assert_eq!(fixture.list_voters(), [0, 1]);
+}
+
+#[test]
+fn first_of_two_stopping_voters_is_demoted_and_not_promoted_again() {
+    let mut fixture = start_leader("vvv");
+    fixture.update_replica(2, |it| it.is_demotion_awaited = true);
+    fixture.run_milliseconds(500);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+    fixture.update_replica(1, |it| it.is_demotion_awaited = true);
+    fixture.run_milliseconds(500);
+    assert_eq!(fixture.list_voters(), [0, 2]);
+    assert_eq!(fixture.records.len(), 4);
+}
+
+/// Replica 2 is silent and spare 3 is down, so spare 4 votes. Spare 5 is not needed.
+fn start_with_voting_spare() -> Fixture {
+    let mut fixture = start_leader("vvv");
+    fixture.start_replicas("....ee");
+    fixture.set_spares(&[3, 4, 5]);
+    fixture.disconnected.insert(2);
+    fixture.run_milliseconds(59_900);
+    assert_eq!(fixture.list_voters(), [0, 1]);
+    assert_eq!(fixture.list_learners(), [2]);
+    fixture.run_milliseconds(500);
+    assert_eq!(fixture.list_voters(), [0, 1, 4]);
+    assert_eq!(fixture.list_learners(), [2]);
+    fixture
+}
+
+#[test]
+fn spare_votes_from_60_seconds_of_silence_until_the_replica_returns() {
+    let mut fixture = start_with_voting_spare();
+    fixture.restart_coordinator();
+    fixture.run_milliseconds(3000);
+    assert_eq!(fixture.list_voters(), [0, 1, 4]);
+    assert!(fixture.is_active() && !fixture.is_target_reached());
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(500);
+    assert!(fixture.is_target_reached());
+    assert_eq!(fixture.get_standing(4), Some(Standing::Spare));
+}
+
+#[test]
+fn silent_spare_is_replaced_by_another() {
+    let mut fixture = start_with_voting_spare();
+    fixture.disconnected.insert(4);
+    fixture.run_milliseconds(60_500);
+    assert_eq!(fixture.list_voters(), [0, 1, 5]);
+}
+
+#[test]
+fn replica_that_was_just_added_is_not_replaced_by_a_spare() {
+    let mut fixture = start_leader("vvv");
+    fixture.start_replicas("....e");
+    fixture.run_milliseconds(61_000);
+    fixture.set_target(&[0, 1, 2, 3]);
+    fixture.set_spares(&[4]);
+    fixture.run_milliseconds(1000);
+    assert_eq!(fixture.list_learners(), [3]);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
 }
 
 #[test]
