@@ -67,8 +67,8 @@ pub(super) fn draw_degraded_phase(random: &mut Random, topology: Topology) -> Ph
     let crash = FaultKind::Crash(DiskOutcome::Intact);
     drawer.add_fault(Duration::ZERO, Fault::WHOLE_PHASE, minority, crash);
     for _ in 0..drawer.random.draw_between(1, 2) {
-        // The leader demotes the minority, and the replicas of the previous round return.
-        drawer.start += millis(if drawer.start.is_zero() { 2500 } else { 7000 });
+        // The leader notices the first failure, and the replicas of the previous round return.
+        drawer.start += millis(if drawer.start.is_zero() { 1500 } else { 7000 });
         let downtime = drawer.random.draw_log_uniform(millis(1), millis(3000));
         let leader = NodeSet::ActiveCoordinator;
         drawer.add_fault(Duration::ZERO, downtime, leader, FaultKind::Stop);

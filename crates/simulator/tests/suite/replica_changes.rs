@@ -3,8 +3,8 @@
 use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Trigger};
 
 use crate::support::{
-    SEED_COUNT, assert_no_known_stall, assert_scenario_passes, build_scenario, build_topology,
-    create_fault, millis, name_replica,
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+    name_replica,
 };
 
 const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);

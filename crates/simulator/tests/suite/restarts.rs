@@ -8,8 +8,8 @@ use kiroa_simulator::{
 use kiroa_types::NodeId;
 
 use crate::support::{
-    assert_counters_occur, assert_no_known_stall, assert_run_passes, assert_scenario_passes,
-    build_scenario, build_topology, millis, name_replica,
+    assert_counters_occur, assert_run_passes, assert_scenario_passes, build_scenario,
+    build_topology, millis, name_replica,
 };
 
 fn select_host(index: u16) -> NodeSet {
@@ -355,11 +355,10 @@ fn repeated_stop_before_a_verification_needs_no_operator() {
     assert_scenario_passes(build_repeated_stop(500), &counters);
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn repeated_stop_that_gets_no_answer_from_its_peer_needs_no_operator() {
-    assert_no_known_stall(build_repeated_stop(2200));
+    let counters = ["fault.clean_stop", "check.progress_under_faults"];
+    assert_scenario_passes(build_repeated_stop(2200), &counters);
 }
 
 /// The first partition has no quorum from 1.5 s to 7 s. Meanwhile `failed_nodes` crash, and a replica
