@@ -205,7 +205,10 @@ impl Coordinator {
 
     fn handle_replica_status(&mut self, from: NodeId, mut status: ReplicaStatus) {
         let round_sequence = self.heartbeats.find_round(status.heartbeat.sequence);
-        if let Some(latency) = (self.replicas).record_answer(self.now, from, round_sequence)
+        let latency =
+            self.replicas
+                .record_answer(self.now, from, status.incarnation, round_sequence);
+        if let Some(latency) = latency
             && status.voting_status != VotingStatus::Loading
             && let NodeId::State { partition, .. } = from
         {

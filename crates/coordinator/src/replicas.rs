@@ -271,20 +271,24 @@ impl Replicas {
         }
     }
 
-    /// Records that `node` answered heartbeat `sequence` at `now`. If that is its first answer to
-    /// it, returns the time that a majority of its partition took for their latest answers, once
-    /// a majority has answered.
+    /// Records that `incarnation` of `node` answered heartbeat `sequence` at `now`. If that is its
+    /// first answer to it, returns the time that a majority of its partition took for their latest
+    /// answers, once a majority has answered.
     pub(crate) fn record_answer(
         &mut self,
         now: Timestamp,
         node: NodeId,
+        incarnation: u64,
         sequence: u64,
     ) -> Option<Duration> {
         let NodeId::State { partition, .. } = node else {
             return None;
         };
         let replica = self.find_replica(node)?;
-        let is_first = replica.status.is_some() && replica.get_status_since(sequence).is_none();
+        // An earlier heartbeat may have waited for the start of the process, which shows no load.
+        let is_first = replica.status()?.incarnation == incarnation
+            && sequence >= replica.first_sequence
+            && replica.get_status_since(sequence).is_none();
         replica.answer_latency =
             Some(is_first.then(|| now.saturating_sub(Duration::from_nanos(sequence)))?);
         let get_latency = |replica: &Replica| replica.answer_latency.unwrap_or(Duration::MAX);
@@ -429,13 +433,37 @@ mod tests {
         let answers = create_topology().list_state_nodes().zip([1, 320, 330]);
         let latencies = Vec::from_iter(answers.map(|(node, milliseconds)| {
             let status = create_status(None);
-            let sequence = status.heartbeat.sequence + 1;
+            let (incarnation, sequence) = (status.incarnation, status.heartbeat.sequence + 1);
             replicas.record_status(node, status, 1);
             let now = Duration::from_nanos(sequence) + Duration::from_millis(milliseconds);
-            let latency = replicas.record_answer(now, node, sequence);
+            let latency = replicas.record_answer(now, node, incarnation, sequence);
             latency.map(|it| it.as_millis())
         }));
         assert_eq!(latencies, [None, Some(320), Some(320)]);
+    }
+
+    #[test]
+    fn heartbeat_that_waited_for_a_restart_gives_no_latency_sample() {
+        let mut replicas = Replicas::new(create_topology());
+        let nodes = Vec::from_iter(create_topology().list_state_nodes().take(2));
+        let mut answer_heartbeat = |node, incarnation, sent_ms, answered_ms| {
+            let now = Duration::from_millis(answered_ms);
+            let mut status = create_status(None);
+            let sequence = to_sequence(Duration::from_millis(sent_ms));
+            (status.incarnation, status.sequence) = (incarnation, sent_ms);
+            status.heartbeat.sequence = sequence;
+            let latency = replicas.record_answer(now, node, incarnation, sequence);
+            replicas.record_status(node, status, to_sequence(now));
+            latency.map(|it| it.as_millis())
+        };
+        for sent_ms in [0, 50] {
+            for &node in &nodes {
+                answer_heartbeat(node, 1, sent_ms, sent_ms + 1);
+            }
+        }
+        let latencies = [(100, 900), (150, 900), (950, 952)]
+            .map(|(sent_ms, answered_ms)| answer_heartbeat(nodes[1], 2, sent_ms, answered_ms));
+        assert_eq!(latencies, [None, None, Some(2)]);
     }
 
     #[test]
