@@ -1,8 +1,9 @@
 #!/bin/bash
 # Runs 20,000 transactions every 300 ms, with 1% of the messages 2 s late, while a cluster on three
-# loopback hosts goes from 1 to 3 replicas, moves one to a fourth host, and loses a host. It prints
-# the slowest block of each phase, and fails if a root differs from the reference's or a block takes
-# over 300 ms during a change of the members.
+# loopback hosts goes from 1 to 3 replicas, moves one to a fourth host, and loses a host, which then
+# returns. It prints the slowest block of each phase and the time from that return until its replicas
+# vote again. It fails if a root differs from the reference's or a block takes over 300 ms during a
+# change of the members.
 #
 #   benchmarks/membership.sh OUTPUT_DIRECTORY [ARGUMENT_OF_INIT...]
 #
@@ -87,10 +88,17 @@ finish_phase move
 kill -KILL "${host_pids[${LOST_HOST:-2}]}"
 finish_phase lost-host
 
+# Until the demoted replicas vote again, the loss of another would stop commits.
+returned_at_ms=$(date +%s%3N)
+start_host "${LOST_HOST:-2}"
+change_cluster wait --timeout 600s
+echo "every replica votes $(($(date +%s%3N) - returned_at_ms)) ms after the host's return"
+finish_phase returned-host
+
 list_roots() { head -n $((first_height - 1)) "$1" | jq -c '[.height, .block_hash, .state_root, .receipts_root]'; }
 diff <(list_roots "$inputs/expected.jsonl") <(list_roots "$results")
 echo "$((first_height - 1)) roots equal the reference's"
-jq -se 'map(select(.phase == "set-replicas" or .phase == "move").max_ms) | max <= 300' \
+jq -se 'map(select(.phase | IN("set-replicas", "move", "returned-host")).max_ms) | max <= 300' \
   "$output_directory/phases.jsonl" >/dev/null || {
   echo "a block took over 300 ms during a change of the members" >&2
   exit 1
