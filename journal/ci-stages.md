@@ -22,3 +22,6 @@ The strict marks exposed two results that the blanket one had hidden.
 
 - `kiroa chaos` at 80% of peak throughput did not end within 150 s in one of three runs. It looked like a hang in "checking the history", but the reference was executing all 600 generated blocks, 12 million signatures on 4 cores, although the run ends with its faults. It now stops at the highest height that a client saw.
 - `test_partial_copy_over_an_earlier_copy_is_refused_without_a_move` passed in all three runs, although nothing fixed its issue. No format can refuse [such a copy](n-partial-copy-without-a-move.md), so a passing test of the cases with other evidence has replaced it.
+
+The overload test could also exceed its 150 s without any fault. On a busy host, the whole `bench` command took 308 s of processor time
+at `3e42cad` and 365 s at `b430d46`, on 2 cores, with no election or retry. That limit measured the machine, so only a hang now ends the run.

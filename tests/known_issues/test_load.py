@@ -13,6 +13,8 @@ from processes import limit_cores, run_process_group
 
 SLOT_MS = 300
 RUN_TIMEOUT_SECONDS = 150
+# For a run that needs minutes of processor time. `bench` itself fails if commits stop for 60 s.
+HANG_TIMEOUT_SECONDS = 1100
 
 
 def run_measurement(command: str, core_count: int = 4, timeout=RUN_TIMEOUT_SECONDS) -> dict:
@@ -27,7 +29,8 @@ def run_measurement(command: str, core_count: int = 4, timeout=RUN_TIMEOUT_SECON
 @expect_known_issue(is_deterministic=False)
 def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_count):
     workload = f"--transactions {transaction_count} --blocks {block_count}"
-    counters = run_measurement(f"bench --shards 64 --coordinators 2 {workload}", 2)["counters"]
+    command = f"bench --shards 64 --coordinators 2 {workload}"
+    counters = run_measurement(command, 2, HANG_TIMEOUT_SECONDS)["counters"]
     check_goal((counters["elections"], counters["attempt_retries"]) == (0, 0), f"{counters=}")
 
 
@@ -47,7 +50,8 @@ def test_two_billion_keys_cause_no_late_block_and_no_election():
     if os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 256 << 30:
         pytest.skip("2 billion keys need 256 GiB of memory")
     workload = "--accounts 2000000000 --interval 300ms --no-verify"
-    report = run_measurement(f"bench --partitions 16 --coordinators 2 {workload}", timeout=1100)
+    command = f"bench --partitions 16 --coordinators 2 {workload}"
+    report = run_measurement(command, timeout=HANG_TIMEOUT_SECONDS)
     late_count, election_count = report["blocks_over_300_ms"], report["counters"]["elections"]
     check_goal(late_count == election_count == 0, f"{late_count=}, {election_count=}")
 
