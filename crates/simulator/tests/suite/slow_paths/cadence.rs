@@ -129,7 +129,7 @@ fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     });
     (scenario.client.window, scenario.client.query_probability) = (1, 0.2);
     scenario.client.speculation_probability = 0.3;
-    assert_no_known_delay(scenario, 0..3000, millis(1000));
+    assert_no_known_delay(scenario, 0..3000, millis(500));
 }
 
 /// A known issue; see docs/known-issues.md. Seed 7024802 at `d1c0908`: the leader's only route to the only
