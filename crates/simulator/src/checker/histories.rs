@@ -60,6 +60,7 @@ impl Checker {
         self.epochs.clear();
         self.acknowledged = (plan.header.version.height, 0);
         self.reset_replicas(plan);
+        self.record_recovered_builds();
         self.replace_commits(plan.header, headers)
     }
 

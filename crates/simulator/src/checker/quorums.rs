@@ -18,6 +18,8 @@ pub(super) struct LogHistory {
     versions: HashMap<(u64, u64), StateVersion>,
     /// The replicas that have reported each version as durable, by build.
     holders: HashMap<(StateVersion, BuildId), BTreeSet<NodeId>>,
+    /// The versions and builds that a recovery has installed above the committed height.
+    recovered_builds: BTreeSet<(StateVersion, BuildId)>,
     /// The state in which each verified replica's disk was last checked.
     checked_states: HashMap<NodeId, CheckedState>,
 }
@@ -141,6 +143,21 @@ impl Checker {
         }
     }
 
+    /// Records the builds that all installed logs have for their blocks. No replica has reported those,
+    /// and they count as committed although the first election still has to adopt them.
+    pub(super) fn record_recovered_builds(&mut self) {
+        let nodes = self.replicas.keys();
+        let logs = Vec::from_iter(nodes.filter_map(|&node| self.read_synced_log(node).ok()));
+        for (version, builds) in logs.iter().flat_map(|log| &log.blocks) {
+            for &build in builds {
+                let mut lists = logs.iter().filter_map(|log| log.find_builds(*version));
+                if lists.all(|list| list.contains(&build)) {
+                    self.logs.recovered_builds.insert((*version, build));
+                }
+            }
+        }
+    }
+
     /// Checks the election among each subset of the replicas of `partition`, removed ones included.
     fn check_quorums(&mut self, partition: u16) -> CheckResult {
         let sets = self.records[usize::from(partition)].iter_sets();
@@ -217,7 +234,10 @@ impl Checker {
                 .flat_map(|log| log.find_builds(version))
                 .flatten();
             require!(
-                builds.any(|&build| self.is_durable_everywhere(version, build)),
+                builds.any(
+                    |&build| self.logs.recovered_builds.contains(&(version, build))
+                        || self.is_durable_everywhere(version, build)
+                ),
                 "P3",
                 "{quorum} are a quorum, but have synced committed version {version} only from builds that did not commit"
             );
