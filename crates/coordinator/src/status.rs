@@ -41,10 +41,9 @@ pub(crate) fn find_partition_problem(
             .then_some((height, replica.node()))
     };
     let explain_partition = |partition: &Partition| {
-        // Without a reported record, a silent leaving replica may be the only voter.
+        // Without a reported record, a silent spare or leaving replica may be the only voter.
         let replicas = partition.replicas().iter();
-        let holders = replicas.filter(|it| !partition.target().spares.contains(&it.index()));
-        let stale_heights: Option<Vec<_>> = holders.map(get_stale_height).collect();
+        let stale_heights: Option<Vec<_>> = replicas.map(get_stale_height).collect();
         match stale_heights.and_then(|heights| heights.into_iter().max()) {
             Some((height, node)) => ApiError::StalePartition {
                 node,

@@ -100,6 +100,20 @@ fn spare_votes_from_60_seconds_of_silence_until_the_replica_returns() {
 }
 
 #[test]
+fn partition_is_not_stale_while_a_spare_has_its_state() {
+    let mut fixture = start_with_voting_spare();
+    fixture.lagging.extend(0..4);
+    fixture.disconnected.clear();
+    fixture.start_replicas("eee");
+    fixture.run_milliseconds(2000);
+    let problem = fixture.coordinator.find_problem();
+    assert!(
+        matches!(problem, Some(ApiError::PartitionUnavailable { .. })),
+        "{problem:?}"
+    );
+}
+
+#[test]
 fn silent_spare_is_replaced_by_another() {
     let mut fixture = start_with_voting_spare();
     fixture.disconnected.insert(4);
