@@ -104,14 +104,18 @@ impl Fixture {
 
     /// Waits until the data directory of `node` holds the header of the committed `height`.
     fn wait_for_logged_header(&self, node: NodeId, height: usize) {
-        let root = self.vector.expected[height]["state_root"].as_str().unwrap();
-        let root = hex::decode(root).unwrap();
-        // A sector's checksum may interrupt one half of the root.
-        let is_half = |window: &[u8]| root.chunks(16).any(|half| half == window);
+        let header = ["block_hash", "state_root", "receipts_root"]
+            .map(|field| {
+                hex::decode(self.vector.expected[height][field].as_str().unwrap()).unwrap()
+            })
+            .concat();
+        // Two heights can have one state root, so each pattern includes a neighbouring field. A
+        // sector's checksum may interrupt one of them.
+        let is_match = |window: &[u8]| [&header[24..40], &header[56..72]].contains(&window);
         wait_until("the header is logged", || {
             self.list_segments(node)
                 .iter()
-                .any(|path| fs::read(path).is_ok_and(|bytes| bytes.windows(16).any(is_half)))
+                .any(|path| fs::read(path).is_ok_and(|bytes| bytes.windows(16).any(is_match)))
         });
     }
 
