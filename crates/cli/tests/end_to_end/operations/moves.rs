@@ -84,7 +84,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn wait_for_voters(&self, expected: &[u16]) {
+    pub(crate) fn wait_for_voters(&self, expected: &[u16]) {
         let names = Vec::from_iter(expected.iter().map(|&it| get_replica(it).to_string()));
         wait_until(&format!("the voters are {expected:?}"), || {
             let partition = &self.poll_status()["partitions"][0];
