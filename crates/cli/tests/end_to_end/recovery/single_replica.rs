@@ -34,7 +34,7 @@ fn assert_partition_refused(fixture: &mut Fixture, height: usize) {
         let mut submit = fixture.create_submit(&encode_block_file(&fixture.vector.blocks[8..]));
         let output = assert_refused(&mut submit, &cause);
         assert!(output.stdout.is_empty());
-        assert!(String::from_utf8_lossy(&output.stderr).contains("kiroa snapshot import"));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("run `kiroa recover`"));
         fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
         fixture
             .supervisor
@@ -122,9 +122,16 @@ fn copy_of_a_killed_replica_is_refused_until_its_log_has_arrived() {
 
 #[test]
 fn export_of_restarted_sole_replicas_advises_a_coordinator_and_succeeds_with_one() {
-    let mut fixture = Fixture::start("dense", LAYOUT);
+    // No replica logs the last header, which would prove its commit without a coordinator.
+    let layout = format!("{LAYOUT} --set replica.watermark_flush_delay=3600s");
+    let mut fixture = Fixture::start("dense", &layout);
     fixture.submit_prefix(8);
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    // The second export needs that header in the log.
+    let path = fixture.cluster.directory.join("cluster.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    assert!(config.contains("3600s"), "{config}");
+    std::fs::write(path, config.replace("3600s", "20ms")).unwrap();
     fixture.supervisor.start_nodes([OTHER_NODE, NODE]).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(async { fixture.open_client() });
