@@ -272,3 +272,26 @@ fn slow_shard_with_a_paused_backup_delays_no_block() {
     scenario.client.upload_probability = 1.0;
     assert_no_known_delay(scenario, 0..2000, millis(600));
 }
+
+/// A known issue; see docs/known-issues.md. Seed 90005878 at `5b34f5b`: small blocks use few shards, so
+/// the client finds only late that it reaches neither a slice's first host nor its backup.
+#[test]
+#[should_panic(expected = "within the known bound: cadence")]
+fn run_reaches_a_slice_in_time_if_the_client_is_cut_from_its_host_and_its_backup() {
+    let mut scenario = build_scenario(build_topology(1, 8, 1, 1), &[]);
+    let shards = NodeSet::List(Vec::from_iter((0..4).map(Shard)));
+    let fault = Fault::new(millis(50), Fault::WHOLE_PHASE, shards, FaultKind::CutClient);
+    scenario.phases[2].faults.push(fault);
+    scenario.workload = Workload::Generated(TrafficProfile {
+        account_count: 8,
+        idle_account_count: 0,
+        max_transactions: 2,
+        min_fee: 0,
+        chain_probability: 0.3,
+        sweep_probability: 0.2,
+    });
+    (scenario.client.interval, scenario.client.window) = (millis(100), 8);
+    scenario.client.forwarding_probability = 0.5;
+    scenario.client.upload_probability = 0.5;
+    assert_no_known_delay(scenario, 0..2000, millis(600));
+}
