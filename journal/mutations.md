@@ -140,6 +140,15 @@ was stopped after those seeds had passed; `cargo test` covers the named tests. T
 | a path probe has no padding | Its scenario passed, but another fails. | It names that one. |
 | a cancelled query keeps its permits | The test hung. | Its query has a timeout. |
 
+### After the membership records
+
+The 11 `schedules` and 10 other mutations of rewritten code are caught on `893fdae`: 15 by their named tests, and 6 by
+seeds up to 48. Those tests and seeds pass without a mutation. The other mutations were not run again.
+
+The script needed 4 minutes for each mutation on a loaded machine, so this run used one scratch build in which an
+environment variable selected the edit. One edit no longer compiled, two texts had moved and one test was gone.
+Two mutations first seemed caught by a seed whose report was a [defect of the checker](replication-checks.md#defects-of-the-checker).
+
 ### Survivors of the first run
 
 | mutation | survived | now caught by |

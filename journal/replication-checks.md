@@ -19,6 +19,10 @@ Each rule of replication matters only in a schedule of four or more coincidences
 |---|---|---|---|
 | A replica reported a commit that no leader of its history had made. | 2 of the first 3,750 seeds or fewer | Between an installation and its publication, both histories share a transport, and catch-up did not distinguish them. | A request names the history on the sender's disk. |
 | An idle replica kept live attempts. | 1740, 3502, 80002735 | The leader dropped a spare from the record, and then only probed it. | A probe from the leader's own process ends the leadership and its attempts. |
+| `kiroa cluster wait` would have deleted replicas that still voted. | 2 of 47,000 seeds: 90044740, 90048533 | A new leader with an older `cluster.toml` inherited a record of the newer revision, and compared it with its own target. | A target is reached only under the record's revision. |
+| A replica copied a snapshot again and again. | 1 in 2,400 seeds, such as 90005854 | Its old disk had the record of a sole voter. A replacement keeps that record, whose load needs the log's extent, but had none. | The transfer writes the extent. |
+| An interrupted recovery could not be repeated. | 1 in 7,800 seeds, such as 90000670 | One partition had committed the target when the other's only source lost its disk. | An installation only adopts blocks, and the first election commits them. |
+| Clients got `stale_partition` although a voter had every block. | 90085126 | That voter was a spare, and spares were not counted. | Every replica counts. |
 | A healthy cluster elected twice. | 3 named scenarios | A path probe reached a shard before it knew the voters and got no answer, so the leader looked slow. | The shard forwards pending probes when its voters change. |
 
 ## Wrong guesses
@@ -26,12 +30,32 @@ Each rule of replication matters only in a schedule of four or more coincidences
 - The model first found no loss without the minimum voter count. A sole voter with tolerance 1 forms no quorum after a restore, so no election drops the block, although no disk has it. That is now part of the property.
 - The scenario for known incarnations first passed without the rule, because it ended before the deposed leader's 2 s wait for other nodes.
 - The first of the false commits looked like a checker that discards lost disks too early. Keeping them changed nothing.
-- Seeds that stop a second replica 1.5 s after the first failure stalled. Tokens covered that case, but a demotion takes 2 s and a leader, so these seeds now wait 2.5 s.
+- Seeds that stop a second replica 1.5 s after the first failure stalled. Tokens covered that case, but a demotion takes 2 s and a leader, so these seeds waited 2.5 s for a while. That was wrong: overload delays a demotion too (90081190). A stopping voter now asks for it, and the seeds wait 1.5 s again.
+- A test of a starved leader failed at one of its 8 seeds, which looked like a regression. `3e42cad` and the redesign both miss its limit in 3 of 300 seeds, because the leader's reported latency is near the threshold. The test now bounds that share.
+- Two known issues had one seed each, and any new message made them pass. Their tests now name the faults and search a range of seeds.
+- A known delay had an unmeasured bound of 1,000 ms. Of 1,000 seeds, 8 miss 300 ms and none 400 ms, so the bound is 500 ms.
 
-## Open failures
+## Defects of the checker
 
-| seeds | symptom | diagnosis |
-|---|---|---|
-| 2939 | A verified replica's files hold no state. | Probably the checker: a first verified status that is sent after an installation clears `is_detached`. |
-| 80002292 | A submission gets `UnknownVersion`. | Probably the checker, which does not expect that error for a named parent. |
-| 1543, before the two fixes above | An interrupted recovery cannot be repeated. | One partition had committed the target when the other's only source lost its disk. The fixes only changed this seed's timing. |
+| seeds | false report | cause | the check now |
+|---|---|---|---|
+| 2939, 90011577 | A verified replica's files hold no state. | The link sent a status from before an installation after it, which ended the checker's exemption. | Only a later process ends it. |
+| 80002292, 90018980 | A submission gets `UnknownVersion`. | The checker did not know that a submission names its parent. | A rival of that version must be committed. |
+| 90002403, 90003226, 90008601 | A submission gets `InvalidRequest`. | The simulator drops single requests of a stream, which gRPC does not. Dropping the rest too would test less. | That process must have missed the predecessor. |
+| 80002735 | An idle replica has a staged version. | Only a leader may remove a logged block, and a replica outside the record has none. | Exactly its logged blocks may stay. |
+| 90083954 | A quorum has a commit only from other builds. | No replica had yet reported the builds that a recovery installed. | They are read from the installed disks. |
+
+## Sweeps
+
+Each sweep ended when fixes had replaced its build, so the counts are lower bounds. A seed takes 0.3 s of a core, with a flat profile; 100,000 need over 8 core-hours.
+
+| first seed | seeds | commit | failures |
+|---|---|---|---|
+| 90000000 | 19,000 | `3b59c1b` | 25: endless snapshot copy 8, idle attempts 8, unrepeatable recovery 3, checker 5, cadence 1 |
+| 90020000 | 10,000 | `e2d7668` | 5: idle attempts |
+| 90040000 | 10,000 | before `e620f8e` | 4: removal of voters 2, unrepeatable recovery 2 |
+| 90080000 | 6,000 | `407d381` | 3: late demotion, checker, false `stale_partition` |
+| 90120000 | 2,000 | before `893fdae` | none |
+| 0 | 3,750 | `5b34f5b` | none |
+
+Only the cadence miss, seed 90005878, is open. It has a row in the known issues and does not involve replication.
