@@ -57,5 +57,12 @@ Each sweep ended when fixes had replaced its build, so the counts are lower boun
 | 90080000 | 6,000 | `407d381` | 3: late demotion, checker, false `stale_partition` |
 | 90120000 | 2,000 | before `893fdae` | none |
 | 0 | 3,750 | `5b34f5b` | none |
+| 91000000 | 20,000 | `5b34f5b` | 2 |
 
-Only the cadence miss, seed 90005878, is open. It has a row in the known issues and does not involve replication.
+## Open failures
+
+| seed | symptom | diagnosis |
+|---|---|---|
+| 90005878 | A block misses 300 ms. | The client reaches neither the slice's host nor its backup. It is a known issue, and does not involve replication. |
+| 91013681 | A query gets `not_retained`, although one voter was not asked. | Probably: the leader's older `cluster.toml` lacks that voter, and `find_refusal` counts only configured replicas. |
+| 91006800 | An idle spare keeps one staged version that it has not logged. | It staged the block as it left the record, and no leader tells it to commit or drop it. |
