@@ -59,10 +59,11 @@ Each sweep ended when fixes had replaced its build, so the counts are lower boun
 | 0 | 3,750 | `5b34f5b` | none |
 | 91000000 | 20,000 | `5b34f5b` | 2 |
 
+In seed 91006800 a spare staged a block as it left the record, and no leader told it to log or drop the block. Unlogged data was dropped only at a new epoch; it is now dropped whenever the replica has no leader.
+
 ## Open failures
 
 | seed | symptom | diagnosis |
 |---|---|---|
 | 90005878 | A block misses 300 ms. | The client reaches neither the slice's host nor its backup. It is a known issue, and does not involve replication. |
 | 91013681 | A query gets `not_retained`, although one voter was not asked. | Probably: the leader's older `cluster.toml` lacks that voter, and `find_refusal` counts only configured replicas. |
-| 91006800 | An idle spare keeps one staged version that it has not logged. | It staged the block as it left the record, and no leader tells it to commit or drop it. |

@@ -162,7 +162,7 @@ impl StagingJob {
 #[derive(Default)]
 pub(crate) struct Staging {
     claimed: BTreeSet<StateVersion>,
-    /// The claims of earlier epochs, whose inputs may have another outcome.
+    /// The claims from before the last loss of a leader, whose inputs may have another outcome.
     void_claims: BTreeSet<StateVersion>,
 }
 
@@ -172,7 +172,7 @@ impl Staging {
     }
 
     /// Makes the results of the running jobs void.
-    pub(crate) fn end_epoch(&mut self) {
+    pub(crate) fn void_jobs(&mut self) {
         self.void_claims.clone_from(&self.claimed);
     }
 
@@ -390,7 +390,7 @@ mod tests {
         let (mut chain, mut staging) = (create_chain(), Staging::default());
         let mut collected = collect_outputs([create_complete_output(1)]);
         let job = staging.poll_output_job(&chain, &mut collected).unwrap();
-        staging.end_epoch();
+        staging.void_jobs();
         let mut result = job.run(chain.store()).unwrap().remove(0);
         result.tag = None;
         let change = staging.finish_input(result, &mut chain, &mut collected, true);

@@ -200,10 +200,15 @@ impl LoadedState {
 
     /// Drops all that the previous epoch has not logged yet.
     pub(crate) fn end_epoch(&mut self) {
+        self.drop_unlogged();
+        self.chain.end_epoch();
+    }
+
+    fn drop_unlogged(&mut self) {
         self.collected.retain_outputs(|_| false);
         self.fetched.clear_records();
-        self.staging.end_epoch();
-        self.chain.end_epoch();
+        self.staging.void_jobs();
+        self.chain.retain_versions(|_, _| false);
     }
 
     /// Discards the versions and outputs whose session left `attempts` without being committed.
@@ -359,6 +364,10 @@ impl LoadedState {
         pending_bytes: u64,
     ) -> Result<Option<StateVersion>> {
         self.check_leader(epochs);
+        // Only a leader lets a version enter the log or tells the replica to discard it.
+        if epochs.leader().is_none() {
+            self.drop_unlogged();
+        }
         let confirmed_height = epochs.get_confirmed_height(self.log.get_aligned_epoch());
         (self.chain).confirm_versions(confirmed_height, epochs.adopted_builds());
         while let Some(header) = self.chain.commit_next()? {

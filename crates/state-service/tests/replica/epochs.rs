@@ -278,3 +278,32 @@ fn probe_of_the_leader_drops_the_live_attempts_until_it_leads_the_replica_again(
     cluster.run_heartbeats(300);
     cluster.assert_current(0);
 }
+
+#[test]
+fn replica_that_its_leader_drops_keeps_no_unlogged_version_or_output() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Log];
+    let mut base = cluster.leader.get_committed();
+    // Block 1 occupies the log, block 2 stays staged, and block 4 waits for the missing block 3.
+    for height in 1..=4 {
+        let attempt = cluster.announce_block(base, 0, true);
+        if height != 3 {
+            cluster.send_output(0, &attempt);
+        }
+        cluster.commit_block(&attempt);
+        base = attempt.version;
+    }
+    let list_counts = |cluster: &mut Cluster| {
+        ["staged_versions", "collected_outputs"].map(|name| cluster.get_metric(0, name))
+    };
+    assert_eq!(list_counts(&mut cluster), [2, 1]);
+    let committed_height = 4;
+    cluster.send_phase(
+        cluster.leader.get_node(),
+        0,
+        Phase::Probe { committed_height },
+    );
+    cluster.release_jobs(0);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 1);
+    assert_eq!(list_counts(&mut cluster), [0, 0]);
+}
