@@ -225,10 +225,19 @@ impl Replicas {
         &mut self.partitions
     }
 
-    /// Returns the voters and learners of `partition`.
+    /// Returns the configured voters and learners of `partition`.
     pub(crate) fn get_partition(&self, partition: u16) -> &[Replica] {
         let partition = self.partitions.get(usize::from(partition));
         partition.map_or(&[], Partition::members)
+    }
+
+    /// See [`Partition::find_member`].
+    pub(crate) fn find_member(
+        &self,
+        partition: u16,
+        predicate: impl Fn(NodeId, Option<&Replica>) -> bool,
+    ) -> Option<NodeId> {
+        self.partitions[usize::from(partition)].find_member(predicate)
     }
 
     pub(crate) fn contains(&self, node: NodeId) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiroa_protocol::{PartitionReplicas, ReplicaStatus, Timestamp};
-use kiroa_types::{MembershipRecord, PartitionTarget, VoterSet};
+use kiroa_types::{MembershipRecord, NodeId, PartitionTarget, VoterSet};
 
 use super::{
     Replica, has_state,
@@ -60,9 +60,23 @@ impl Partition {
         &mut self.replicas
     }
 
-    /// Returns the configured voters and learners.
+    /// Returns the configured voters and learners. A `cluster.toml` that is older than the record
+    /// can lack some, so a claim about every member needs [`Self::find_member`].
     pub(crate) fn members(&self) -> &[Replica] {
         &self.replicas[..self.member_count]
+    }
+
+    /// Returns the first member of the record that `predicate` accepts. It receives `None` as the
+    /// replica of a member that is not configured.
+    pub(crate) fn find_member(
+        &self,
+        predicate: impl Fn(NodeId, Option<&Replica>) -> bool,
+    ) -> Option<NodeId> {
+        let partition = self.index;
+        self.record.list_members().into_iter().find_map(|replica| {
+            let node = NodeId::State { partition, replica };
+            predicate(node, self.find_replica(replica)).then_some(node)
+        })
     }
 
     pub(crate) fn iter_voters(&self) -> impl Iterator<Item = &Replica> {

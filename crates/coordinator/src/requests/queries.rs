@@ -86,24 +86,23 @@ impl PendingQuery {
 
     /// Returns the error if a replica has not replied, and may have the receipts of `height`.
     fn find_silent_source(&self, height: u64, context: &RequestContext<'_>) -> Option<ApiError> {
-        let is_silent = |replica: &&Replica| {
-            let status = replica.get_voting_status(context.epoch);
+        let is_silent = |node, replica: Option<&Replica>| {
+            let status = replica.and_then(|it| it.get_voting_status(context.epoch));
             status.is_none_or(|status| get_durable_height(status) >= height)
-                && !self.replicas_without_receipts.contains(&replica.node())
-                && !self.replicas_without_version.contains(&replica.node())
+                && !self.replicas_without_receipts.contains(&node)
+                && !self.replicas_without_version.contains(&node)
         };
-        let mut replicas = context.replicas.get_partition(RECEIPT_PARTITION).iter();
+        let node = context.replicas.find_member(RECEIPT_PARTITION, is_silent)?;
         Some(ApiError::PartitionUnavailable {
             partition: RECEIPT_PARTITION,
             detail: format!(
-                "{} does not answer queries, and no other replica retains the receipts of height {height}",
-                replicas.find(is_silent)?.node()
+                "{node} does not answer queries, and no other replica retains the receipts of height {height}"
             ),
         })
     }
 
     /// Returns the error if no responsive voter of `partition` has the version. It is final only
-    /// if every replica has said so, because a silent one may still hold the version.
+    /// if every member has said so, because a silent one may still hold the version.
     fn find_refusal(&self, partition: u16, context: &RequestContext<'_>) -> Option<ApiError> {
         let replicas = context.replicas.get_partition(partition);
         let has_refused = |it: &Replica| self.replicas_without_version.contains(&it.node());
@@ -124,13 +123,13 @@ impl PendingQuery {
             Purpose::Records { header, .. } => header.version.height,
             Purpose::Result { height, .. } | Purpose::Header { height } => height,
         };
-        Some(match replicas.iter().find(|it| !has_refused(it)) {
+        let is_silent = |node, _: Option<&Replica>| !self.replicas_without_version.contains(&node);
+        Some(match context.replicas.find_member(partition, is_silent) {
             None => ApiError::NotRetained { height },
-            Some(replica) => ApiError::PartitionUnavailable {
+            Some(node) => ApiError::PartitionUnavailable {
                 partition,
                 detail: format!(
-                    "{} does not answer queries, and no other replica retains height {height}",
-                    replica.node()
+                    "{node} does not answer queries, and no other replica retains height {height}"
                 ),
             },
         })

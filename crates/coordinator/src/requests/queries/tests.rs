@@ -4,7 +4,7 @@ use kiroa_protocol::{
     Build, Outbox,
     api::{Request, RunSource, SubmittedBlock},
 };
-use kiroa_types::{BlockContext, StateVersion};
+use kiroa_types::{BlockContext, MembershipRecord, StateVersion, VoterSet};
 
 use super::*;
 use crate::{
@@ -29,7 +29,14 @@ fn create_header(height: u64) -> Header {
 /// Calls `test` with a coordinator that has only the header of height 1,000. Replica `i` of each
 /// partition is at `watermarks[i]`, or has never answered.
 fn run_with_context(watermarks: [Option<u64>; 3], test: impl FnOnce(&mut RequestContext<'_>)) {
-    let mut replicas = Replicas::new(create_topology());
+    run_with_replicas(Replicas::new(create_topology()), watermarks, test)
+}
+
+fn run_with_replicas(
+    mut replicas: Replicas,
+    watermarks: [Option<u64>; 3],
+    test: impl FnOnce(&mut RequestContext<'_>),
+) {
     for (index, node) in create_topology().list_state_nodes().enumerate() {
         if let Some(height) = watermarks[index % 3] {
             let mut status = create_status(None);
@@ -92,6 +99,33 @@ fn version_is_not_retained_only_if_every_replica_of_one_partition_says_so() {
     assert_eq!(error, Some(ApiError::NotRetained { height: 7 }));
     let error = refuse_records([Some(1000), Some(1000), None], &two_of_each);
     assert!(error.unwrap().is_retryable());
+}
+
+#[test]
+fn voter_that_the_configuration_lacks_may_retain_the_version_and_the_receipts() {
+    let mut replicas = Replicas::new(create_topology());
+    let record = MembershipRecord::new(EPOCH, 0, VoterSet::new(0..4));
+    replicas.partitions_mut()[usize::from(RECEIPT_PARTITION)].set_record(record);
+    run_with_replicas(replicas, [Some(1000); 3], |context| {
+        let (queries, header, receipts) = (&mut Queries::default(), create_header(7), None);
+        let records_sequence = queries.query_records(Vec::new(), header, false, context);
+        let result_sequence = queries.query_result(7, Expectation::Receipts, context);
+        let are_retryable = [
+            (records_sequence, Err(ReadRefusal::VersionUnavailable)),
+            (
+                result_sequence,
+                Ok(QueryAnswer::Result { header, receipts }),
+            ),
+        ]
+        .map(|(sequence, reply)| {
+            let answer = (0..3).find_map(|replica| {
+                let from = (RECEIPT_PARTITION, replica);
+                deliver_reply((queries, sequence), from, reply.clone(), context)
+            });
+            answer.unwrap().is_err_and(|error| error.is_retryable())
+        });
+        assert_eq!(are_retryable, [true, true]);
+    });
 }
 
 #[test]
