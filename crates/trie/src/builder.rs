@@ -8,9 +8,8 @@ use parking_lot::Mutex;
 use crate::{
     Layout, Store, StoreError,
     changes::StripeChanges,
-    decode_records,
     encoding::{Entry, apply_entries, parse_inverse_entries},
-    record::{RecordRef, compare_keys},
+    record::{RecordRef, compare_keys, unpack_sorted_records},
     replay::apply_by_stripe,
     shape::PrefixRange,
     table::{Table, UnsortedRecords},
@@ -155,25 +154,13 @@ impl StoreBuilder {
 
     /// Validates and adds the result of [`Store::export_segment`], in any order, from any thread.
     pub fn load_segment(&self, segment_index: usize, records: &[u8]) -> Result<(), StoreError> {
-        let range = self.layout.get_segment_range(segment_index)?;
-        let mut decoded: Vec<RecordRef<'_>> = Vec::with_capacity(records.len() / 41);
-        let mut offset = 0;
-        for record in decode_records(records) {
-            let (key, value) = record?;
-            let reject = |reason| Err(StoreError::Malformed { offset, reason });
-            if !range.contains(key.get_prefix()) {
-                return reject("the key is outside the segment");
-            }
-            if decoded
-                .last()
-                .is_some_and(|(previous_key, _)| compare_keys(previous_key, key).is_ge())
-            {
-                return reject("the keys are not ascending");
-            }
-            decoded.push((key, value));
-            offset += size_of::<Key>() + 1 + value.len();
-        }
-        self.add_records(self.layout.find_stripe(range.first), decoded)
+        self.load_range(self.layout.get_segment_range(segment_index)?, records)
+    }
+
+    /// Like [`Self::load_segment`], for the result of [`Store::export_range`].
+    pub fn load_range(&self, range: PrefixRange, records: &[u8]) -> Result<(), StoreError> {
+        let stripe_index = self.layout.find_range_stripe(range)?;
+        self.add_records(stripe_index, unpack_sorted_records(range, records)?)
     }
 
     /// Applies the result of [`WriteSet::encode`](crate::WriteSet::encode), without hashing, to the
@@ -193,6 +180,17 @@ impl StoreBuilder {
         write_sets: &[&[u8]],
         is_selected: impl Fn(usize, usize) -> bool + Sync,
     ) -> Result<(), StoreError> {
+        self.apply_to_prefixes(write_sets, |index, prefix| {
+            is_selected(index, self.layout.find_prefix_segment(prefix))
+        })
+    }
+
+    /// Like [`Self::apply_write_sets`], but `is_selected` receives a key's first 40 bits, followed by zeros.
+    pub(crate) fn apply_to_prefixes(
+        &self,
+        write_sets: &[&[u8]],
+        is_selected: impl Fn(usize, u64) -> bool + Sync,
+    ) -> Result<(), StoreError> {
         apply_by_stripe(&self.layout, write_sets, is_selected, |index, groups| {
             self.apply_groups(index, groups)
         })?;
@@ -206,7 +204,9 @@ impl StoreBuilder {
         encoded: &[u8],
         is_selected: impl Fn(usize) -> bool,
     ) -> Result<(), StoreError> {
-        let groups = parse_inverse_entries(&self.layout, encoded, is_selected)?;
+        let groups = parse_inverse_entries(&self.layout, encoded, |prefix| {
+            is_selected(self.layout.find_prefix_segment(prefix))
+        })?;
         let entry_count = groups.iter().map(Vec::len).sum();
         run_tasks(groups, entry_count, |index, entries| {
             let (keyed, ranked) = entries.into_iter().partition(Entry::has_key);

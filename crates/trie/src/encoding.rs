@@ -238,11 +238,11 @@ fn visit_entries<'a>(
     Ok(())
 }
 
-/// Parses `encoded`, and returns for each stripe the entries of the selected segments.
+/// Parses `encoded`, and returns for each stripe the entries with the selected prefixes.
 pub(crate) fn parse_entries<'a>(
     layout: &Layout,
     encoded: &'a [u8],
-    is_selected: impl Fn(usize) -> bool,
+    is_selected: impl Fn(u64) -> bool,
 ) -> Result<Vec<Vec<Entry<'a>>>, StoreError> {
     convert_entries(layout, encoded, is_selected, |entry, _| Ok(entry))
 }
@@ -252,7 +252,7 @@ pub(crate) fn parse_entries<'a>(
 pub(crate) fn parse_inverse_entries<'a>(
     layout: &Layout,
     encoded: &'a [u8],
-    is_selected: impl Fn(usize) -> bool,
+    is_selected: impl Fn(u64) -> bool,
 ) -> Result<Vec<Vec<Entry<'a>>>, StoreError> {
     convert_entries(layout, encoded, is_selected, |entry, old_value| {
         let value = match (old_value, entry.value) {
@@ -268,7 +268,7 @@ pub(crate) fn parse_inverse_entries<'a>(
 fn convert_entries<'a>(
     layout: &Layout,
     encoded: &'a [u8],
-    is_selected: impl Fn(usize) -> bool,
+    is_selected: impl Fn(u64) -> bool,
     convert: impl Fn(Entry<'a>, Option<&'a [u8]>) -> Result<Entry<'a>, &'static str>,
 ) -> Result<Vec<Vec<Entry<'a>>>, StoreError> {
     let partition_range = layout.get_partition_range();
@@ -279,7 +279,7 @@ fn convert_entries<'a>(
         if !partition_range.contains(entry.prefix) {
             return Err("the key is outside the partition");
         }
-        if is_selected(layout.find_prefix_segment(entry.prefix)) {
+        if is_selected(entry.prefix) {
             groups[layout.find_stripe(entry.prefix)].push(convert(entry, old_value)?);
         }
         Ok(())

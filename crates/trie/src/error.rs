@@ -2,6 +2,8 @@
 
 use kiroa_types::{Key, StateVersion};
 
+use crate::SegmentRange;
+
 /// The reason that an operation is refused. A refused [`Store`](crate::Store) call changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -47,6 +49,27 @@ pub enum StoreError {
         segment_index: usize,
         /// Number of segments.
         segment_count: usize,
+    },
+    /// A key range is not within one stripe, or does not match the segments.
+    #[error("key range {0} does not match the partition's stripes and segments")]
+    InvalidRange(SegmentRange),
+    /// A segment file cannot be read, or its contents contradict the hash tree.
+    #[error("segment {range} is unreadable: {reason}")]
+    Unreadable {
+        /// The range of the whole segment.
+        range: SegmentRange,
+        /// The read error, or the check that failed.
+        reason: String,
+    },
+    /// The memory limit cannot hold the index.
+    #[error(
+        "the memory limit of {limit_bytes} bytes is below the {index_bytes} bytes of the index"
+    )]
+    MemoryLimit {
+        /// The limit.
+        limit_bytes: u64,
+        /// The size of the index.
+        index_bytes: u64,
     },
     /// Packed records or an encoded write set are invalid.
     #[error("malformed data at byte offset {offset}: {reason}")]

@@ -160,6 +160,21 @@ impl Layout {
             .select_part(self.stripe_bits(), stripe_index)
     }
 
+    /// Lists the ranges of the stripes. Each segment file lies within one.
+    pub fn list_stripe_ranges(&self) -> impl Iterator<Item = PrefixRange> {
+        (0..self.stripe_count()).map(|index| self.get_stripe_range(index))
+    }
+
+    /// Returns the stripe that covers `range`.
+    pub(crate) fn find_range_stripe(&self, range: PrefixRange) -> Result<usize, StoreError> {
+        range.check()?;
+        let stripe_index = self.find_stripe(range.first);
+        match self.get_stripe_range(stripe_index).covers(range) {
+            true => Ok(stripe_index),
+            false => Err(StoreError::InvalidRange(range)),
+        }
+    }
+
     /// Divides about `item_count` items, each with the prefix of its key, among the stripes.
     pub(crate) fn group_by_stripe<T>(
         &self,

@@ -31,6 +31,9 @@ mod encoding;
 mod error;
 mod hash_tree;
 mod layout;
+mod loader;
+mod memory;
+mod merge;
 mod node;
 mod pair_tree;
 mod path;
@@ -42,6 +45,7 @@ mod reader;
 mod record;
 mod replay;
 mod resolve;
+mod segment;
 mod shape;
 mod store;
 mod stripe;
@@ -59,12 +63,20 @@ pub use builder::StoreBuilder;
 pub use encoding::{extract_changes, is_reversible};
 pub use error::StoreError;
 pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
+pub use loader::{LoggedBlock, StoreLoader, StoredSegment};
+pub use memory::{MemoryUsage, ReadCounts};
+pub use merge::Merge;
 pub use prefetch::PrefetchedValues;
 pub use proof::{
     PartialProof, Proof, ProofError, ProofLeaf, assemble_proof, fold_roots, fold_subtree_roots,
     verify_proof,
 };
 pub use record::decode_records;
+pub use segment::{
+    EncodedSegment, SegmentFile, SegmentHeader, SegmentLimits, SegmentRead, SegmentReader,
+    decode_segment, encode_segments,
+};
+pub use shape::PrefixRange as SegmentRange;
 pub use store::Store;
 pub use updates::GroupedUpdates;
 pub use write_set::WriteSet;

@@ -11,6 +11,7 @@ use crate::{
     buckets::MAX_RUN_DEPTH,
     reader::Reader,
     record::{Slot, ValuePool, append_record, append_value},
+    shape::PrefixRange,
     stripe::Contents,
     table::BURST_SIZE,
     view::look_up_burst,
@@ -107,9 +108,17 @@ impl Store {
         version: StateVersion,
         segment_index: usize,
     ) -> Result<Bytes, StoreError> {
-        let range = self.layout.get_segment_range(segment_index)?;
+        self.export_range(version, self.layout.get_segment_range(segment_index)?)
+    }
+
+    /// Like [`Self::export_segment`], for any `range` within one stripe.
+    pub fn export_range(
+        &self,
+        version: StateVersion,
+        range: PrefixRange,
+    ) -> Result<Bytes, StoreError> {
         let version = self.find_version(version)?;
-        let stripe = &self.stripes[self.layout.find_stripe(range.first)];
+        let stripe = &self.stripes[self.layout.find_range_stripe(range)?];
         let mut reader = self.create_reader(&version);
         let (bucket_count, record_count) = reader.view_records(stripe, |view| {
             let shift = range.depth - view.table.shape().range.depth;

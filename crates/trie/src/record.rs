@@ -3,7 +3,7 @@
 use kiroa_types::{Key, limits::MAX_VALUE_BYTES};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::StoreError;
+use crate::{StoreError, shape::PrefixRange};
 
 /// A key with a value that is not absent.
 pub(crate) type RecordRef<'a> = (&'a Key, &'a [u8]);
@@ -216,4 +216,35 @@ pub fn decode_records(records: &[u8]) -> impl Iterator<Item = Result<(&Key, &[u8
                 }),
         )
     })
+}
+
+/// Returns the size that [`append_record`] appends.
+#[inline]
+pub(crate) fn count_packed_bytes((_, value): RecordRef<'_>) -> usize {
+    size_of::<Key>() + 1 + value.len()
+}
+
+/// Decodes packed `records`, and checks that they are ascending and in `range`.
+pub(crate) fn unpack_sorted_records(
+    range: PrefixRange,
+    records: &[u8],
+) -> Result<Vec<RecordRef<'_>>, StoreError> {
+    let mut decoded: Vec<RecordRef<'_>> = Vec::with_capacity(records.len() / size_of::<Record>());
+    let mut offset = 0;
+    for record in decode_records(records) {
+        let record @ (key, _) = record?;
+        let reject = |reason| Err(StoreError::Malformed { offset, reason });
+        if !range.contains(key.get_prefix()) {
+            return reject("the key is outside the segment");
+        }
+        if decoded
+            .last()
+            .is_some_and(|(previous_key, _)| compare_keys(previous_key, key).is_ge())
+        {
+            return reject("the keys are not ascending");
+        }
+        decoded.push(record);
+        offset += count_packed_bytes(record);
+    }
+    Ok(decoded)
 }

@@ -13,17 +13,17 @@ use crate::{
 const PARSED_SET_COUNT: usize = 32;
 
 /// Parses consecutive `write_sets`, and calls `apply` in parallel with each stripe's index and its
-/// entries of each write set in turn. `is_selected` receives a write set's index and a segment's.
+/// entries of each write set in turn. `is_selected` receives a write set's index and a prefix.
 pub(crate) fn apply_by_stripe<O: Send>(
     layout: &Layout,
     write_sets: &[&[u8]],
-    is_selected: impl Fn(usize, usize) -> bool + Sync,
+    is_selected: impl Fn(usize, u64) -> bool + Sync,
     apply: impl Fn(usize, Vec<Vec<Entry<'_>>>) -> Result<O, StoreError> + Sync,
 ) -> Result<Vec<O>, StoreError> {
     // An entry for an existing counter has about 8 bytes.
     let entry_count = write_sets.iter().map(|encoded| encoded.len() / 8).sum();
     let parsed_sets = run_tasks(write_sets.to_vec(), entry_count, |index, encoded| {
-        parse_entries(layout, encoded, |segment| is_selected(index, segment))
+        parse_entries(layout, encoded, |prefix| is_selected(index, prefix))
     })?;
     let mut stripe_groups: Vec<_> = (0..layout.stripe_count()).map(|_| Vec::new()).collect();
     for (index, entries) in parsed_sets

@@ -1,13 +1,24 @@
 //! Key prefix ranges, and the shape of the complete binary tree above a stripe's buckets.
 
-use crate::layout::extract_bits;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{StoreError, changes::REFERENCE_BITS, layout::extract_bits};
 
 /// The keys that share their first `depth` bits, with `depth` below 64.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct PrefixRange {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PrefixRange {
     /// The lowest 64-bit prefix in the range.
-    pub(crate) first: u64,
-    pub(crate) depth: u32,
+    pub first: u64,
+    /// Number of leading bits that the keys share.
+    pub depth: u32,
+}
+
+impl fmt::Display for PrefixRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}/{}", self.first, self.depth)
+    }
 }
 
 impl PrefixRange {
@@ -24,18 +35,45 @@ impl PrefixRange {
 
     /// Returns the highest 64-bit prefix in the range.
     #[inline]
-    pub(crate) fn last(self) -> u64 {
+    pub fn last(self) -> u64 {
         self.first | u64::MAX >> self.depth
     }
 
+    /// Returns whether a key that starts with `prefix` is in the range.
     #[inline]
-    pub(crate) fn contains(self, prefix: u64) -> bool {
+    pub fn contains(self, prefix: u64) -> bool {
         Self::from_prefix(prefix, self.depth) == self
+    }
+
+    /// Returns whether every key of `other` is in the range.
+    #[inline]
+    pub fn covers(self, other: Self) -> bool {
+        self.depth <= other.depth && self.contains(other.first)
+    }
+
+    /// Returns whether a segment can have this range. A log entry may name only the first 40 bits
+    /// of its key, so a segment never divides the keys that share them.
+    pub fn is_valid(self) -> bool {
+        self.depth <= REFERENCE_BITS && self.contains(self.first)
+    }
+
+    pub(crate) fn check(self) -> Result<(), StoreError> {
+        match self.is_valid() {
+            true => Ok(()),
+            false => Err(StoreError::InvalidRange(self)),
+        }
+    }
+
+    pub(crate) fn report_unreadable(self, reason: impl fmt::Display) -> StoreError {
+        StoreError::Unreadable {
+            range: self,
+            reason: reason.to_string(),
+        }
     }
 
     /// Returns part `index` of `2^bit_count` equal parts.
     #[inline]
-    pub(crate) fn select_part(self, bit_count: u32, index: usize) -> Self {
+    pub fn select_part(self, bit_count: u32, index: usize) -> Self {
         let depth = self.depth + bit_count;
         Self {
             first: self.first | (index as u64) << 1 << (63 - depth),
