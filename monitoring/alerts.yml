@@ -137,6 +137,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is nearly full, or will be within six hours."
 
+      - alert: KiroaMemoryLow
+        expr: kiroa_resident_bytes > 0.85 * kiroa_memory_share_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} uses over 85% of its share of the host's memory."
+
       - alert: KiroaConfigNotLoaded
         expr: |
           max by (cluster, node) (

@@ -204,6 +204,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: kiroa_resident_bytes{cluster="a", node="state-0-0"}
+        values: 800+10x20
+      - series: kiroa_memory_share_bytes{cluster="a", node="state-0-0"}
+        values: 1000x20
+    alert_rule_test:
+      - alertname: KiroaMemoryLow
+        eval_time: 10m
+        exp_alerts: []
+      - alertname: KiroaMemoryLow
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: state-0-0}
+            exp_annotations: {summary: "state-0-0 uses over 85% of its share of the host's memory."}
+
+  - interval: 1m
+    input_series:
       - series: kiroa_disk_free_bytes{cluster="a", node="state-0-0", role="state"}
         values: 90x80
       - series: kiroa_disk_size_bytes{cluster="a", node="state-0-0", role="state"}

@@ -12,6 +12,7 @@ mod error;
 mod first_commit;
 mod home_core;
 mod log_writer;
+mod memory;
 mod node;
 mod own_host;
 mod pool;

@@ -29,6 +29,7 @@ use crate::{
     first_commit::FirstCommit,
     get_storage_identity, list_versions,
     log_writer::FLUSH_TIMEOUT,
+    memory::{compute_memory_share, measure_host_memory},
     own_host::check_own_host,
     pools::Pools,
     priority::Priority,
@@ -199,11 +200,12 @@ impl Node {
         let cluster = &restored_cluster;
         let versions = list_versions(&*runtime).map_err(NodeError::Resource)?;
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        let threads = settings.threads.resolve_counts(
-            node,
-            &config.list_host_nodes(&address.host),
-            core_count,
-        );
+        let host_nodes = config.list_host_nodes(&address.host);
+        let threads = settings
+            .threads
+            .resolve_counts(node, &host_nodes, core_count);
+        let memory_share_bytes = matches!(node, NodeId::State { .. })
+            .then(|| compute_memory_share(measure_host_memory(), &host_nodes));
         let io_priority = threads.get_io_priority();
         if let Priority::Realtime(priority) = io_priority {
             (io_priority.check_permission())
@@ -253,6 +255,7 @@ impl Node {
                 versions,
                 config.revision,
                 config.tuning.format_assignments(),
+                memory_share_bytes,
             ),
             io_runtime: io_handle.clone(),
             upload_runtime: upload_runtime

@@ -82,6 +82,8 @@ pub(crate) struct ProcessMetrics {
     /// The settings that the node started with.
     tuning: String,
     has_reload_failure: AtomicBool,
+    /// `None` unless the node is a state node.
+    memory_share_bytes: Option<u64>,
 }
 
 impl ProcessMetrics {
@@ -90,6 +92,7 @@ impl ProcessMetrics {
         versions: Vec<(&'static str, String)>,
         revision: u64,
         tuning: String,
+        memory_share_bytes: Option<u64>,
     ) -> Self {
         Self {
             directory_sampler: Sampler::new(sample_directory(&data_directory)),
@@ -100,6 +103,7 @@ impl ProcessMetrics {
             has_incomplete_replica_change: false.into(),
             tuning,
             has_reload_failure: false.into(),
+            memory_share_bytes,
         }
     }
 
@@ -166,6 +170,10 @@ impl ProcessMetrics {
                 1,
             )
             .add_label("backend", kiroa_ed25519::Backend::get_selected().as_str());
+        if let Some(share_bytes) = self.memory_share_bytes {
+            let help = "The state node's share of the memory of its host or container.";
+            metrics.add_gauge("memory_share_bytes", help, share_bytes);
+        }
         if let Some((free_bytes, size_bytes)) = sample.volume_bytes {
             metrics.add_gauge(
                 "disk_free_bytes",
