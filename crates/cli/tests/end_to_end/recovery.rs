@@ -161,6 +161,12 @@ impl Fixture {
     /// Asserts that `node` rejoins, and then replaces another replica in the majority (P3).
     fn assert_replica_rejoins(&mut self, node: NodeId, other: NodeId) {
         self.wait_for_admission(node);
+        // After a demotion, `other` is needed until `node` has been promoted again.
+        wait_until("the replica is a voter", || {
+            let status = self.poll_status();
+            let mut replicas = status["replicas"].as_array().into_iter().flatten();
+            replicas.any(|it| it["node"] == node.to_string() && it["standing"] == "voting")
+        });
         self.supervisor.kill_node(other).unwrap();
         self.submit_prefix(self.vector.blocks.len());
         self.supervisor.check_running().unwrap();

@@ -78,7 +78,7 @@ impl Fixture {
     }
 
     /// Returns the output of `kiroa status --json`, which is null if no coordinator answers.
-    fn poll_status(&self) -> Value {
+    pub(crate) fn poll_status(&self) -> Value {
         let output = self.create_command("status --json").output().unwrap();
         parse_lines(&output.stdout).pop().unwrap_or_default()
     }
