@@ -69,3 +69,27 @@ into the target instead would need a write to `cluster.toml`, which only the ope
 
 Silence was first measured for each partition, from the time since which its majority had answered. A replica that was added to
 an old epoch then counted as silent for 60 s before its first start. It is now measured for each replica.
+
+## A restart looked like overload
+
+Beside a demoted replica, a restarted one is in every majority. It answers the heartbeats that were queued during its downtime,
+and that delay counted as lag, which postpones the backups of a shard that failed with it. One block took 8.2 s on a busy machine.
+Only heartbeats that were sent after the incarnation became known now give a latency sample.
+
+## Under load
+
+`benchmarks/membership.sh` ran three times before the changes to spares and clean stops, and three times after them, alternately.
+
+| | before | after |
+|---|---|---|
+| slowest block from 1 to 3 replicas | 202, 181, 145 ms | 185, 59, 1,034 ms |
+| slowest block during a move | 88, 108, 113 ms | 108, 104, 124 ms |
+| slowest block after a host's return | 118, 99, 155 ms | 246, 88, 187 ms |
+| from that return to the promotion | 576, 577, 881 ms | 916, 588, 872 ms |
+
+The block of 1,034 ms is unexplained: the logs were not kept, and no election occurred. Two guesses are untested.
+
+- Shards send a block's outputs to the replicas that they know when they execute it. A learner that has just loaded its snapshot
+  has every committed block, but may lack the outputs of one in flight, which a joint record then needs from it. A retry without
+  stragglers waits eight times the expected duration, which was about 1 s.
+- All replicas shared one disk, on which the new ones had just written their snapshots.
