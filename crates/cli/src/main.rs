@@ -54,6 +54,21 @@ fn print_versions() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The default arenas of 1 GiB count wholly against `RLIMIT_DATA`. The standard library allocates
+/// before `main`, so their size is set in a constructor.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static SET_ARENA_SIZE: extern "C" fn() = {
+    extern "C" fn set_arena_size() {
+        const ARENA_KIB: std::ffi::c_long = 256 << 10;
+        // SAFETY: no other thread exists yet.
+        unsafe {
+            libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_arena_reserve, ARENA_KIB)
+        };
+    }
+    set_arena_size
+};
+
 fn main() -> ExitCode {
     // mimalloc's `no_thp` feature spares the first blocks the zeroing of a huge page for each
     // thread and size class (journal/allocator-huge-pages.md). It disables huge pages for the whole

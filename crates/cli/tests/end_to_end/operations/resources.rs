@@ -1,4 +1,4 @@
-//! Nodes that lack file descriptors or their port.
+//! Nodes that lack file descriptors, address space or their port.
 
 use std::{
     fs,
@@ -9,18 +9,36 @@ use std::{
 use kiroa_node::UNAVAILABLE_EXIT_CODE;
 use kiroa_types::NodeId;
 
-use crate::fixture::{Fixture, PROGRAM, Process, assert_refused, get_diagnostics, wait_until};
+use crate::fixture::{
+    Fixture, PROGRAM, Process, Vector, assert_refused, create_command, get_diagnostics,
+    run_successfully, wait_until,
+};
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas 1";
 
-fn start_limited_node(fixture: &Fixture, node: NodeId, descriptor_limit: usize) -> Process {
-    let script =
-        format!(r#"ulimit -n {descriptor_limit} && exec "$0" node --dir "$1" --name {node}"#);
+fn start_limited_node(fixture: &Fixture, node: NodeId, limit: &str) -> Process {
+    let script = format!(r#"ulimit {limit} && exec "$0" node --dir "$1" --name {node}"#);
     let mut command = Command::new("sh");
     command
         .args(["-c", &script, PROGRAM])
         .arg(&fixture.cluster.directory);
     Process(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+fn state_node_runs_with_its_documented_memory_as_the_data_limit() {
+    const ACCOUNT_COUNT: u64 = 2_000_000;
+    let genesis = tempfile::NamedTempFile::new().unwrap();
+    let arguments = format!("generate --accounts {ACCOUNT_COUNT} --force --genesis");
+    run_successfully(create_command(&arguments).arg(genesis.path()));
+    let fixture = Fixture::create_with_genesis(Vector::load("tiny"), genesis.path(), LAYOUT);
+    let node: NodeId = "state-0-0".parse().unwrap();
+    let limit_kib = (80 * ACCOUNT_COUNT + (1 << 30)) >> 10;
+    let mut process = start_limited_node(&fixture, node, &format!("-d {limit_kib}"));
+    wait_until("the replica has loaded its state", || {
+        assert_eq!(process.0.try_wait().unwrap(), None);
+        fixture.read_metric(node, "record_count") >= Some(ACCOUNT_COUNT)
+    });
 }
 
 /// A feeder has up to five connections to a coordinator.
@@ -29,7 +47,7 @@ async fn connections_of_60_feeders_stay_open_with_1024_descriptors() {
     const CONNECTION_COUNT: usize = 5 * 60;
     let fixture = Fixture::create("tiny", LAYOUT);
     let node = NodeId::Coordinator(0);
-    let process = start_limited_node(&fixture, node, 1024);
+    let process = start_limited_node(&fixture, node, "-n 1024");
     let clients = Vec::from_iter((0..CONNECTION_COUNT).map(|_| fixture.open_client()));
     for client in &clients {
         get_diagnostics(client, node).await;
@@ -46,7 +64,7 @@ fn idle_connections_leave_descriptors_for_files_and_peers() {
         &format!("{LAYOUT} --set replica.scrub_pass_interval=1s"),
     );
     let node: NodeId = "state-0-0".parse().unwrap();
-    let mut process = start_limited_node(&fixture, node, DESCRIPTOR_LIMIT);
+    let mut process = start_limited_node(&fixture, node, &format!("-n {DESCRIPTOR_LIMIT}"));
     let peers = [NodeId::Coordinator(0), NodeId::Shard(0)];
     fixture.supervisor.start_nodes(peers).unwrap();
     fixture.wait_until_healthy();
