@@ -79,6 +79,8 @@ pub struct Report {
     pub simulated_time: Duration,
     /// The committed headers, from genesis on.
     pub headers: Vec<Header>,
+    /// The latency of each block that was acknowledged under a phase's latency limit.
+    pub block_latencies: Vec<Duration>,
     /// What the run exercised.
     pub coverage: Coverage,
 }

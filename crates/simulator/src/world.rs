@@ -179,6 +179,7 @@ pub(crate) struct World<'a> {
     armed_faults: Vec<Fault>,
     instant_event_count: u64,
     event_count: u64,
+    block_latencies: Vec<Duration>,
     hasher: blake3::Hasher,
     trace: Option<&'a mut (dyn Write + Send)>,
 }
@@ -252,6 +253,7 @@ impl<'a> World<'a> {
             has_corrupted_frame: false,
             armed_faults: Vec::new(),
             instant_event_count: 0,
+            block_latencies: Vec::new(),
             event_count: 0,
             hasher: blake3::Hasher::new(),
             trace,

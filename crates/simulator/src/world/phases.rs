@@ -47,6 +47,7 @@ impl World<'_> {
             digest: Hash(self.hasher.finalize().into()),
             simulated_time: self.now,
             headers: self.checker.list_committed_headers(),
+            block_latencies: self.block_latencies,
             coverage: self.checker.coverage,
         }
     }
@@ -159,6 +160,10 @@ impl World<'_> {
                 limit.max_latency,
                 self.now
             );
+            let acknowledged =
+                decision_times.extract_if(..=self.client.acknowledged_height(), |_, _| true);
+            self.block_latencies
+                .extend(acknowledged.map(|(_, time)| self.now - time));
         }
         self.checker
             .coverage
