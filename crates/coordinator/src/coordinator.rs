@@ -27,7 +27,7 @@ use crate::{
     pipeline::{Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
-    timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
+    timing::TIMING,
 };
 
 /// The result of a coordinator's job.
@@ -148,13 +148,13 @@ impl Coordinator {
     fn borrow_election(&mut self) -> (&mut Election, ElectionContext<'_>) {
         // A standby whose own rounds take seconds would keep a lease no better than the leader.
         let round_latency = Some(self.load.compute_round_latency())
-            .filter(|&latency| latency > RESPONSE_WINDOW && self.election.is_standby());
+            .filter(|&latency| latency > TIMING.response_timeout && self.election.is_standby());
         let context = ElectionContext {
             now: self.now,
             lag: (self.load.get_lag(self.now)).max(round_latency.unwrap_or_default()),
             // On a busy host, a standby is faster than the leader only because it has no work.
             latency: (self.measure_latency())
-                .max(HEARTBEAT_INTERVAL * self.load.is_host_busy(self.now).into()),
+                .max(TIMING.heartbeat_interval * self.load.is_host_busy(self.now).into()),
             is_quiet: self.load.is_quiet(self.now),
             replicas: &mut self.replicas,
             heartbeats: &mut self.heartbeats,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kiroa_protocol::{HeartbeatId, Timestamp};
 
-use crate::timeouts::{BATCH_DELAY, HEARTBEAT_INTERVAL, MAX_BACKOFF};
+use crate::timing::TIMING;
 
 /// Sequences are nanosecond timestamps, so an echoed one shows how old a status can be.
 pub(crate) fn to_sequence(time: Timestamp) -> u64 {
@@ -17,7 +17,7 @@ pub(crate) struct Heartbeats {
     next_round_at: Timestamp,
     /// When replicas must hear of changed live attempts or a new watermark.
     next_update_at: Option<Timestamp>,
-    /// The lower bounds on the sequences of the rounds of the last [`MAX_BACKOFF`], ascending.
+    /// The lower bounds on the sequences of the rounds of the last `max_backoff`, ascending.
     round_sequences: VecDeque<u64>,
 }
 
@@ -56,7 +56,7 @@ impl Heartbeats {
 
     /// Requests an extra round soon, and returns a lower bound on its sequence.
     pub(crate) fn request_round(&mut self, now: Timestamp) -> u64 {
-        self.schedule_round(now + BATCH_DELAY);
+        self.schedule_round(now + TIMING.batch_delay);
         self.get_next_sequence()
     }
 
@@ -64,8 +64,8 @@ impl Heartbeats {
     pub(crate) fn start_due_round(&mut self, now: Timestamp) -> bool {
         let is_due = now >= self.next_round_at;
         if is_due {
-            self.next_round_at = now + HEARTBEAT_INTERVAL;
-            let min_sequence = to_sequence(now.saturating_sub(MAX_BACKOFF));
+            self.next_round_at = now + TIMING.heartbeat_interval;
+            let min_sequence = to_sequence(now.saturating_sub(TIMING.max_backoff));
             while (self.round_sequences.pop_front_if(|it| *it < min_sequence)).is_some() {}
             (self.round_sequences).push_back(self.get_next_sequence().max(to_sequence(now)));
         }

@@ -28,7 +28,7 @@ mod requests;
 mod status;
 #[cfg(test)]
 mod test_support;
-mod timeouts;
+mod timing;
 
 pub use coordinator::{Completion, Coordinator};
 pub use options::{CoordinatorOptions, Overlap};

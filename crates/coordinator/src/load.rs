@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{LEADER_LEASE, TimerLag, Timestamp};
 
-use crate::timeouts::{HEARTBEAT_INTERVAL, MAX_BACKOFF, MIN_LAG, RESPONSE_WINDOW};
+use crate::timing::TIMING;
 
 /// The base latency rises by the elapsed time divided by this, so that it follows a slower network.
 const BASE_RISE_DIVISOR: u32 = 100;
@@ -17,7 +17,7 @@ const BUSY_MEMORY: Duration = Duration::from_secs(60);
 
 /// Returns whether so many nodes are late by `lag` that a shard's silence shows nothing about it.
 pub(crate) fn is_overloaded(lag: Duration) -> bool {
-    lag > HEARTBEAT_INTERVAL
+    lag > TIMING.heartbeat_interval
 }
 
 #[derive(Default)]
@@ -62,12 +62,12 @@ impl Load {
         executed_bytes: u64,
     ) {
         let elapsed = now - self.last_round_at;
-        if elapsed < HEARTBEAT_INTERVAL * 3 / 4 {
+        if elapsed < TIMING.heartbeat_interval * 3 / 4 {
             return;
         }
         self.last_round_at = now;
-        if self.get_lag(now) > 2 * MIN_LAG {
-            self.noisy_until = now + MAX_BACKOFF;
+        if self.get_lag(now) > 2 * TIMING.noise_floor {
+            self.noisy_until = now + TIMING.max_backoff;
         }
         self.update_sustained_lag(now, elapsed);
         self.round_latencies.rotate_left(1);
@@ -83,9 +83,9 @@ impl Load {
         self.late_rounds = self.late_rounds << 1 | u32::from(is_overloaded(lag));
         self.sustained_lag = (self.sustained_lag).saturating_sub(elapsed / SUSTAINED_DECAY_DIVISOR);
         if is_overloaded(lag) && self.late_rounds.count_ones() >= MIN_LATE_ROUNDS {
-            self.sustained_lag = self.sustained_lag.max(lag.min(RESPONSE_WINDOW));
+            self.sustained_lag = self.sustained_lag.max(lag.min(TIMING.response_timeout));
         }
-        let is_noisy = lag > 2 * MIN_LAG;
+        let is_noisy = lag > 2 * TIMING.noise_floor;
         self.noisy_rounds = self.noisy_rounds << 1 | u128::from(is_noisy);
         if is_noisy && self.noisy_rounds.count_ones() >= MIN_LATE_ROUNDS {
             self.busy_until = now + BUSY_MEMORY;
@@ -102,7 +102,9 @@ impl Load {
     /// Returns the time by which periodic work and the waits for a takeover grow under lasting
     /// overload, in which the next delay can be several times the worst recent one.
     pub(crate) fn compute_overload_margin(&self) -> Duration {
-        RESPONSE_WINDOW.min(self.sustained_lag.saturating_sub(HEARTBEAT_INTERVAL) * 4)
+        TIMING
+            .response_timeout
+            .min(self.sustained_lag.saturating_sub(TIMING.heartbeat_interval) * 4)
     }
 
     /// Returns whether this node and the replicas have been punctual for a long time.
@@ -132,7 +134,7 @@ impl Load {
         *entry = (base, now);
         self.round_excess = self.round_excess.max(latency - base);
         self.lag
-            .record_wakeup(now, now.saturating_sub(latency - base) + MIN_LAG);
+            .record_wakeup(now, now.saturating_sub(latency - base) + TIMING.noise_floor);
     }
 
     pub(crate) fn get_lag(&self, now: Timestamp) -> Duration {
@@ -149,7 +151,7 @@ mod tests {
         let mut load = Load::default();
         let mut record_round = |(round, latency)| {
             load.record_round(
-                HEARTBEAT_INTERVAL * round,
+                TIMING.heartbeat_interval * round,
                 Duration::from_millis(latency),
                 0,
             );
@@ -163,7 +165,7 @@ mod tests {
     fn list_margins(lags: impl IntoIterator<Item = u64>) -> Vec<u128> {
         let (mut load, mut now) = (Load::default(), Timestamp::ZERO);
         let record_round = |lag| {
-            let deadline = now + HEARTBEAT_INTERVAL;
+            let deadline = now + TIMING.heartbeat_interval;
             now = deadline + Duration::from_millis(lag);
             load.record_wakeup(now, deadline);
             load.record_round(now, Duration::ZERO, 0);
@@ -194,7 +196,7 @@ mod tests {
     fn host_is_busy_from_repeated_lags_until_a_quiet_time() {
         let mut load = Load::default();
         let is_busy = Vec::from_iter((1..400).map(|round| {
-            let now = HEARTBEAT_INTERVAL * round;
+            let now = TIMING.heartbeat_interval * round;
             let is_late = round <= 100 && round % 20 == 0;
             load.record_wakeup(now, now - Duration::from_millis(30) * is_late.into());
             load.record_round(now, Duration::ZERO, 0);
@@ -220,7 +222,7 @@ mod tests {
     #[test]
     fn constant_latency_difference_between_partitions_is_no_load() {
         let mut load = Load::default();
-        for now in (1..200).map(|round| HEARTBEAT_INTERVAL * round) {
+        for now in (1..200).map(|round| TIMING.heartbeat_interval * round) {
             load.record_answer(now, 0, Duration::from_millis(1));
             load.record_answer(now, 1, Duration::from_millis(320));
             load.record_round(now, Duration::ZERO, 0);

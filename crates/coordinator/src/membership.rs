@@ -14,7 +14,7 @@ use self::policy::{Readiness, select_next_set};
 use crate::{
     election::Admissions,
     replicas::{Partition, Replica, get_durable_height, has_log},
-    timeouts::{DEMOTION_TIMEOUT, MAX_BACKOFF, MAX_VOTER_LAG, MIN_LAG, REPLACEMENT_TIMEOUT},
+    timing::TIMING,
 };
 
 /// The state of an active leader, as a membership step needs it.
@@ -128,10 +128,10 @@ impl Reconciler {
         let samples = &mut self.committed_heights;
         if samples
             .back()
-            .is_none_or(|&(time, _)| now >= time + MIN_LAG)
+            .is_none_or(|&(time, _)| now >= time + TIMING.noise_floor)
         {
             samples.push_back((now, context.committed_height));
-            samples.drain(..samples.partition_point(|&(time, _)| time + MAX_BACKOFF < now));
+            samples.drain(..samples.partition_point(|&(time, _)| time + TIMING.max_backoff < now));
         }
     }
 
@@ -189,7 +189,7 @@ impl Reconciler {
             .iter()
             .partition(|it| members.contains(&it.index()));
         let is_present =
-            |it: &&Replica| self.measure_silence(partition, it, now) < REPLACEMENT_TIMEOUT;
+            |it: &&Replica| self.measure_silence(partition, it, now) < TIMING.replacement_timeout;
         let present_count = replicas.into_iter().filter(is_present).count();
         let is_usable_spare = |it: &&Replica| {
             let status = it.get_recent_status(now);
@@ -214,7 +214,7 @@ impl Reconciler {
         };
         let status = replica.get_recent_status(context.now);
         let Some(status) = status.filter(|status| !status.is_log_stalled) else {
-            let timeout = DEMOTION_TIMEOUT + replica.overload_margin();
+            let timeout = TIMING.demotion_timeout + replica.overload_margin();
             // A voter that is about to stop needs the demotion now, and has not heard from it either.
             let is_demotion_due = self.measure_silence(partition, replica, context.now) >= timeout
                 || partition
@@ -235,7 +235,7 @@ impl Reconciler {
             };
         }
         // The age of the status is no lag, so a distant replica can catch up too.
-        let time = replica.responsive_at().saturating_sub(MAX_VOTER_LAG);
+        let time = replica.responsive_at().saturating_sub(TIMING.max_voter_lag);
         match get_durable_height(status) >= self.get_committed_height(time) {
             true => Readiness::CaughtUp,
             false => Readiness::Verified,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiroa_protocol::{Backoff, Timestamp};
 use kiroa_types::StateVersion;
 
-use crate::timeouts::MAX_BACKOFF;
+use crate::timing::TIMING;
 
 /// The delay before the first repetition of a request.
 const MIN_REPEAT_DELAY: Duration = Duration::from_millis(100);
@@ -33,7 +33,9 @@ impl ReceiptRequests {
             Some(_) => self.backoff.advance(),
             None => self.backoff.reset(),
         }
-        let delay = self.backoff.compute_delay(MIN_REPEAT_DELAY, MAX_BACKOFF);
+        let delay = self
+            .backoff
+            .compute_delay(MIN_REPEAT_DELAY, TIMING.max_backoff);
         self.last_request = Some((version, now + delay));
         Some(version)
     }
@@ -42,7 +44,6 @@ impl ReceiptRequests {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timeouts::HEARTBEAT_INTERVAL;
 
     #[test]
     fn lowest_version_is_requested_with_backoff_and_the_next_at_once() {
@@ -54,7 +55,7 @@ mod tests {
             }
             Some(
                 requests
-                    .take_due_request(HEARTBEAT_INTERVAL * round)?
+                    .take_due_request(TIMING.heartbeat_interval * round)?
                     .height,
             )
         };

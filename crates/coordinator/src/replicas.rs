@@ -12,10 +12,7 @@ pub(crate) use self::{
     partition::{Partition, Quorum},
     quorums::QuorumBasis,
 };
-use crate::{
-    heartbeats::to_sequence,
-    timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
-};
+use crate::{heartbeats::to_sequence, timing::TIMING};
 
 /// What the coordinator knows of one replica.
 pub(crate) struct Replica {
@@ -98,7 +95,7 @@ impl Replica {
 
     /// Returns the status if the replica is responsive.
     pub(crate) fn get_recent_status(&self, now: Timestamp) -> Option<&ReplicaStatus> {
-        let max_age = RESPONSE_WINDOW + self.overload_margin;
+        let max_age = TIMING.response_timeout + self.overload_margin;
         self.get_status_since(to_sequence(now.saturating_sub(max_age)))
             .filter(|_| self.is_reachable)
     }
@@ -323,7 +320,7 @@ impl Replicas {
             replica
                 .answer_latency
                 .unwrap_or_default()
-                .max(age.saturating_sub(HEARTBEAT_INTERVAL))
+                .max(age.saturating_sub(TIMING.heartbeat_interval))
         };
         let latencies = self
             .iter_partitions()

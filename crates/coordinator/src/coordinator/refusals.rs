@@ -75,7 +75,7 @@ mod tests {
     use crate::{
         CoordinatorOptions,
         test_support::{create_genesis, create_status, create_topology},
-        timeouts::RESPONSE_WINDOW,
+        timing::TIMING,
     };
 
     fn send_input(coordinator: &mut Coordinator, delay: Duration, input: Input<Coordinator>) {
@@ -102,7 +102,7 @@ mod tests {
     #[test]
     fn deferred_request_is_answered_at_its_request_timeout() {
         let options = CoordinatorOptions {
-            request_timeout: RESPONSE_WINDOW / 2,
+            request_timeout: TIMING.response_timeout / 2,
             ..Default::default()
         };
         let build = Build::default();
@@ -147,7 +147,7 @@ mod tests {
             assert_eq!(coordinator.deferred_requests.len(), 1);
             match answer {
                 Some(voting_status) => answer_round(coordinator, voting_status),
-                None => send_input(coordinator, 2 * RESPONSE_WINDOW, Input::Timeout),
+                None => send_input(coordinator, 2 * TIMING.response_timeout, Input::Timeout),
             }
             assert!(coordinator.deferred_requests.is_empty());
             assert_eq!(is_stale(coordinator), answer == Some(VotingStatus::Empty));

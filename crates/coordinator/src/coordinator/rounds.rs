@@ -14,7 +14,7 @@ use crate::{
     load::is_overloaded,
     membership::is_removal_durable,
     replicas::{Partition, Replica, get_watermark},
-    timeouts::{HEARTBEAT_INTERVAL, MIN_LAG, RESPONSE_WINDOW},
+    timing::TIMING,
 };
 
 /// Bound on the links between shards that the path probes of several idle shards visit. More would
@@ -154,12 +154,14 @@ impl Coordinator {
     fn send_path_probes(&mut self, is_poll: bool, outbox: &mut Outbox<Self>) {
         let leader_latency = self.election.find_leader_latency(self.now, &self.replicas);
         if self.election.is_standby()
-            && leader_latency <= compute_limit(self.load.compute_round_latency(), MIN_LAG)
+            && leader_latency
+                <= compute_limit(self.load.compute_round_latency(), TIMING.noise_floor)
         {
             return;
         }
         let lag = self.load.get_lag(self.now);
-        let tolerance = (!is_overloaded(lag) && !self.is_saturated()).then_some(MIN_LAG + lag * 2);
+        let tolerance =
+            (!is_overloaded(lag) && !self.is_saturated()).then_some(TIMING.noise_floor + lag * 2);
         let (selection, is_quiet) = (self.select_shards(), self.load.is_quiet(self.now));
         let peers = self.select_probe_peers(&selection);
         for shard in self
@@ -201,7 +203,7 @@ impl Coordinator {
         }
         (self.replicas).extend_response_window(self.load.compute_overload_margin() * 4);
         let is_productive = self.load.recent_bytes() > self.options.backup_burst_bytes;
-        let late_latency = Some(answer_latency + HEARTBEAT_INTERVAL)
+        let late_latency = Some(answer_latency + TIMING.heartbeat_interval)
             .filter(|&it| it > SLOW_LEADER_LATENCY && !is_productive);
         let is_comparable = self.load.recent_bytes() > 0 && !self.is_saturated();
         let latency = self.measure_latency().min(SLOW_LEADER_LATENCY) * is_comparable.into();
@@ -228,7 +230,7 @@ impl Coordinator {
         let is_connected = |shard| self.health.is_connected(shard);
         !self.select_shards().shards.into_iter().any(is_connected)
             || !(self.replicas).has_all_majorities(|it| it.get_recent_status(self.now).is_some())
-            || self.pipeline.measure_planning(self.now) > 2 * RESPONSE_WINDOW
+            || self.pipeline.measure_planning(self.now) > 2 * TIMING.response_timeout
             // Another coordinator may reach a shard whose jobs do finish.
             || (!self.health.iter_members().all(is_connected) && !is_overloaded(self.load.get_lag(self.now)) && self.find_stall().is_some())
     }
@@ -298,7 +300,7 @@ mod tests {
             // Each status answers a heartbeat from time zero.
             coordinator.replicas = create_replicas(Default::default());
             for _ in 0..5 {
-                let deadline = coordinator.now + HEARTBEAT_INTERVAL;
+                let deadline = coordinator.now + TIMING.heartbeat_interval;
                 coordinator.now = deadline + Duration::from_millis(lag_milliseconds);
                 coordinator.load.record_wakeup(coordinator.now, deadline);
                 coordinator.report_latency(true);
@@ -322,7 +324,7 @@ mod tests {
             let mut coordinator = create_standby();
             let latency = Duration::from_millis(latency_milliseconds);
             for _ in 0..4 {
-                coordinator.now += HEARTBEAT_INTERVAL;
+                coordinator.now += TIMING.heartbeat_interval;
                 coordinator.load.record_round(coordinator.now, latency, 0);
             }
             coordinator.borrow_election().1.lag.as_millis()

@@ -7,10 +7,7 @@ use std::time::Duration;
 
 use kiroa_protocol::{Backoff, LEADER_LEASE, SLOW_LEADER_LATENCY, Timestamp};
 
-use crate::{
-    health::compute_limit,
-    timeouts::{HEARTBEAT_INTERVAL, MAX_BACKOFF, MIN_LAG, RESPONSE_WINDOW},
-};
+use crate::{health::compute_limit, timing::TIMING};
 
 /// If this node or the replicas ran late, its waits grow by this multiple of that lag.
 const LAG_FACTOR: u32 = 8;
@@ -96,8 +93,8 @@ impl Lease {
         is_impaired: bool,
     ) -> bool {
         let delay = match self.count_failed_handovers(committed_height) {
-            0 => 2 * HEARTBEAT_INTERVAL,
-            _ => (self.handover_backoff).compute_delay(2 * LEADER_LEASE, 2 * MAX_BACKOFF),
+            0 => 2 * TIMING.heartbeat_interval,
+            _ => (self.handover_backoff).compute_delay(2 * LEADER_LEASE, 2 * TIMING.max_backoff),
         };
         let is_withheld = (self.impairment).has_lasted(now, is_impaired, delay + lag * LAG_FACTOR);
         std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld
@@ -124,7 +121,7 @@ impl Lease {
     /// Records the `latency` of this coordinator as a candidate or leader.
     pub(super) fn record_latency(&mut self, now: Timestamp, latency: Duration) {
         let (peak, time) = self.peak_latency;
-        if latency >= peak || now >= time + RESPONSE_WINDOW {
+        if latency >= peak || now >= time + TIMING.response_timeout {
             self.peak_latency = (latency, now);
         }
     }
@@ -144,12 +141,12 @@ impl Lease {
         (leader, own): (Duration, Duration),
     ) -> bool {
         let (peak, time) = self.peak_latency;
-        let peak = peak * (now < time + MAX_BACKOFF).into();
+        let peak = peak * (now < time + TIMING.max_backoff).into();
         let (own, is_very_slow) = (own.max(peak), leader > SLOW_LEADER_LATENCY);
         let (factor, round_count) = if is_very_slow { (1, 2) } else { (2, 5) };
-        let is_faster = leader > compute_limit(own * factor, MIN_LAG)
-            && (is_quiet || (is_very_slow && own < HEARTBEAT_INTERVAL / 2));
-        let delay = HEARTBEAT_INTERVAL * round_count + lag * LAG_FACTOR;
+        let is_faster = leader > compute_limit(own * factor, TIMING.noise_floor)
+            && (is_quiet || (is_very_slow && own < TIMING.heartbeat_interval / 2));
+        let delay = TIMING.heartbeat_interval * round_count + lag * LAG_FACTOR;
         self.leader_slowness.has_prevailed(now, is_faster, delay)
     }
 
@@ -166,7 +163,7 @@ impl Lease {
             .is_some_and(|(reported, time)| reported == epoch && now < time + LEADER_LEASE);
         let delay = match self.count_failed_handovers(committed_height) {
             0 => Duration::ZERO,
-            _ => (self.handover_backoff).compute_delay(LEADER_LEASE / 2, MAX_BACKOFF),
+            _ => (self.handover_backoff).compute_delay(LEADER_LEASE / 2, TIMING.max_backoff),
         };
         let delay = delay + lag * LAG_FACTOR;
         (self.leader_silences).resize_with(partition_silences.len() + 1, Default::default);
@@ -209,7 +206,11 @@ mod tests {
                     4
                 };
                 let latencies = [leader, 4].map(Duration::from_millis).into();
-                lease.is_replacement_due(HEARTBEAT_INTERVAL * round, (PUNCTUAL, true), latencies)
+                lease.is_replacement_due(
+                    TIMING.heartbeat_interval * round,
+                    (PUNCTUAL, true),
+                    latencies,
+                )
             })
         });
         assert_eq!(is_replaced, [true, false]);
@@ -220,7 +221,7 @@ mod tests {
         let verdicts = [[100, 4], [400, 40], [400, 4]].map(|milliseconds| {
             let (mut lease, latencies) =
                 (Lease::default(), milliseconds.map(Duration::from_millis));
-            [Duration::ZERO, RESPONSE_WINDOW]
+            [Duration::ZERO, TIMING.response_timeout]
                 .map(|now| lease.is_replacement_due(now, (PUNCTUAL, false), latencies.into()))[1]
         });
         assert_eq!(verdicts, [false, false, true]);
@@ -258,8 +259,8 @@ mod tests {
             let mut lease = Lease::default();
             (0..100).any(|round| {
                 let silences = [0, 1].map(|it| it == silent_partitions[round as usize % 2]);
-                let now = HEARTBEAT_INTERVAL * round;
-                lease.is_takeover_due(now, HEARTBEAT_INTERVAL, (1, 0), &silences)
+                let now = TIMING.heartbeat_interval * round;
+                lease.is_takeover_due(now, TIMING.heartbeat_interval, (1, 0), &silences)
             })
         });
         assert_eq!(is_due, [false, true]);
@@ -274,6 +275,6 @@ mod tests {
         };
         assert!(is_due(5, PUNCTUAL));
         assert!(!is_due(6, PUNCTUAL));
-        assert!(!is_due(5, HEARTBEAT_INTERVAL));
+        assert!(!is_due(5, TIMING.heartbeat_interval));
     }
 }

@@ -33,7 +33,7 @@ use crate::{
     replicas::{
         Partition, QuorumBasis, Replica, Replicas, get_watermark, has_state, holds_version,
     },
-    timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
+    timing::TIMING,
 };
 
 enum Role {
@@ -531,10 +531,10 @@ impl Election {
         // One of the remaining replicas may need less catch-up.
         let is_awaited =
             |replica: &Replica| replica.get_recent_status(now).is_some() && !is_confirmed(replica);
-        if now < quorum_since + ANSWER_TIMEOUT && replicas.iter_members().any(is_awaited) {
+        if now < quorum_since + TIMING.answer_timeout && replicas.iter_members().any(is_awaited) {
             context
                 .heartbeats
-                .schedule_round(quorum_since + ANSWER_TIMEOUT);
+                .schedule_round(quorum_since + TIMING.answer_timeout);
             return None;
         }
         let logs = Vec::from_iter(ballots.iter().map(Ballot::list_logs));
@@ -681,7 +681,7 @@ impl Election {
         let min_age = if is_lost {
             LEADER_LEASE
         } else {
-            RESPONSE_WINDOW
+            TIMING.response_timeout
         };
         if age < self.adoption_backoff.compute_delay(min_age, Duration::MAX) {
             return false;

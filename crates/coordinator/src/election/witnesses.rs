@@ -6,10 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kiroa_protocol::Timestamp;
 use kiroa_types::{NodeId, StateVersion};
 
-use crate::{
-    replicas::QuorumBasis,
-    timeouts::{HEARTBEAT_INTERVAL, HEIGHT_REPORT_TIMEOUT},
-};
+use crate::{replicas::QuorumBasis, timing::TIMING};
 
 /// A version that `node` knows to be committed.
 #[derive(Clone, Copy)]
@@ -56,7 +53,7 @@ impl Witnesses {
         if now < self.next_request_at {
             return Vec::new();
         }
-        self.next_request_at = now + HEARTBEAT_INTERVAL;
+        self.next_request_at = now + TIMING.heartbeat_interval;
         Vec::from_iter(self.members.difference(&self.answered).copied())
     }
 
@@ -96,7 +93,7 @@ impl Witnesses {
     pub(super) fn list_awaited_nodes(&self, now: Timestamp, basis: QuorumBasis) -> Vec<NodeId> {
         let is_waiting = match basis {
             QuorumBasis::Verified => false,
-            QuorumBasis::Unverified => now < self.started_at + HEIGHT_REPORT_TIMEOUT,
+            QuorumBasis::Unverified => now < self.started_at + TIMING.height_report_timeout,
             QuorumBasis::Empty => true,
         };
         let silent = self.members.difference(&self.answered).copied();

@@ -21,11 +21,11 @@ use self::{
 };
 use crate::{
     replicas::{Partition, Replica, Replicas, get_durable_height},
-    timeouts::{HEARTBEAT_INTERVAL, MAX_BACKOFF, MIN_LAG, RESPONSE_WINDOW},
+    timing::TIMING,
 };
 
 /// The interval of the heartbeats and probes that shards receive.
-pub(crate) const PROBE_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+pub(crate) const PROBE_INTERVAL: Duration = TIMING.heartbeat_interval.saturating_mul(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Verdict {
@@ -131,7 +131,7 @@ impl Health {
             build,
             shards: BTreeMap::new(),
             replica_lags: BTreeMap::new(),
-            probe_latency: LatencyEstimator::new(MIN_LAG / 2),
+            probe_latency: LatencyEstimator::new(TIMING.noise_floor / 2),
             survey: Survey::default(),
             has_lost_shard: false,
             suspicion_count: 0,
@@ -271,7 +271,7 @@ impl Health {
         if evidence.verdict == Verdict::Trusted {
             tracing::warn!(shard = id, cause, "suspecting a shard");
             self.suspicion_count += 1;
-            if now >= evidence.returned_at + MAX_BACKOFF {
+            if now >= evidence.returned_at + TIMING.max_backoff {
                 evidence.return_backoff.reset();
             }
         }
@@ -296,7 +296,7 @@ impl Health {
         let Some(reference) = find_reference(latencies.values().copied()) else {
             return;
         };
-        let limit = reference + MIN_LAG + (reference * 3 / 8).max(backlog_latency / 3);
+        let limit = reference + TIMING.noise_floor + (reference * 3 / 8).max(backlog_latency / 3);
         for (&id, &latency) in latencies {
             let is_comparable = |shard: &&mut Shard| {
                 shard.is_trusted() && shard.evidence.returned_at + backlog_latency <= now
@@ -502,7 +502,7 @@ impl Health {
         for (id, shard) in &mut self.shards {
             let sent_at = shard.evidence.probe_sent_at;
             if (is_suspected(shard) || control == Some(id))
-                && sent_at.is_none_or(|sent_at| now >= sent_at + RESPONSE_WINDOW)
+                && sent_at.is_none_or(|sent_at| now >= sent_at + TIMING.response_timeout)
             {
                 shard.evidence.probe_sent_at = Some(now);
                 probed.push(*id);
@@ -516,8 +516,8 @@ impl Health {
         self.shards.values().any(|shard| {
             let (measured_at, max_latency) = shard.evidence.slowest_probe;
             shard.is_trusted()
-                && now < measured_at + MAX_BACKOFF
-                && latency <= compute_limit(max_latency, MIN_LAG)
+                && now < measured_at + TIMING.max_backoff
+                && latency <= compute_limit(max_latency, TIMING.noise_floor)
         })
     }
 
@@ -541,19 +541,19 @@ impl Health {
         }
         let Verdict::Suspected { passing_since } = &mut evidence.verdict else {
             let (measured_at, max_latency) = evidence.slowest_probe;
-            if latency >= max_latency || now >= measured_at + MAX_BACKOFF {
+            if latency >= max_latency || now >= measured_at + TIMING.max_backoff {
                 evidence.slowest_probe = (now, latency);
             }
             return;
         };
-        let has_passed = latency <= compute_limit(self.probe_latency.mean(), MIN_LAG);
+        let has_passed = latency <= compute_limit(self.probe_latency.mean(), TIMING.noise_floor);
         evidence.has_failed_probe = !has_passed;
         // On a busy host, 80 probes in a row rarely pass on any shard.
         if !has_passed && is_noise {
             return;
         }
         *passing_since = has_passed.then(|| passing_since.unwrap_or(sent_at));
-        let duration = (evidence.return_backoff).compute_delay(PROBE_INTERVAL, MAX_BACKOFF);
+        let duration = (evidence.return_backoff).compute_delay(PROBE_INTERVAL, TIMING.max_backoff);
         if passing_since.is_some_and(|since| now >= since + duration) {
             if !std::mem::take(&mut evidence.is_busy) {
                 self.has_lost_shard = true;

@@ -12,7 +12,7 @@ use super::{
     PROBE_INTERVAL,
     evidence::{LagHistory, compute_limit},
 };
-use crate::timeouts::{HEARTBEAT_INTERVAL, MIN_LAG, RESPONSE_WINDOW};
+use crate::timing::TIMING;
 
 /// More probes in one round would delay each other on the coordinator's link.
 const MAX_ROUND_PROBES: usize = 8;
@@ -115,7 +115,7 @@ impl Survey {
     }
 
     fn is_lagging(&self, latency: Duration, reference: Duration) -> bool {
-        latency > compute_limit(reference, self.tolerance.unwrap_or(MIN_LAG))
+        latency > compute_limit(reference, self.tolerance.unwrap_or(TIMING.noise_floor))
     }
 
     /// Returns which of the `reachable` shards to probe now: the slow and doubtful ones with the
@@ -130,7 +130,7 @@ impl Survey {
         if now < self.next_round_at {
             return Vec::new();
         }
-        (self.next_round_at, self.tolerance) = (now + HEARTBEAT_INTERVAL * 3 / 4, tolerance);
+        (self.next_round_at, self.tolerance) = (now + TIMING.heartbeat_interval * 3 / 4, tolerance);
         self.round_count += 1;
         self.judge_unanswered_probes(now, reachable);
         let is_paid = is_quiet || self.round_count.is_multiple_of(MAX_ROUND_PROBES as u64);
@@ -140,7 +140,7 @@ impl Survey {
         let mut idle = Vec::new();
         for &id in reachable {
             let path = self.paths.entry(id).or_default();
-            if !path.is_unanswered || now >= path.probed_at + RESPONSE_WINDOW {
+            if !path.is_unanswered || now >= path.probed_at + TIMING.response_timeout {
                 let is_doubtful = !path.is_checked || !path.lags.is_clean();
                 let is_due = match path.is_slow {
                     true => !path.lags.is_slow() || now >= path.probed_at + 2 * PROBE_INTERVAL,
@@ -217,7 +217,7 @@ mod tests {
         get_latency: impl Fn(u16) -> u64,
     ) -> (Vec<u16>, usize) {
         let mut probe_count = 0;
-        for now in rounds.map(|round| HEARTBEAT_INTERVAL * round) {
+        for now in rounds.map(|round| TIMING.heartbeat_interval * round) {
             let mut probed = survey.start_round(now, &SHARDS, (tolerance, true));
             probed.sort_by_key(|&id| get_latency(id));
             probe_count += probed.len();
@@ -234,13 +234,13 @@ mod tests {
         let mut survey = Survey::default();
         let get_latency = |id| if id == 11 { 5 } else { 30 };
         assert_eq!(
-            run_rounds(&mut survey, 0..8, Some(MIN_LAG), get_latency).0,
+            run_rounds(&mut survey, 0..8, Some(TIMING.noise_floor), get_latency).0,
             SHARDS[..11]
         );
         assert!(survey.take_change());
         assert_eq!(survey.slow_count(), 11);
         assert!(
-            run_rounds(&mut survey, 8..20, Some(MIN_LAG), |_| 5)
+            run_rounds(&mut survey, 8..20, Some(TIMING.noise_floor), |_| 5)
                 .0
                 .is_empty()
         );
@@ -249,14 +249,14 @@ mod tests {
     #[test]
     fn equally_slow_shards_stay_and_get_one_probe_in_two_rounds() {
         let mut survey = Survey::default();
-        run_rounds(&mut survey, 0..4, Some(MIN_LAG), |_| 5);
+        run_rounds(&mut survey, 0..4, Some(TIMING.noise_floor), |_| 5);
         assert!(
-            run_rounds(&mut survey, 4..40, Some(MIN_LAG), |_| 40)
+            run_rounds(&mut survey, 4..40, Some(TIMING.noise_floor), |_| 40)
                 .0
                 .is_empty()
         );
         assert_eq!(
-            run_rounds(&mut survey, 40..60, Some(MIN_LAG), |_| 40),
+            run_rounds(&mut survey, 40..60, Some(TIMING.noise_floor), |_| 40),
             (vec![], 10)
         );
     }
@@ -266,7 +266,13 @@ mod tests {
         let mut survey = Survey::default();
         let count_probes = |round| {
             survey.request_probes();
-            run_rounds(&mut survey, round..round + 1, Some(MIN_LAG), |_| 5).1
+            run_rounds(
+                &mut survey,
+                round..round + 1,
+                Some(TIMING.noise_floor),
+                |_| 5,
+            )
+            .1
         };
         let counts = Vec::from_iter((0..220).map(count_probes));
         assert!(counts[20..].iter().sum::<usize>() <= 210, "{counts:?}");

@@ -39,7 +39,7 @@ use crate::{
     heartbeats::Heartbeats,
     load::is_overloaded,
     replicas::Replicas,
-    timeouts::{BATCH_DELAY, MIN_LAG, STALL_TIMEOUT},
+    timing::TIMING,
 };
 
 /// The other components, as a pipeline step needs them.
@@ -428,7 +428,8 @@ impl Pipeline {
             // Under a backlog, replicas need a block long after it starts.
             let idle_count =
                 (unexecuted.len() as u64).saturating_sub(2 * self.options.lookback_depth);
-            let delay = MIN_LAG * (unexecuted.len() > 2).into() + BATCH_DELAY * idle_count as u32;
+            let delay = TIMING.noise_floor * (unexecuted.len() > 2).into()
+                + TIMING.batch_delay * idle_count as u32;
             context.heartbeats.schedule_update(context.now + delay);
         }
         self.attempts
@@ -501,7 +502,7 @@ impl Pipeline {
         health: &Health,
     ) -> Option<ApiError> {
         let session = self.sessions.iter_final().next();
-        let session = session.filter(|_| now >= self.progress_at + STALL_TIMEOUT)?;
+        let session = session.filter(|_| now >= self.progress_at + TIMING.stall_timeout)?;
         let stragglers = self.recovery.get_stragglers(&session.id());
         Some(describe_stall(
             session,

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kiroa_protocol::{Backoff, LatencyEstimator, SERIAL_SLICE, Timestamp};
 
 use super::stragglers::{HostEvidence, SliceEvidence};
-use crate::timeouts::{ANSWER_TIMEOUT, MAX_BACKOFF, RESPONSE_WINDOW};
+use crate::timing::TIMING;
 
 /// The fixed cost of a block, in bytes.
 const BLOCK_OVERHEAD_BYTES: usize = 400 << 10;
@@ -89,13 +89,13 @@ impl Watch {
     ) -> Option<u64> {
         let ended_poll = self.poll_revision.take();
         let delay = if ended_poll.is_some() {
-            let delay =
-                (self.poll_backoff).compute_delay(self.expected_duration, RESPONSE_WINDOW / 4);
+            let delay = (self.poll_backoff)
+                .compute_delay(self.expected_duration, TIMING.response_timeout / 4);
             self.poll_backoff.advance();
             delay
         } else {
             self.poll_revision = Some(revision);
-            ANSWER_TIMEOUT
+            TIMING.answer_timeout
         };
         self.deadline = now + delay + 2 * lag;
         ended_poll
@@ -147,7 +147,7 @@ impl Monitor {
             .mul_f64(count_mebibytes(byte_count))
             .clamp(
                 self.get_min_duration(),
-                self.min_timeout.max(RESPONSE_WINDOW),
+                self.min_timeout.max(TIMING.response_timeout),
             );
         Watch {
             runnable_since: now,
@@ -190,7 +190,7 @@ impl Monitor {
 
     /// Returns whether the backoff permits a retry, or a backup without credit, and counts it.
     pub(super) fn admit_last_resort(&mut self, now: Timestamp) -> bool {
-        let delay = (self.backoff).compute_delay(self.min_timeout / 4, MAX_BACKOFF);
+        let delay = (self.backoff).compute_delay(self.min_timeout / 4, TIMING.max_backoff);
         let is_admitted = self.is_first_try() || now >= self.last_resort_at + delay;
         if is_admitted {
             self.backoff.advance();
@@ -249,7 +249,8 @@ impl Monitor {
             true => UNCERTAINTY_FACTOR,
             false => 1,
         };
-        let timeout = (self.backoff).compute_delay(watch.expected_duration * factor, MAX_BACKOFF);
+        let timeout =
+            (self.backoff).compute_delay(watch.expected_duration * factor, TIMING.max_backoff);
         // An executor is replaced only if another shard can take over, and a busy one gets a second poll.
         let is_executor_late = situation.has_spare_shard && stragglers.contains_key(&SERIAL_SLICE);
         let was_executor_late = std::mem::replace(&mut self.was_executor_late, is_executor_late);

@@ -21,7 +21,7 @@ use super::{
     sessions::{Session, Sessions},
     stragglers::find_stragglers,
 };
-use crate::{CoordinatorOptions, health::Selection, timeouts::ANSWER_TIMEOUT};
+use crate::{CoordinatorOptions, health::Selection, timing::TIMING};
 
 /// The backup of a slice that advances is charged this many times its size.
 const ADVANCING_BACKUP_COST: usize = 3;
@@ -107,7 +107,7 @@ impl Recovery {
     /// depend on a lost shard finish first.
     pub(super) fn fail_attempt(&mut self, now: Timestamp, attempt: &Attempt) {
         let live = attempt.live();
-        let delay = ANSWER_TIMEOUT * live.chain_id.is_some().into();
+        let delay = TIMING.answer_timeout * live.chain_id.is_some().into();
         let failure = (self.failures.entry(live.session)).or_insert((live.attempt, now + delay));
         failure.1 = failure.1.min(now + delay);
     }
@@ -238,7 +238,7 @@ impl Recovery {
             return;
         }
         if !self.monitor.admit_last_resort(now) {
-            (self.failures.values_mut()).for_each(|(_, time)| *time = now + ANSWER_TIMEOUT);
+            (self.failures.values_mut()).for_each(|(_, time)| *time = now + TIMING.answer_timeout);
             return;
         }
         for session in std::mem::take(&mut self.failures).keys() {

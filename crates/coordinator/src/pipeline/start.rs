@@ -7,7 +7,7 @@ use kiroa_protocol::{
 use kiroa_types::{NodeId, SessionId, limits::MAX_BLOCK_BYTES};
 
 use super::{PipelineContext, Session, Sessions, attempts::Attempts, placement::Placer};
-use crate::{CoordinatorOptions, timeouts::RESPONSE_WINDOW};
+use crate::{CoordinatorOptions, timing::TIMING};
 
 /// The number of final blocks that may execute at once after an idle period.
 const MIN_WINDOW_BLOCKS: usize = 4;
@@ -99,7 +99,8 @@ fn has_proposal_room(
         !other.is_final()
             && !other.is_executed()
             && (sessions.is_runnable(other) || !sessions.is_runnable(session))
-            && (attempts.get(&other.id())).is_some_and(|it| now < it.started_at() + RESPONSE_WINDOW)
+            && (attempts.get(&other.id()))
+                .is_some_and(|it| now < it.started_at() + TIMING.response_timeout)
     };
     let proposals = sessions.iter().filter(is_in_window).chain([session]);
     proposals.map(|it| it.block().runs.len()).sum::<usize>() <= MAX_WINDOW_SLICES

@@ -28,7 +28,7 @@ use crate::{
     heartbeats::{Heartbeats, to_sequence},
     pipeline::{Pipeline, Session},
     replicas::Replicas,
-    timeouts::{HEARTBEAT_INTERVAL, RESPONSE_WINDOW},
+    timing::TIMING,
 };
 
 /// Bound on the queries that await a response, and separately on the other requests.
@@ -245,7 +245,7 @@ impl Requests {
             Request::GetResult { .. } | Request::GetRecords { .. } | Request::ReadValues { .. }
         );
         let (timeout, stream) = match request {
-            Request::GetPlacement { .. } => (HEARTBEAT_INTERVAL, None),
+            Request::GetPlacement { .. } => (TIMING.heartbeat_interval, None),
             Request::Submit { stream, .. } => (context.request_timeout, stream),
             _ => (context.request_timeout, None),
         };
@@ -254,7 +254,7 @@ impl Requests {
             Request::GetResult {
                 is_continuation: true,
                 ..
-            } => to_sequence(context.now.saturating_sub(RESPONSE_WINDOW)),
+            } => to_sequence(context.now.saturating_sub(TIMING.response_timeout)),
             _ => context.heartbeats.get_next_sequence(),
         };
         let predecessor = match &request {

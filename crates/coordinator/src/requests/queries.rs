@@ -17,7 +17,7 @@ use crate::{
     Completion,
     heartbeats::to_sequence,
     replicas::{Replica, get_durable_height, get_watermark},
-    timeouts::{ANSWER_TIMEOUT, RESPONSE_WINDOW},
+    timing::TIMING,
 };
 
 /// The wait after a question to a silent replica, within which one that has recovered replies.
@@ -106,7 +106,7 @@ impl PendingQuery {
     fn find_refusal(&self, partition: u16, context: &RequestContext<'_>) -> Option<ApiError> {
         let replicas = context.replicas.get_partition(partition);
         let has_refused = |it: &Replica| self.replicas_without_version.contains(&it.node());
-        let min_sequence = to_sequence(context.now.saturating_sub(RESPONSE_WINDOW));
+        let min_sequence = to_sequence(context.now.saturating_sub(TIMING.response_timeout));
         let may_answer = |replica: &Replica| {
             !has_refused(replica)
                 && replica.get_voting_status(context.epoch).is_some()
@@ -349,8 +349,8 @@ impl Queries {
                     (context.outbox).send_message(replica.node(), Message::Query { id, query });
                 }
             }
-            query.next_round =
-                now + (query.backoff).compute_delay(ANSWER_TIMEOUT, RESPONSE_WINDOW / 4);
+            query.next_round = now
+                + (query.backoff).compute_delay(TIMING.answer_timeout, TIMING.response_timeout / 4);
             query.backoff.advance();
         }
     }

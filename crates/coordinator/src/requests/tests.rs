@@ -162,8 +162,8 @@ fn only_a_continuation_uses_an_earlier_confirmation_and_only_a_recent_one() {
     let replicas = create_replicas(Default::default());
     for (is_continuation, age, waiter_count) in [
         (false, Duration::ZERO, 1),
-        (true, RESPONSE_WINDOW, 0),
-        (true, RESPONSE_WINDOW + HEARTBEAT_INTERVAL, 1),
+        (true, TIMING.response_timeout, 0),
+        (true, TIMING.response_timeout + TIMING.heartbeat_interval, 1),
     ] {
         let (mut components, mut requests) = (Components::new(), Requests::new(0));
         let context = &mut components.create_context(&replicas);

@@ -210,7 +210,7 @@ fn start_incomplete_move(lagging_index: u16) -> Fixture {
         .is_none()
     {
         assert!(
-            fixture.coordinator.now < RESPONSE_WINDOW,
+            fixture.coordinator.now < TIMING.response_timeout,
             "no joint record was issued"
         );
         fixture.run_milliseconds(1);
