@@ -11,7 +11,7 @@ pub enum ReplicaError {
     /// The data directory is foreign or locked, or a write or fsync failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
-    /// The data directory is damaged and the partition has no other replica.
+    /// The data directory is damaged and the partition has no other voter.
     #[error(
         "{0}; the partition has no other replica, so restore the cluster with `kiroa snapshot import` and resubmit the later blocks (see docs/operations.md)"
     )]

@@ -2,22 +2,33 @@
 //!
 //! Unlike a wrong checksum, a read error can be transient and can affect several replicas at once.
 //! So the files stay unless the other replicas hold every committed block and can elect a leader.
+//! The same holds for any damage of a sole voter, whose spares and learners may lack its blocks.
 
 use std::{sync::Arc, time::Duration};
 
 use kiroa_storage::StorageError;
 use kiroa_types::{GenesisSource, VoterSet};
 
-use crate::survey::PeerSurvey;
+use crate::{error::ReplicaError, survey::PeerSurvey};
 
 /// Time after which the node exits with the read error, so that its supervisor repeats the load.
 pub(crate) const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A load that failed with a read error, in a partition with peers.
+/// A load that failed with a read error or a sole voter's damage, in a partition with peers.
 pub(crate) struct ReadFailure {
     pub(crate) error: StorageError,
     /// The genesis of the failed load, for its repetition.
     pub(crate) genesis: Option<Arc<dyn GenesisSource>>,
+}
+
+impl ReadFailure {
+    /// Returns the error with which the replica stops.
+    pub(crate) fn into_error(self) -> ReplicaError {
+        match self.error.is_damage() {
+            true => ReplicaError::DamagedWithoutPeer(self.error),
+            false => self.error.into(),
+        }
+    }
 }
 
 /// Returns whether the partition does not depend on the files of replica `own_index`: in each set of

@@ -506,7 +506,7 @@ impl Replica {
             let load = self.slot.repeat_load(failure);
             run_job(outbox, JobClass::Background, || Event::Loaded(load()));
         } else if survey.poll_elapsed(deadlines, READ_FAILURE_TIMEOUT) {
-            return Err(failure.error.into());
+            return Err(failure.into_error());
         } else {
             self.read_failure = Some(failure);
         }

@@ -104,7 +104,7 @@ impl Loader {
     }
 
     /// Opens the directory. If it is damaged and the partition has peers, moves its files aside.
-    /// A read error counts as damage only with `is_state_redundant`.
+    /// After a read error, or for a sole voter, it does so only with `is_state_redundant`.
     pub(crate) fn load_directory(
         &self,
         genesis: Option<Arc<dyn GenesisSource>>,
@@ -112,7 +112,10 @@ impl Loader {
     ) -> Result<Loaded> {
         let loaded = match self.open_directory(genesis.as_deref()) {
             Err(error) if error.is_unreadable() && self.has_peers => {
-                if !error.is_damage() && !is_state_redundant {
+                if !is_state_redundant
+                    && (!error.is_damage()
+                        || kiroa_storage::may_be_sole_voter(self.disk.clone(), &self.config)?)
+                {
                     tracing::error!(%error, "keeping the unreadable files unless the other replicas hold every committed block");
                     return Ok(Loaded::Unreadable(ReadFailure { error, genesis }));
                 }

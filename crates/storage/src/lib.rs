@@ -39,8 +39,8 @@ pub use snapshot::{
     SnapshotError, write_base_snapshot,
 };
 pub use startup::{
-    Opened, count_quarantined_files, has_bootstrap_marker, is_genesis_needed, open,
-    open_without_base, quarantine_damaged_files, write_bootstrap_marker,
+    Opened, count_quarantined_files, has_bootstrap_marker, is_genesis_needed, may_be_sole_voter,
+    open, open_without_base, quarantine_damaged_files, write_bootstrap_marker,
 };
 pub use storage::{ScrubCursor, Storage};
 pub use transfer::{

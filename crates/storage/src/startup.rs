@@ -343,6 +343,21 @@ fn write_base_state(
     Ok((manifest, store))
 }
 
+/// Returns whether the replica may be the sole voter of its membership record, and so have the only
+/// copy of committed blocks. It works on a damaged directory.
+pub fn may_be_sole_voter(disk: Arc<dyn Disk>, config: &ReplicaConfig) -> Result<bool> {
+    let context = Context::new(disk, config, &Options::default());
+    let manifest = Manifest::read_from(&context.directory).ok().flatten();
+    // Earlier formats have the initial voters, and list none.
+    let record = manifest.and_then(|manifest| manifest.record);
+    let record = record.filter(|record| !record.set.voters.is_empty());
+    // The extent is stored before such a record is logged, which the manifest may not have yet.
+    Ok(
+        context.is_sole_voter(record.as_ref().unwrap_or(&context.initial_record))
+            || context.directory.contains_file(LogExtent::NAME)?,
+    )
+}
+
 /// Renames a damaged replica's files to `damaged.NAME`, so that the directory opens as
 /// [`Opened::Empty`]. The files of an earlier quarantine are removed, so at most one copy exists.
 /// No [`Storage`](crate::Storage) may be writing to the directory. After a crash in this call the

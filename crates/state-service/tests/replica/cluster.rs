@@ -1,6 +1,10 @@
 //! The replicas of partition 0 with their disks, jobs and network.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use kiroa_protocol::{
     Effect, Endpoint, Frame, Job, JobClass, LinkOptions, Message, ReadRefusal, ReplicaStatus,
@@ -8,7 +12,7 @@ use kiroa_protocol::{
 };
 use kiroa_state_service::{Replica, ReplicaDisk, ReplicaOptions, ReplicaRequest, ReplicaResponse};
 use kiroa_storage::{Identity, MemoryDisk, write_bootstrap_marker};
-use kiroa_types::{Hash, NodeId, Partitioning, Topology};
+use kiroa_types::{ClusterMembers, Hash, NodeId, Partitioning, Topology};
 
 use crate::leader::{Genesis, Leader, create_base_header, create_epoch};
 
@@ -42,6 +46,8 @@ pub(crate) struct Cluster {
     pub(crate) options: ReplicaOptions,
     pub(crate) nodes: Vec<Node>,
     pub(crate) leader: Leader,
+    /// The indexes of the configured spares, which do not run.
+    pub(crate) spares: BTreeSet<u16>,
     /// Called with the sender's index.
     pub(crate) peer_filter: PeerFilter,
     frames: VecDeque<(NodeId, usize, Frame)>,
@@ -83,6 +89,7 @@ impl Cluster {
             options: ReplicaOptions::for_tests(),
             nodes: (0..replica_count).map(create_node).collect(),
             leader: Leader::new(),
+            spares: BTreeSet::new(),
             peer_filter: Box::new(|_, _| ()),
             frames: VecDeque::new(),
         }
@@ -123,7 +130,10 @@ impl Cluster {
         };
         let replica = Replica::new(self.topology, node.incarnation, disk, self.options);
         let (id, options) = (get_node_id(index), LinkOptions::default());
-        let endpoint = Endpoint::new(id, replica, options, node.incarnation);
+        let mut endpoint = Endpoint::new(id, replica, options, node.incarnation);
+        let mut members = ClusterMembers::new(self.topology);
+        members.targets[0].spares = self.spares.clone();
+        endpoint.handle_membership(self.now, members);
         node.endpoint.insert(endpoint).handle_timeout(self.now);
         self.run_until_idle();
     }
@@ -170,8 +180,9 @@ impl Cluster {
             let Some((from, index, frame)) = self.frames.pop_front() else {
                 return;
             };
-            let node = &mut self.nodes[index];
-            if let Some(endpoint) = node.endpoint.as_mut().filter(|_| !node.is_isolated) {
+            if let Some(node) = self.nodes.get_mut(index).filter(|node| !node.is_isolated)
+                && let Some(endpoint) = &mut node.endpoint
+            {
                 endpoint.handle_frame(self.now, from, frame);
             }
         }

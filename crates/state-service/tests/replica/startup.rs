@@ -99,6 +99,28 @@ fn damaged_sole_replica_stops_and_names_the_recovery() {
 }
 
 #[test]
+fn p3_damaged_sole_voter_with_a_spare_keeps_its_files() {
+    for name in ["checkpoint-0", "manifest", "extent"] {
+        let mut cluster = Cluster::create_voting(1);
+        cluster.commit_blocks(3);
+        cluster.spares = [1].into();
+        let disk = cluster.nodes[0].disk.clone();
+        let complete_files = disk.export_files();
+        let mut files = complete_files.clone();
+        files.remove(name).unwrap();
+        disk.replace_files(files.clone());
+        cluster.restart_node(0);
+        cluster.advance_time(10_000);
+        assert!(disk.export_files() == files, "{name}");
+        cluster.assert_stopped(0, "kiroa snapshot import");
+
+        disk.replace_files(complete_files);
+        cluster.restart_node(0);
+        assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    }
+}
+
+#[test]
 fn damaged_replica_with_peers_moves_its_files_aside_and_copies_a_snapshot() {
     let mut cluster = Cluster::create_voting(3);
     cluster.commit_blocks(3);
