@@ -281,7 +281,9 @@ impl<M: Machine> Driver<M> {
             let completion = job();
             let is_handed_over = match class {
                 JobClass::Log => false,
-                JobClass::Critical | JobClass::Slice { .. } => driver.is_contended(),
+                JobClass::Critical | JobClass::Slice { .. } | JobClass::Disk { .. } => {
+                    driver.is_contended()
+                }
                 JobClass::Bulk { .. } | JobClass::Background | JobClass::Query => true,
             };
             if is_handed_over {

@@ -18,6 +18,8 @@ use crate::{
 /// Lets a transfer proceed beside a checkpoint step or a load, and a query beside a large one.
 const STATE_BACKGROUND_JOB_COUNT: usize = 3;
 const LOG_THREAD_COUNT: usize = 2;
+/// A disk job waits for about as long as it hashes, so this many for each core keep both busy.
+const DISK_THREADS_PER_CORE: usize = 2;
 
 /// The `[tuning.threads]` table. A count of 0 is derived from the cores and the host's nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,6 +177,7 @@ fn add_rayon_threads(
 pub(crate) struct Pools {
     critical: Pool,
     bulk: Pool,
+    disk: Pool,
     log: Pool,
     background: Pool,
     query: Pool,
@@ -198,7 +201,11 @@ impl Pools {
         )?;
         add_bulk_threads(&pools.bulk, options)?;
         let (log_count, background_count) = match node {
-            NodeId::State { .. } => (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT),
+            NodeId::State { .. } => {
+                let disk_count = DISK_THREADS_PER_CORE * options.critical_count;
+                add_threads(&pools.disk, "disk", disk_count, critical)?;
+                (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT)
+            }
             _ => (1, 1),
         };
         add_threads(&pools.log, "log", log_count, options.get_io_priority())?;
@@ -219,16 +226,18 @@ impl Pools {
             JobClass::Critical => self.critical.submit_task(0, task),
             JobClass::Slice { height } => self.critical.submit_task(height, task),
             JobClass::Bulk { height } => self.bulk.submit_task(height, task),
+            JobClass::Disk { height } => self.disk.submit_task(height, task),
             JobClass::Log => self.log.submit_task(0, task),
             JobClass::Background => self.background.submit_task(0, task),
             JobClass::Query => self.query.submit_task(0, task),
         }
     }
 
-    fn list_pools(&self) -> [(&'static str, &Pool); 5] {
+    fn list_pools(&self) -> [(&'static str, &Pool); 6] {
         [
             ("critical", &self.critical),
             ("bulk", &self.bulk),
+            ("disk", &self.disk),
             ("log", &self.log),
             ("background", &self.background),
             ("query", &self.query),

@@ -93,6 +93,19 @@ pub enum Message {
         /// The first commit that an earlier process of a coordinator has stored.
         stored_commit: Option<StateVersion>,
     },
+    /// Replica to shard: whether it needs [`Message::OpenKeys`], because its records are on disk.
+    KeySubscription {
+        /// It holds until the next such message, or until the shard restarts.
+        is_subscribed: bool,
+    },
+    /// Shard to a subscribed replica: keys that a block may change. It only fills a cache, so it
+    /// belongs to no attempt and has no reply.
+    OpenKeys {
+        /// Height of the block; the maximum before the block is ordered.
+        height: u64,
+        /// Keys of the replica's partition.
+        keys: KeyList,
+    },
 }
 
 impl From<Envelope> for Message {
@@ -111,6 +124,7 @@ impl Message {
                 Self::Probe(probe) => probe.padding.len(),
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) => bytes.len(),
+                Self::OpenKeys { keys, .. } => keys.as_bytes().len(),
                 Self::Run(block_run) => block_run.run.count_bytes(),
                 Self::ReplicaStatus(status) => status
                     .versions

@@ -106,6 +106,8 @@ impl Message {
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }
             | Self::CatchUp(_)
+            | Self::KeySubscription { .. }
+            | Self::OpenKeys { .. }
             | Self::Run(_) => true,
         }
     }

@@ -88,6 +88,11 @@ pub enum JobClass {
         /// Height of the block.
         height: u64,
     },
+    /// `Critical` work that waits for many reads of a disk. Lower heights run first.
+    Disk {
+        /// Height of the block.
+        height: u64,
+    },
     /// A blocking log append with its fsync.
     Log,
     /// Loading, checkpoints and catch-up. It may block and may use rayon.

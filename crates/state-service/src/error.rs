@@ -40,8 +40,8 @@ pub enum ReplicaError {
     /// The replica is no longer a member of its partition. The node must not be started again.
     #[error("this replica was removed from its partition; its data directory is no longer needed")]
     Removed,
-    /// The in-memory store refused an operation on a retained version.
-    #[error("in-memory store failed: {0}")]
+    /// The store refused an operation on a retained version.
+    #[error("the store failed: {0}")]
     Store(#[from] StoreError),
 }
 
@@ -51,6 +51,8 @@ pub(crate) type Result<T = (), E = ReplicaError> = std::result::Result<T, E>;
 pub(crate) fn convert_store_error(error: StoreError) -> ReadRefusal {
     match error {
         StoreError::ForeignKey { .. } => ReadRefusal::ForeignKey,
+        // The version exists, so the sender must try another replica or try again.
+        StoreError::Unreadable { .. } => ReadRefusal::NotCaughtUp,
         _ => ReadRefusal::VersionUnavailable,
     }
 }

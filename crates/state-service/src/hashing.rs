@@ -1,5 +1,7 @@
 //! Hashing staged versions. A version is hashed after its parent, so that no job waits for another.
 
+use std::collections::BTreeSet;
+
 use kiroa_protocol::Outcome;
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{Hash, StateVersion};
@@ -13,6 +15,14 @@ const MAX_RUN_LENGTH: usize = 4;
 pub(crate) struct HashingJob(Vec<(StateVersion, u64, BlockOutput)>);
 
 pub(crate) struct HashingResult(Vec<(StateVersion, u64, Result<Outcome, StoreError>)>);
+
+impl HashingResult {
+    /// Returns the error after which a version must be hashed again, if there is one.
+    pub(crate) fn find_retryable_error(&self) -> Option<&StoreError> {
+        let mut errors = (self.0.iter()).filter_map(|(.., outcome)| outcome.as_ref().err());
+        errors.find(|error| matches!(error, StoreError::Unreadable { .. }))
+    }
+}
 
 impl HashingJob {
     pub(crate) fn get_last_version(&self) -> StateVersion {
@@ -79,19 +89,23 @@ impl Hashing {
         ))
     }
 
-    /// Enters the outcomes into the chain, and returns the versions that were not discarded.
+    /// Enters the outcomes into the chain, and returns the versions that are now hashed.
     pub(crate) fn finish_job(
         &mut self,
         chain: &mut Chain,
         result: HashingResult,
     ) -> Result<Vec<StateVersion>> {
         self.job_count -= 1;
-        let mut versions = Vec::new();
+        let (mut versions, mut unreadable) = (Vec::new(), None);
         for (version, staging_id, outcome) in result.0 {
             if chain
                 .find_staged(version)
                 .is_some_and(|staged| staged.staging_id() == staging_id)
             {
+                if matches!(outcome, Err(StoreError::Unreadable { .. })) {
+                    unreadable = Some(version);
+                    break;
+                }
                 chain.set_outcome(version, staging_id, outcome?);
                 versions.push(version);
             }
@@ -99,7 +113,8 @@ impl Hashing {
         let children = versions
             .iter()
             .flat_map(|&version| chain.iter_children(version));
-        for child in children.filter(|child| !versions.contains(child)) {
+        let children = children.filter(|child| !versions.contains(child));
+        for child in BTreeSet::from_iter(children.chain(unreadable)) {
             self.push_version(chain, child);
         }
         Ok(versions)

@@ -6,14 +6,15 @@ use kiroa_protocol::{
     Body, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
     PackedContribution, Timestamp,
 };
-use kiroa_types::{NodeId, Partitioning, StateVersion};
+use kiroa_types::{KeyList, NodeId, Partitioning, StateVersion};
 
 use crate::{
     attempts::{Attempt, Attempts},
     chain::Chain,
     contributions::{Contributions, Insertion},
     error::Result,
-    reads::{Read, ReadAction, ReadResult, Reads},
+    opening::Subscriptions,
+    reads::{Read, ReadAction, ReadResult, Reads, check_readable},
     slot::StateSlot,
     state::LoadedState,
 };
@@ -28,6 +29,8 @@ pub(crate) enum IntakeAction {
     /// The state has a further complete output. If the other replicas have committed its block,
     /// that was this long ago.
     ReportOutput(Option<Duration>),
+    /// The shard must start or stop sending [`kiroa_protocol::Message::OpenKeys`].
+    SetSubscription(NodeId, bool),
     CountInvalidOutput,
     CountIgnoredMessage,
 }
@@ -37,6 +40,7 @@ pub(crate) struct Intake {
     attempts: Attempts,
     contributions: Contributions,
     reads: Reads,
+    subscriptions: Subscriptions,
     actions: Vec<IntakeAction>,
 }
 
@@ -46,6 +50,7 @@ impl Intake {
             attempts: Attempts::default(),
             contributions: Contributions::new(partitioning, partition),
             reads: Reads::default(),
+            subscriptions: Subscriptions::default(),
             actions: Vec::new(),
         }
     }
@@ -77,16 +82,48 @@ impl Intake {
             Some((live, Body::ReadRequest { id, version, keys })) => {
                 let tag = live.get_tag();
                 self.contributions.insert_read_keys(tag, id.slice, &keys);
+                // The disk works while the read is parked.
+                if let Some(state) = slot.get_loaded_mut()
+                    && check_readable(state.chain(), version) == Ok(false)
+                {
+                    state.open_keys(live.session.height, keys.clone());
+                }
                 let (chain, read) = (slot.get_readable_chain(), Read::new(shard, id, keys));
                 (self.reads).handle_request(chain, (version, tag), live.read_version, read);
             }
             Some((live, Body::Output(contribution))) => {
+                if slot.get_loaded().is_some_and(|state| !state.is_resident())
+                    && self.subscriptions.poll_request(now, shard)
+                {
+                    self.actions
+                        .push(IntakeAction::SetSubscription(shard, true));
+                }
                 self.handle_contribution(now, &live, &contribution, slot.get_loaded_mut())?
             }
             Some(_) => self.actions.push(IntakeAction::CountIgnoredMessage),
             None => {}
         }
         Ok(())
+    }
+
+    /// Handles the `keys` that `shard` may change at `height`.
+    pub(crate) fn handle_keys(
+        &mut self,
+        now: Timestamp,
+        shard: NodeId,
+        height: u64,
+        keys: KeyList,
+        slot: &mut StateSlot,
+    ) {
+        match slot.get_loaded_mut() {
+            Some(state) if !state.is_resident() => {
+                self.subscriptions.postpone_request(now, shard);
+                state.open_keys(height, keys);
+            }
+            _ => self
+                .actions
+                .push(IntakeAction::SetSubscription(shard, false)),
+        }
     }
 
     fn handle_contribution(

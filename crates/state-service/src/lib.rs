@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `epochs`, `lease`, `attempts`, `contributions` | what the coordinator and the shards have said |
 //! | `output`, `headers`, `chain` | the committed headers and the tree of versions above them |
+//! | `opening`, `store_retry` | reading cold keys early; repeating the work that a file failed |
 //! | `collected`, `fetched`, `staging`, `hashing`, `log`, `replay` | a block's way from its inputs to the disk |
 //! | `pruning`, `checkpoints`, `scrubber`, `maintenance` | the work that no block waits for |
 //! | `survey`, `stop`, `read_failure` | decisions that depend on the peers and need no coordinator |
@@ -39,6 +40,7 @@ mod intake;
 mod lease;
 mod log;
 mod maintenance;
+mod opening;
 mod options;
 mod output;
 mod promisees;
@@ -57,6 +59,7 @@ mod startup;
 mod state;
 mod status;
 mod stop;
+mod store_retry;
 mod survey;
 #[cfg(test)]
 mod testing;

@@ -108,7 +108,10 @@ impl Maintenance {
     ) -> Result {
         match event {
             MaintenanceEvent::Pruned(result) => {
-                result?;
+                match result {
+                    Err(StoreError::Unreadable { .. }) => self.pruning.request_job(),
+                    result => result?,
+                }
                 self.pruning.finish_job();
             }
             MaintenanceEvent::Scrubbed(result) => self.scrubber.finish_job(now, result?),

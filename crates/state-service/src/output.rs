@@ -14,9 +14,9 @@ pub(crate) const MAX_VERSION_BUILDS: usize = 64;
 
 #[derive(Clone)]
 enum Changes {
-    /// Resolved from the shards' output. The log job and the hash job share one digest.
+    /// Resolved against the base version. The log job and the hash job share one digest.
     Resolved(WriteSet, Arc<OnceLock<Hash>>),
-    /// Taken from a log record.
+    /// Taken from this replica's log.
     Encoded { write_set: Bytes, digest: Hash },
 }
 
@@ -62,6 +62,15 @@ impl BlockOutput {
             },
             receipts: record.receipts.clone(),
             builds: record.builds.clone(),
+        }
+    }
+
+    /// As [`Self::from_record`], but it is encoded again for the log. The peer's encoding may refer
+    /// to records that are resident there and on disk here, and a restart must not read those.
+    pub(crate) fn from_decoded_record(record: &BlockRecord, write_set: WriteSet) -> Self {
+        Self {
+            changes: Changes::Resolved(write_set, Arc::new(record.write_set_digest.into())),
+            ..Self::from_record(record)
         }
     }
 

@@ -66,6 +66,11 @@ impl Pruning {
         self.is_running.then(|| self.retained[0].0)
     }
 
+    /// Makes another job due, because the running one has failed.
+    pub(crate) fn request_job(&mut self) {
+        self.has_new_version = true;
+    }
+
     pub(crate) fn finish_job(&mut self) {
         assert!(
             std::mem::take(&mut self.is_running),

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiroa_protocol::{Body, Envelope, Metrics, ReadId, ReadRefusal, Tag};
+use kiroa_protocol::{Body, Envelope, JobClass, Metrics, ReadId, ReadRefusal, Tag};
 use kiroa_trie::{PrefetchedValues, Store, StoreError};
 use kiroa_types::{KeyList, NodeId, StateVersion, ValueList, limits::MAX_LIVE_SESSIONS};
 
@@ -74,6 +74,16 @@ pub(crate) struct ReadResult {
 }
 
 impl ReadJob {
+    /// A job that may wait for the disk must not occupy a thread that staging and hashing need.
+    pub(crate) fn select_class(&self) -> JobClass {
+        match self.store.is_resident() {
+            true => JobClass::Critical,
+            false => JobClass::Disk {
+                height: self.key.1.session.height,
+            },
+        }
+    }
+
     pub(crate) fn run(self) -> ReadResult {
         let Self {
             store,
@@ -106,6 +116,10 @@ impl ReadResult {
     pub(crate) fn get_tag(&self) -> Tag {
         self.key.1
     }
+
+    pub(crate) fn iter_errors(&self) -> impl Iterator<Item = &StoreError> {
+        (self.values.iter().flatten()).filter_map(|values| values.as_ref().err())
+    }
 }
 
 pub(crate) enum ReadAction {
@@ -134,7 +148,7 @@ pub(crate) struct Reads {
 }
 
 /// Returns whether `version` can be read now, or else may be staged soon.
-fn check_readable(chain: &Chain, version: StateVersion) -> Result<bool, ReadRefusal> {
+pub(crate) fn check_readable(chain: &Chain, version: StateVersion) -> Result<bool, ReadRefusal> {
     match version.height.saturating_sub(chain.get_watermark().height) {
         _ if chain.contains_version(version) => Ok(!chain.is_unconfirmed(version)),
         0 if chain.store().contains_version(version) => Ok(true),

@@ -168,6 +168,7 @@ impl Replica {
             Input::Timeout => {}
         }
         self.perform_intake_actions(outbox);
+        self.perform_state_actions(now, outbox);
         if self.next_pass_at.is_some_and(|time| time <= now) {
             self.advance(now, outbox)?;
         }
@@ -218,6 +219,10 @@ impl Replica {
             (NodeId::Shard(_), Message::Session(envelope)) => {
                 self.intake
                     .handle_envelope(now, from, envelope, &mut self.slot)?
+            }
+            (NodeId::Shard(_), Message::OpenKeys { height, keys }) => {
+                self.intake
+                    .handle_keys(now, from, height, keys, &mut self.slot)
             }
             (NodeId::Coordinator(_), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, from, heartbeat)?
@@ -372,9 +377,15 @@ impl Replica {
                 }
                 self.request_pass();
             }
-            Event::Read(result) => self
-                .intake
-                .finish_read(self.slot.get_readable_chain(), result),
+            Event::Read(result) => {
+                if let Some(state) = self.slot.get_loaded()
+                    && result.iter_errors().any(|error| state.report_error(error))
+                {
+                    self.request_pass();
+                }
+                self.intake
+                    .finish_read(self.slot.get_readable_chain(), result)
+            }
             Event::StopRecorded(id, result) => {
                 result?;
                 outbox.send_response(id, Ok(ReplicaResponse::Done));

@@ -41,8 +41,9 @@ enum Effect {
     /// The input equals the staging with this id, and names these builds.
     Reproduced(u64, Vec<BuildId>),
     Invalid(String),
-    /// The base version is not in the store. An output is returned for another job.
-    Unused(Option<Box<CompleteOutput>>),
+    /// The base version is not in the store, or a segment is unreadable. An output is returned for
+    /// another job.
+    Unused(Option<Box<CompleteOutput>>, StoreError),
 }
 
 /// What a job did with one input.
@@ -71,14 +72,18 @@ impl StagingResult {
     pub(crate) fn is_from_peer(&self) -> bool {
         self.tag.is_none()
     }
+
+    /// Returns why the input must be staged again, if it must.
+    pub(crate) fn get_retryable_error(&self) -> Option<&StoreError> {
+        match &self.effect {
+            Effect::Unused(_, error) => Some(error),
+            _ => None,
+        }
+    }
 }
 
 impl Input {
-    fn resolve_output(&self, store: &Store) -> Result<(BlockOutput, WriteSet), Option<String>> {
-        let describe_error = |error| match error {
-            StoreError::UnknownVersion(_) => None,
-            error => Some(error.to_string()),
-        };
+    fn resolve_output(&self, store: &Store) -> Result<(BlockOutput, WriteSet), StoreError> {
         match self {
             Self::Output(CompleteOutput {
                 tag,
@@ -87,22 +92,20 @@ impl Input {
                 receipts,
                 ..
             }) => {
-                let write_set = store
-                    .resolve_grouped(tag.session.base_version, updates)
-                    .map_err(describe_error)?;
+                let write_set = store.resolve_grouped(tag.session.base_version, updates)?;
                 Ok((
                     BlockOutput::new(tag.session, write_set.clone(), receipts.clone(), *build),
                     write_set,
                 ))
             }
             Self::Record(record) => {
-                let write_set = store
-                    .decode_write_set(record.base_version, &record.write_set)
-                    .map_err(describe_error)?;
+                let write_set = store.decode_write_set(record.base_version, &record.write_set)?;
                 if write_set.digest() != record.write_set_digest {
-                    return Err(Some("the write set does not match its digest".to_owned()));
+                    let reason = "the write set does not match its digest";
+                    return Err(StoreError::Malformed { offset: 0, reason });
                 }
-                Ok((BlockOutput::from_record(record), write_set))
+                let output = BlockOutput::from_decoded_record(record, write_set.clone());
+                Ok((output, write_set))
             }
         }
     }
@@ -130,25 +133,27 @@ impl StagingJob {
             let effect = match (input.resolve_output(store), &self.staged) {
                 (Ok((output, _)), Some((staging_id, staged))) => {
                     staged.check_equal(&output)?;
-                    Some(Effect::Reproduced(*staging_id, output.builds().to_vec()))
+                    Ok(Effect::Reproduced(*staging_id, output.builds().to_vec()))
                 }
                 (Ok((output, write_set)), None) => {
                     let byte_count = write_set.count_retained_bytes() as u64;
                     match store.stage(output.session().base_version, version, write_set) {
-                        Err(StoreError::UnknownVersion(_)) => None,
-                        result => {
-                            result.map(|()| Some(Effect::Staged(output.into(), byte_count)))?
-                        }
+                        Err(error @ StoreError::UnknownVersion(_)) => Err(error),
+                        result => result.map(|()| Ok(Effect::Staged(output.into(), byte_count)))?,
                     }
                 }
-                (Err(reason), _) => reason.map(Effect::Invalid),
+                (
+                    Err(error @ (StoreError::UnknownVersion(_) | StoreError::Unreadable { .. })),
+                    _,
+                ) => Err(error),
+                (Err(error), _) => Ok(Effect::Invalid(error.to_string())),
             };
             let output = match input {
                 Input::Output(output) => Some(output),
                 Input::Record(_) => None,
             };
             let tag = output.as_ref().map(|output| output.tag);
-            let effect = effect.unwrap_or_else(|| Effect::Unused(output.map(Box::new)));
+            let effect = effect.unwrap_or_else(|error| Effect::Unused(output.map(Box::new), error));
             Ok(StagingResult {
                 version,
                 tag,
@@ -214,19 +219,24 @@ impl Staging {
         (!job.inputs.is_empty()).then_some(job)
     }
 
-    /// Returns a job that begins with a complete output whose base version is staged.
+    /// Returns a job that begins with a complete output whose base version is staged, and that
+    /// stages nothing above `max_height`.
     pub(crate) fn poll_output_job(
         &mut self,
         chain: &Chain,
         collected: &mut CollectedOutputs,
+        max_height: u64,
     ) -> Option<StagingJob> {
         let (base, max_count) = (collected
-            .iter_versions(0..=chain.get_staged_height().saturating_add(1)))
+            .iter_versions(0..=max_height.min(chain.get_staged_height().saturating_add(1))))
         .filter(|(version, _)| !self.claimed.contains(version))
         .map(|(_, base)| (base, chain.count_free_depth(base, false)))
         .find(|&(_, max_count)| max_count > 0)?;
         self.claim_run(chain, base, max_count, |previous, is_unclaimed| {
-            let height = previous.height.checked_add(1)?;
+            let height = previous
+                .height
+                .checked_add(1)
+                .filter(|&it| it <= max_height)?;
             let (version, _) = (collected.iter_versions(height..=height))
                 .find(|&(version, base)| base == previous && is_unclaimed(version))?;
             let output = collected.take_output(version)?;
@@ -280,7 +290,7 @@ impl Staging {
             "version {version} was not claimed"
         );
         let unused = match &mut effect {
-            Effect::Unused(output) => output.take().map(|output| *output),
+            Effect::Unused(output, _) => output.take().map(|output| *output),
             _ => None,
         };
         let is_needed = !self.void_claims.remove(&version)
@@ -308,7 +318,7 @@ impl Staging {
                 tracing::warn!(%version, reason, is_from_peer = tag.is_none(), "dropped an invalid output");
                 Change::Invalid
             }
-            Effect::Reproduced(..) | Effect::Invalid(_) | Effect::Unused(_) => Change::None,
+            Effect::Reproduced(..) | Effect::Invalid(_) | Effect::Unused(..) => Change::None,
         }
     }
 }
@@ -336,8 +346,12 @@ mod tests {
         interrupt: fn(&mut CollectedOutputs),
     ) -> Vec<Change> {
         let mut staging = Staging::default();
-        let job = staging.poll_output_job(chain, collected).unwrap();
-        assert!(staging.poll_output_job(chain, collected).is_none());
+        let job = staging.poll_output_job(chain, collected, u64::MAX).unwrap();
+        assert!(
+            staging
+                .poll_output_job(chain, collected, u64::MAX)
+                .is_none()
+        );
         let results = job.run(chain.store()).unwrap().into_iter();
         interrupt(collected);
         let changes = results
@@ -389,7 +403,9 @@ mod tests {
     fn p1_result_from_an_earlier_epoch_is_not_taken_for_a_record_that_was_fetched_again() {
         let (mut chain, mut staging) = (create_chain(), Staging::default());
         let mut collected = collect_outputs([create_complete_output(1)]);
-        let job = staging.poll_output_job(&chain, &mut collected).unwrap();
+        let job = staging
+            .poll_output_job(&chain, &mut collected, u64::MAX)
+            .unwrap();
         staging.void_jobs();
         let mut result = job.run(chain.store()).unwrap().remove(0);
         result.tag = None;

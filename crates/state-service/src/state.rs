@@ -6,8 +6,8 @@ use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
-use kiroa_trie::Store;
-use kiroa_types::{Header, SessionId, StateVersion, SubtreeRoot};
+use kiroa_trie::{Store, StoreError};
+use kiroa_types::{Header, KeyList, SessionId, StateVersion, SubtreeRoot};
 
 use crate::{
     attempts::Attempts,
@@ -22,13 +22,16 @@ use crate::{
     headers::Headers,
     log::Log,
     maintenance::{Maintenance, MaintenanceAction, MaintenanceEvent},
+    opening::{OpenResult, Opening},
     options::ReplicaOptions,
     replay::{ReplayedBlocks, is_replay_due, iter_replayable, replay_blocks},
     staging::{Change, Staging, StagingJob, StagingResult},
+    store_retry::StoreRetry,
 };
 
 /// The result of a job of one [`LoadedState`].
 pub(crate) enum StateEvent {
+    Opened(OpenResult),
     Staged(Result<Vec<StagingResult>>),
     Hashed(HashingResult),
     Replayed(Result<ReplayedBlocks>),
@@ -67,6 +70,8 @@ pub(crate) struct LoadedState {
     chain: Chain,
     collected: CollectedOutputs,
     fetched: FetchedRecords,
+    opening: Opening,
+    store_retry: StoreRetry,
     staging: Staging,
     hashing: Hashing,
     log: Log,
@@ -104,6 +109,8 @@ impl LoadedState {
             storage: recovered.storage,
             collected: CollectedOutputs::default(),
             fetched: FetchedRecords::default(),
+            opening: Opening::default(),
+            store_retry: StoreRetry::new(),
             staging: Staging::default(),
             hashing: Hashing::default(),
             log: Log::new(recovered.record, options.watermark_flush_delay),
@@ -135,6 +142,32 @@ impl LoadedState {
 
     pub(crate) fn is_voting(&self) -> bool {
         self.is_voting
+    }
+
+    pub(crate) fn is_resident(&self) -> bool {
+        self.chain.store().is_resident()
+    }
+
+    /// Starts to read the buckets of `keys`, which the block at `height` needs, unless that is too late.
+    pub(crate) fn open_keys(&mut self, height: u64, keys: KeyList) {
+        let is_useful = !self.is_resident() && height > self.chain.get_watermark().height;
+        if is_useful && let Some(job) = self.opening.start_job(height, keys) {
+            self.run_job(JobClass::Disk { height }, |store, _| {
+                StateEvent::Opened(job.run(store))
+            });
+        }
+    }
+
+    /// Starts the repair of the segment that `error` names, and returns whether it names one.
+    pub(crate) fn report_error(&self, error: &StoreError) -> bool {
+        matches!(error, StoreError::Unreadable { .. })
+    }
+
+    /// Delays the jobs that use the store, if one failed with `error` for an unreadable segment.
+    fn delay_retry(&mut self, now: Timestamp, error: Option<&StoreError>) {
+        if error.is_some_and(|error| self.report_error(error)) {
+            self.store_retry.record_failure(now);
+        }
     }
 
     pub(crate) fn is_replaying(&self) -> bool {
@@ -250,12 +283,19 @@ impl LoadedState {
         attempts: &Attempts,
     ) -> Result {
         match event {
+            StateEvent::Opened(result) => {
+                if let Err(error) = self.opening.finish_job(result) {
+                    self.report_error(&error);
+                }
+            }
             StateEvent::Staged(results) => {
                 for result in results? {
+                    self.delay_retry(now, result.get_retryable_error());
                     self.finish_staging(result, epochs, attempts);
                 }
             }
             StateEvent::Hashed(result) => {
+                self.delay_retry(now, result.find_retryable_error());
                 for version in self.hashing.finish_job(&mut self.chain, result)? {
                     self.record_stage(version, Stage::Hashed);
                     self.report_progress(version, epochs, attempts);
@@ -287,6 +327,9 @@ impl LoadedState {
                 }
             }
             StateEvent::Maintained(event) => {
+                if let MaintenanceEvent::Pruned(result) = &event {
+                    self.delay_retry(now, result.as_ref().err());
+                }
                 self.maintenance
                     .handle_event(now, event, self.chain.get_watermark())?
             }
@@ -373,6 +416,7 @@ impl LoadedState {
         while let Some(header) = self.chain.commit_next()? {
             self.log.push_header(deadlines.now(), header);
             self.maintenance.record_commit(&self.chain);
+            self.store_retry.record_commit();
         }
         if let Some(height) = self.get_admission_height(epochs)
             && height <= self.chain.get_watermark().height
@@ -392,14 +436,15 @@ impl LoadedState {
                 StateEvent::Appended(batch.append_to(storage))
             });
         }
-        if !is_replay_pending {
+        let is_store_ready = self.store_retry.poll_ready(deadlines);
+        if is_store_ready && !is_replay_pending {
             self.start_staging(epochs);
         }
-        while let Some(job) = self.hashing.poll_job(&self.chain) {
+        while is_store_ready && let Some(job) = self.hashing.poll_job(&self.chain) {
             let class = select_job_class(epochs, job.get_last_version());
             self.run_job(class, |store, _| StateEvent::Hashed(job.run(store)));
         }
-        if !is_replay_pending {
+        if is_store_ready && !is_replay_pending {
             self.maintenance
                 .start_store_jobs(deadlines, &self.storage, attempts, pending_bytes);
         }
@@ -438,8 +483,10 @@ impl LoadedState {
     /// Starts a replay if one is due and the store is idle. Returns whether one is due or running.
     fn start_replay(&mut self, epochs: &Epochs) -> bool {
         // Without a leader, no block may follow the answer to an election.
+        // A paged store logs the hashes of each block's buckets, so it hashes every block.
         let is_due = || {
             epochs.leader().is_some()
+                && self.is_resident()
                 && self.chain.get_watermark().height >= self.unreplayable_height
                 && is_replay_due(&self.chain, &self.fetched, self.min_replay_block_count)
         };
@@ -499,10 +546,13 @@ impl LoadedState {
         {
             run_staging(self, select_job_class(epochs, job.get_first_version()), job);
         }
+        let max_height = self
+            .opening
+            .get_opened_height(self.chain.get_watermark().height);
         while self.log.get_aligned_epoch() == epochs.promise()
-            && let Some(job) = self
-                .staging
-                .poll_output_job(&self.chain, &mut self.collected)
+            && let Some(job) =
+                self.staging
+                    .poll_output_job(&self.chain, &mut self.collected, max_height)
         {
             let class = if job.is_redundant() {
                 JobClass::Background
@@ -606,6 +656,8 @@ impl LoadedState {
         ] {
             metrics.add_gauge(name, help, value);
         }
+        let help = "Keys that were not opened early, because too many were pending.";
+        metrics.add_counter("dropped_open_keys", help, self.opening.dropped_key_count());
         let help = "Checkpoints completed since genesis or the last snapshot transfer.";
         metrics.add_counter(
             "checkpoints",

@@ -73,7 +73,9 @@ impl Network {
 
 fn spawn_job(shared: &Arc<Shared>, class: JobClass, task: impl FnOnce() + Send + 'static) {
     match class {
-        JobClass::Critical | JobClass::Slice { .. } | JobClass::Log => drop(spawn_blocking(task)),
+        JobClass::Critical | JobClass::Slice { .. } | JobClass::Disk { .. } | JobClass::Log => {
+            drop(spawn_blocking(task))
+        }
         JobClass::Bulk { .. } => shared.bulk_pool.spawn_fifo(task),
         JobClass::Background | JobClass::Query => {
             let shared = shared.clone();

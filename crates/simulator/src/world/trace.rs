@@ -132,6 +132,8 @@ fn describe_message(message: &Message) -> String {
         },
         Message::ReplicaStatus(status) => describe_status(status),
         Message::CatchUp(bytes) => format!("catch-up of {} bytes", bytes.len()),
+        Message::KeySubscription { is_subscribed } => format!("key subscription {is_subscribed}"),
+        Message::OpenKeys { height, keys } => format!("{} keys of height {height}", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(
             "query reply {} {:?}",

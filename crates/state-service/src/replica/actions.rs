@@ -51,10 +51,13 @@ impl Replica {
         for action in self.intake.drain_actions() {
             match action {
                 IntakeAction::Read(ReadAction::Run(job)) => {
-                    run_job(outbox, JobClass::Critical, || Event::Read(job.run()))
+                    run_job(outbox, job.select_class(), || Event::Read(job.run()))
                 }
                 IntakeAction::Read(ReadAction::Reply(shard, reply)) => {
                     outbox.send_message(shard, reply)
+                }
+                IntakeAction::SetSubscription(shard, is_subscribed) => {
+                    outbox.send_message(shard, Message::KeySubscription { is_subscribed })
                 }
                 IntakeAction::ReportOutput(lateness) => {
                     has_output = true;
