@@ -50,6 +50,10 @@ impl BranchHashes {
         }
     }
 
+    pub(crate) fn count_bytes(&self) -> usize {
+        size_of_val(&self.pairs[..])
+    }
+
     pub(crate) fn get_children(&self, branch: usize) -> &[Hash; 2] {
         transmute_ref!(&self.pairs[branch])
     }

@@ -76,6 +76,12 @@ impl Buckets {
         &self.pool
     }
 
+    pub(crate) fn count_bytes(&self) -> usize {
+        size_of_val(self.get_all_records())
+            + size_of_val(&self.branches[..])
+            + self.pool.count_bytes()
+    }
+
     /// Returns a bound on the indexes of the branches.
     pub(crate) fn count_branches(&self) -> usize {
         self.branches.len()

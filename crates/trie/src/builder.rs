@@ -12,6 +12,7 @@ use crate::{
     record::{RecordRef, compare_keys, unpack_sorted_records},
     replay::apply_by_stripe,
     shape::PrefixRange,
+    stripe::StripeTable,
     table::{Table, UnsortedRecords},
     workers::run_tasks,
 };
@@ -215,7 +216,7 @@ impl StoreBuilder {
         Ok(())
     }
 
-    fn apply_groups(
+    pub(crate) fn apply_groups(
         &self,
         stripe_index: usize,
         groups: Vec<Vec<Entry<'_>>>,
@@ -236,11 +237,17 @@ impl StoreBuilder {
 
     /// Hashes all records and returns a store whose only version is `version`.
     pub fn finish(self, version: StateVersion) -> Result<Store, StoreError> {
+        let (layout, tables) = (self.layout, self.finish_tables()?);
+        let record_count = tables.iter().map(|table| table.record_count() as u64).sum();
+        let tables = tables.into_iter().map(StripeTable::Resident).collect();
+        Store::from_tables(layout, tables, version, record_count, None)
+    }
+
+    pub(crate) fn finish_tables(self) -> Result<Vec<Table>, StoreError> {
         let loaders: Vec<_> = self.stripes.into_iter().map(Mutex::into_inner).collect();
         let record_count = loaders.iter().map(Loader::count_records).sum();
-        let tables = run_tasks(loaders, record_count, |index, loader| {
+        run_tasks(loaders, record_count, |index, loader| {
             loader.into_table(self.layout.get_stripe_range(index))
-        })?;
-        Store::from_tables(self.layout, tables, version)
+        })
     }
 }

@@ -64,6 +64,8 @@ pub(crate) struct StripeChanges {
     stripe_depth: u32,
     /// Number of key bits that select a part and its subdivision.
     index_bits: u32,
+    /// Whether the base version was read from a paged stripe, which leaves the ranks meaningless.
+    is_paged: bool,
 }
 
 impl StripeChanges {
@@ -130,6 +132,17 @@ impl StripeChanges {
             };
         }
         self
+    }
+
+    pub(crate) fn mark_paged(self) -> Self {
+        Self {
+            is_paged: true,
+            ..self
+        }
+    }
+
+    pub(crate) fn is_paged(&self) -> bool {
+        self.is_paged
     }
 
     /// Returns the size of the allocations.

@@ -20,6 +20,7 @@
 //!
 //! In format 2 every entry has a difference or form 3, so a write set can be undone. Format 1 has
 //! no form 3, and is only decoded. A *self-contained* write set has only form 3, without differences.
+//! So do the entries of a paged stripe, which a restart then applies without reading their buckets.
 
 use kiroa_types::Key;
 
@@ -28,8 +29,8 @@ use crate::{
     base_records::find_base_records,
     changes::{NO_RANK, REFERENCE_BITS, StripeChanges, find_neighborhood},
     record::{
-        add_to_counter, append_record, append_value, compare_keys, decode_counter, take_key,
-        take_value,
+        RecordRef, add_to_counter, append_record, append_value, compare_keys, decode_counter,
+        take_key, take_value,
     },
     shape::PrefixRange,
     table::{BURST_SIZE, Table, locate_candidates},
@@ -37,6 +38,7 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 2;
+pub(crate) const EMPTY_WRITE_SET: [u8; 1] = [FORMAT_VERSION];
 const PREFIX_SHIFT: u32 = 64 - REFERENCE_BITS;
 const FIRST_KEY: u64 = 0;
 const RANKED_KEY: u64 = 1;
@@ -66,9 +68,37 @@ pub(crate) struct Entry<'a> {
     prefix: u64,
     key: KeyPart<'a>,
     value: ValuePart<'a>,
+    /// Whether the base version has the key, if the entry has its old value.
+    was_present: Option<bool>,
 }
 
-impl Entry<'_> {
+impl<'a> Entry<'a> {
+    pub(crate) fn prefix(&self) -> u64 {
+        self.prefix
+    }
+
+    /// Returns the key, unless the entry names it by a rank.
+    pub(crate) fn get_key(&self) -> Option<&'a Key> {
+        match self.key {
+            KeyPart::Full(key) => Some(key),
+            KeyPart::Rank(_) => None,
+        }
+    }
+
+    /// Returns the key and its new value, if the entry needs nothing from the base version.
+    pub(crate) fn get_self_contained_change(&self) -> Option<RecordRef<'a>> {
+        match (self.value, self.was_present) {
+            (ValuePart::Full(value), Some(_)) => Some((self.get_key()?, value)),
+            _ => None,
+        }
+    }
+
+    /// Returns 1 if a self-contained entry creates its record, -1 if it deletes it, and otherwise 0.
+    pub(crate) fn count_added_records(&self) -> i64 {
+        let is_present = !matches!(self.value, ValuePart::Full([]));
+        i64::from(is_present) - i64::from(self.was_present == Some(true))
+    }
+
     fn reject(&self, reason: &'static str) -> StoreError {
         StoreError::Malformed {
             offset: self.offset,
@@ -148,6 +178,7 @@ pub(crate) fn encode_changes(
     let mut previous_reference = 0;
     for stripe in stripes {
         let (redo, undo) = (stripe.to_delta(false), stripe.to_delta(true));
+        let is_self_contained = is_self_contained || stripe.is_paged();
         for change in redo.list_changes() {
             let reference = change.key.get_prefix() >> PREFIX_SHIFT;
             let gap = reference - std::mem::replace(&mut previous_reference, reference);
@@ -209,6 +240,7 @@ fn take_entry<'a>(
         prefix,
         key,
         value,
+        was_present: old_value.map(|value| !value.is_empty()),
     };
     Some((entry, old_value))
 }

@@ -22,13 +22,20 @@ pub(crate) struct HashTree {
 }
 
 impl HashTree {
-    /// Hashes all of `table`.
-    pub(crate) fn build(table: &Table) -> Self {
-        let bucket_count = table.shape().bucket_count;
-        let mut tree = Self {
+    pub(crate) fn new() -> Self {
+        Self {
             nodes: Buffer::new(),
             branches: BranchHashes::new(),
-        };
+        }
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        size_of_val(&self.nodes[..]) + self.branches.count_bytes()
+    }
+
+    /// Hashes all of `table`.
+    pub(crate) fn build(table: &Table) -> Self {
+        let (mut tree, bucket_count) = (Self::new(), table.shape().bucket_count);
         tree.update_buckets(table, (bucket_count..2 * bucket_count).collect(), None);
         tree
     }

@@ -35,6 +35,8 @@ mod loader;
 mod memory;
 mod merge;
 mod node;
+mod paged;
+mod paging;
 mod pair_tree;
 mod path;
 mod prefetch;

@@ -1,9 +1,12 @@
 //! The memory limit, and the counters of memory and reads.
 
-use bytes::Bytes;
-use kiroa_types::{Key, StateVersion};
+use std::{iter::Sum, sync::atomic::Ordering::Relaxed};
 
-use crate::{Store, StoreError};
+use crate::{SegmentRange, Store, stripe::StripeTable};
+
+/// A paged stripe should have this multiple of its index, about 10 bytes a key. Its overlay and
+/// cache share the remainder.
+const PAGED_BYTES_PER_INDEX_BYTE: u64 = 3;
 
 /// The memory of a store's records and hashes, without its versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,6 +21,32 @@ pub struct MemoryUsage {
     pub cache_bytes: u64,
 }
 
+impl MemoryUsage {
+    /// Returns whether a resident stripe must be paged out to stay within `limit_bytes`.
+    pub(crate) fn has_excess_resident_bytes(&self, limit_bytes: u64) -> bool {
+        self.resident_bytes > 0
+            && self.resident_bytes + PAGED_BYTES_PER_INDEX_BYTE * self.index_bytes > limit_bytes
+    }
+
+    /// Returns the memory for the overlay and the cache. With less than half the index, merges would
+    /// write whole segments for a few changes each, so the limit is exceeded instead.
+    fn count_spare_bytes(&self, limit_bytes: u64) -> u64 {
+        let spare_bytes = limit_bytes.saturating_sub(self.resident_bytes + self.index_bytes);
+        spare_bytes.max(self.index_bytes / 2)
+    }
+}
+
+impl Sum for MemoryUsage {
+    fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
+        usages.fold(Self::default(), |sum, usage| Self {
+            resident_bytes: sum.resident_bytes + usage.resident_bytes,
+            index_bytes: sum.index_bytes + usage.index_bytes,
+            overlay_bytes: sum.overlay_bytes + usage.overlay_bytes,
+            cache_bytes: sum.cache_bytes + usage.cache_bytes,
+        })
+    }
+}
+
 /// Totals since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadCounts {
@@ -28,31 +57,81 @@ pub struct ReadCounts {
 }
 
 impl Store {
-    /// Returns whether all records are in memory, so that no call reads a file. It takes no lock.
+    /// Returns whether all records are in memory, so that no call reads a file. It waits for no call.
     pub fn is_resident(&self) -> bool {
-        true
+        self.stripes.iter().all(|stripe| stripe.is_resident())
     }
 
-    /// Returns the current memory usage. It takes no lock.
+    /// Returns the current memory usage. It waits for no call.
     pub fn get_memory_usage(&self) -> MemoryUsage {
-        MemoryUsage::default()
+        self.stripes
+            .iter()
+            .map(|stripe| stripe.get_memory_usage())
+            .sum()
     }
 
-    /// Returns the totals of the reads from files. It takes no lock.
+    /// Returns the totals of the reads from files. It waits for no call.
     pub fn get_read_counts(&self) -> ReadCounts {
-        ReadCounts::default()
+        *self.read_counts.lock()
     }
 
-    /// Sets the limit on the sum of [`MemoryUsage`]. It takes no lock.
-    pub fn set_memory_limit(&self, _byte_count: u64) {}
-
-    /// Reads the buckets of `keys` into the cache, so that later calls probably need no file.
-    pub fn open_keys(&self, _keys: &[Key]) -> Result<(), StoreError> {
-        Ok(())
+    /// Sets the limit on the sum of [`MemoryUsage`]. The cache follows it by itself, the rest only
+    /// through the merges of [`Self::select_merge`]. It waits for no call.
+    pub fn set_memory_limit(&self, byte_count: u64) {
+        self.memory_limit.store(byte_count, Relaxed);
     }
 
-    /// Returns the hashes of the paged buckets that `version` changed, hashing it if necessary.
-    pub fn encode_bucket_hashes(&self, _version: StateVersion) -> Result<Bytes, StoreError> {
-        Ok(Bytes::new())
+    pub(crate) fn has_excess_resident_bytes(&self) -> bool {
+        let limit_bytes = self.memory_limit.load(Relaxed);
+        self.reader.is_some()
+            && self
+                .get_memory_usage()
+                .has_excess_resident_bytes(limit_bytes)
+    }
+
+    /// Returns the size of each paged stripe's cache.
+    pub(crate) fn compute_cache_limit(&self) -> usize {
+        let paged_count = self
+            .stripes
+            .iter()
+            .filter(|stripe| !stripe.is_resident())
+            .count();
+        if paged_count == 0 {
+            return 0;
+        }
+        let usage = self.get_memory_usage();
+        let spare_bytes = usage.count_spare_bytes(self.memory_limit.load(Relaxed));
+        // The cache leaves the overlay its half, since an allocator returns small blocks slowly.
+        let cache_bytes = spare_bytes.saturating_sub(usage.overlay_bytes.max(spare_bytes / 2));
+        (cache_bytes / paged_count as u64) as usize
+    }
+
+    /// Returns the range whose merge the memory limit needs most, if any. Only then does it wait
+    /// for the stripes' locks.
+    pub fn select_merge(&self) -> Option<SegmentRange> {
+        if self.has_excess_resident_bytes() {
+            let sizes = self
+                .stripes
+                .iter()
+                .map(|stripe| stripe.get_memory_usage().resident_bytes);
+            let (index, _) = sizes
+                .enumerate()
+                .max_by_key(|&(_, byte_count)| byte_count)?;
+            return Some(self.layout.get_stripe_range(index));
+        }
+        let usage = self.get_memory_usage();
+        if usage.overlay_bytes <= usage.count_spare_bytes(self.memory_limit.load(Relaxed)) / 2 {
+            return None;
+        }
+        let mut gains = Vec::new();
+        for stripe in &self.stripes {
+            if let StripeTable::Paged(table) = &stripe.lock_contents().table {
+                gains.extend(table.list_merge_gains());
+            }
+        }
+        let best = gains
+            .into_iter()
+            .max_by(|left, right| left.1.total_cmp(&right.1));
+        best.map(|(range, _)| range)
     }
 }

@@ -1,17 +1,103 @@
-//! Merges: writing a key range at a committed version to new segments.
+//! Merges: writing a key range at a committed version to new segments, while the cursor is ahead.
+//!
+//! The new segments become a table of their own, which is at the merged version. The write sets
+//! from there to the cursor are applied to it like any others, which gives it its overlay, and its
+//! root must then equal that of the old segments. So a merge needs nothing from the versions but
+//! their write sets, and it verifies all that it read.
 
-use std::sync::Arc;
+use std::{fmt, io, sync::Arc};
 
+use bytes::Bytes;
 use kiroa_types::StateVersion;
 
 use crate::{
-    EncodedSegment, SegmentFile, SegmentLimits, SegmentRange, Store, StoreError, encode_segments,
+    EncodedSegment, SegmentFile, SegmentLimits, SegmentRange, SegmentRead, SegmentReader, Store,
+    StoreError, encode_segments,
+    paged::{LoadingTable, PagedSegment, PagedTable, Snapshot, complete_attempt},
+    path::Path,
+    record::{append_record, merge_changes, unpack_sorted_records},
+    segment::measure_below,
+    stripe::{CursorMoves, StripeTable},
+    version::Version,
 };
 
-/// New segments that are not installed yet. Dropping it abandons the merge.
+/// A segment that is not written yet.
 #[derive(Debug)]
+struct MemoryFile(Bytes);
+
+impl SegmentFile for MemoryFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        buffer.copy_from_slice(&self.0[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+}
+
+/// Reads one range after another.
+#[derive(Debug)]
+pub(crate) struct SerialReader;
+
+impl SegmentReader for SerialReader {
+    fn read_many(
+        &self,
+        reads: &[SegmentRead<'_>],
+        visit: &mut dyn FnMut(usize, io::Result<&[u8]>),
+    ) {
+        let mut buffer = Vec::new();
+        for (index, read) in reads.iter().enumerate() {
+            buffer.resize(read.length, 0);
+            let result = read.file.read_at(read.offset, &mut buffer);
+            visit(index, result.map(|()| &buffer[..]));
+        }
+    }
+}
+
+/// The table of the new segments, which follows its stripe's cursor.
+struct Successor {
+    table: PagedTable,
+    /// The moves that `table` still lacks.
+    moves: CursorMoves,
+}
+
+impl Successor {
+    /// Indexes `segments`, which tile `range`.
+    fn new(
+        range: SegmentRange,
+        segments: &[EncodedSegment],
+        moves: CursorMoves,
+    ) -> Result<Self, StoreError> {
+        let index_segment = |EncodedSegment { header, bytes }: &EncodedSegment| {
+            let index = header.check_index(&bytes[header.locate_index()])?;
+            PagedSegment::new(*header, index, Arc::new(MemoryFile(bytes.clone())))
+        };
+        let segments = segments
+            .iter()
+            .map(index_segment)
+            .collect::<Result<_, _>>()?;
+        let table = LoadingTable::new(PagedTable::new(range, segments)).finish(&SerialReader)?;
+        Ok(Self { table, moves })
+    }
+
+    fn apply_paths(&mut self, paths: &[Arc<Path>]) {
+        let table = &mut self.table;
+        let changes = Path::collect_changes(paths.iter().rev().map(|path| &**path), table.range());
+        complete_attempt(&SerialReader, |reads| {
+            table.apply_changes(&changes, u32::MAX, reads)
+        })
+        .expect("segments in memory match their own index");
+        table.trim_cache(0);
+    }
+
+    fn follow_cursor(&mut self) {
+        self.apply_paths(&self.moves.take_paths());
+    }
+}
+
+/// New segments that are not installed yet. Dropping it abandons the merge. Until then it keeps
+/// the write sets of all versions that are hashed meanwhile.
 pub struct Merge {
     segments: Vec<EncodedSegment>,
+    /// `None` if the stripe stays resident.
+    successor: Option<Successor>,
 }
 
 impl Merge {
@@ -21,12 +107,25 @@ impl Merge {
     }
 }
 
-impl Store {
-    /// Returns the range whose merge the memory limit or a read's cost needs most, if any.
-    pub fn select_merge(&self) -> Option<SegmentRange> {
-        None
+impl fmt::Debug for Merge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ranges = self.segments.iter().map(|segment| segment.header.range());
+        formatter.debug_list().entries(ranges).finish()
     }
+}
 
+/// What a merge takes from its stripe under the lock.
+struct Input {
+    /// `None` if the stripe is resident.
+    snapshot: Option<Snapshot>,
+    /// From the cursor to the merged version.
+    path: Path,
+    /// From the merged version to the cursor.
+    return_path: Arc<Path>,
+    moves: CursorMoves,
+}
+
+impl Store {
     /// Encodes the records of `range` at `version`. `range` is one or more whole segments of one stripe.
     pub fn prepare_merge(
         &self,
@@ -34,10 +133,11 @@ impl Store {
         range: SegmentRange,
         limits: SegmentLimits,
     ) -> Result<Merge, StoreError> {
-        self.prepare_repair(version, range, &self.export_range(version, range)?, limits)
+        self.prepare_segments(version, range, None, limits)
     }
 
     /// Like [`Self::prepare_merge`], with a peer's [`Self::export_range`] in place of the files.
+    /// Records that contradict the tree are [`StoreError::Malformed`].
     pub fn prepare_repair(
         &self,
         version: StateVersion,
@@ -45,12 +145,137 @@ impl Store {
         records: &[u8],
         limits: SegmentLimits,
     ) -> Result<Merge, StoreError> {
-        let segments = encode_segments(range, version.height, records, limits)?;
-        Ok(Merge { segments })
+        self.prepare_segments(version, range, Some(records), limits)
     }
 
-    /// Reads the merged range from `files`, one for each of the segments, from now on.
+    fn prepare_segments(
+        &self,
+        version: StateVersion,
+        range: SegmentRange,
+        peer_records: Option<&[u8]>,
+        limits: SegmentLimits,
+    ) -> Result<Merge, StoreError> {
+        let input = self.collect_input(&self.find_version(version)?, range)?;
+        match &input.snapshot {
+            Some(snapshot) if snapshot.range != range => {
+                return Err(StoreError::InvalidRange(range));
+            }
+            Some(_) => return merge_paged_range(input, version, peer_records, limits),
+            None => (),
+        }
+        let segments = encode_segments(
+            range,
+            version.height,
+            &self.export_range(version, range)?,
+            limits,
+        )?;
+        let is_stripe = range
+            == self
+                .layout
+                .get_stripe_range(self.layout.find_stripe(range.first));
+        let mut successor = None;
+        if is_stripe && self.has_excess_resident_bytes() {
+            let successor = successor.insert(Successor::new(range, &segments, input.moves)?);
+            successor.apply_paths(&[input.return_path]);
+        }
+        Ok(Merge {
+            segments,
+            successor,
+        })
+    }
+
+    fn collect_input(
+        &self,
+        version: &Arc<Version>,
+        range: SegmentRange,
+    ) -> Result<Input, StoreError> {
+        let contents = self.stripes[self.layout.find_range_stripe(range)?].lock_contents();
+        let path = Path::find(&contents.cursor, version)?;
+        Ok(Input {
+            snapshot: match &contents.table {
+                StripeTable::Resident(_) => None,
+                StripeTable::Paged(table) => Some(table.take_snapshot(range)),
+            },
+            return_path: Arc::new(path.to_inverse()),
+            path,
+            moves: contents.record_moves(),
+        })
+    }
+
+    /// As [`Self::export_range`], for a paged stripe.
+    pub(crate) fn export_paged_range(
+        &self,
+        version: &Arc<Version>,
+        range: SegmentRange,
+    ) -> Result<Bytes, StoreError> {
+        let input = self.collect_input(version, range)?;
+        let merge = merge_paged_range(input, version.id, None, SegmentLimits::default())?;
+        let mut records = Vec::new();
+        for EncodedSegment { header, bytes } in &merge.segments {
+            let bytes = &bytes[header.locate_records()];
+            let end = range
+                .last()
+                .checked_add(1)
+                .map_or(bytes.len(), |end| measure_below(bytes, end));
+            records.extend_from_slice(&bytes[measure_below(bytes, range.first)..end]);
+        }
+        Ok(records.into())
+    }
+
+    /// Reads the merged range from `files`, one for each of the segments, from now on. The merge of
+    /// a whole resident stripe frees its memory, if the store was above its limit.
     pub fn install_merge(&self, merge: Merge, files: Vec<Arc<dyn SegmentFile>>) {
         assert_eq!(merge.segments.len(), files.len());
+        let Some(mut successor) = merge.successor else {
+            return;
+        };
+        let _replay_guard = self.replay_lock.lock();
+        let (range, moves) = (successor.table.range(), successor.moves.clone());
+        // Most moves are applied before the lock is taken.
+        successor.follow_cursor();
+        self.stripes[self.layout.find_stripe(range.first)].install_table(range, &moves, || {
+            successor.follow_cursor();
+            successor.table.replace_files(files);
+            successor.table
+        });
     }
+}
+
+/// Merges the snapshot of `input`, or `peer_records` in its place.
+fn merge_paged_range(
+    input: Input,
+    version: StateVersion,
+    peer_records: Option<&[u8]>,
+    limits: SegmentLimits,
+) -> Result<Merge, StoreError> {
+    let snapshot = input
+        .snapshot
+        .expect("a paged stripe never becomes resident");
+    let range = snapshot.range;
+    // The root at the cursor cannot verify these keys, so their values never come from the input.
+    let changes = Path::collect_changes([&input.path], range);
+    let mut records = Vec::new();
+    match peer_records {
+        None => records = snapshot.read_records(&changes)?,
+        Some(bytes) => merge_changes(
+            unpack_sorted_records(range, bytes)?.into_iter(),
+            changes.into_iter(),
+            |record| append_record(&mut records, record),
+        ),
+    }
+    let segments = encode_segments(range, version.height, &records, limits)?;
+    drop(records);
+    let mut successor = Successor::new(range, &segments, input.moves)?;
+    successor.apply_paths(&[input.return_path]);
+    if successor.table.hash_range(range) != snapshot.hash {
+        let reason = "the records do not match the tree";
+        return Err(match peer_records {
+            Some(_) => StoreError::Malformed { offset: 0, reason },
+            None => range.report_unreadable(reason),
+        });
+    }
+    Ok(Merge {
+        segments,
+        successor: Some(successor),
+    })
 }

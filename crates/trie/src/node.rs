@@ -40,6 +40,10 @@ pub(crate) fn find_trivial_parent([left, right]: &[Hash; 2]) -> Option<Hash> {
     is_leaf(other).then_some(*other)
 }
 
+pub(crate) fn hash_parent(children: &[Hash; 2]) -> Hash {
+    find_trivial_parent(children).unwrap_or_else(|| hash_internal(children))
+}
+
 pub(crate) fn hash_root(root: &SubtreeRoot) -> Hash {
     match root {
         SubtreeRoot::Empty => Hash::ZERO,

@@ -8,8 +8,11 @@ use crate::{
     StoreError, WriteSet,
     change_filter::{ChangeFilter, GENERATIONS_PER_FILTER},
     changes::Delta,
+    record::RecordRef,
+    shape::PrefixRange,
     table::BURST_SIZE,
     version::Version,
+    view::keep_first_changes,
 };
 
 /// Up to this many write sets are searched directly, which is faster than building their filters.
@@ -97,6 +100,47 @@ impl Path {
             steps,
             groups: OnceLock::new(),
         })
+    }
+
+    /// Returns the path from the target to the source.
+    pub(crate) fn to_inverse(&self) -> Self {
+        let invert_step = |step: &Step| Step {
+            version: step.version.clone(),
+            write_set: step.write_set.clone(),
+            is_undo: !step.is_undo,
+        };
+        Self {
+            steps: self.steps.iter().rev().map(invert_step).collect(),
+            groups: OnceLock::new(),
+        }
+    }
+
+    /// Appends the changes in `range`, which is within one stripe, the last to apply first.
+    #[inline]
+    pub(crate) fn append_changes<'a>(
+        &'a self,
+        range: PrefixRange,
+        records: &mut Vec<RecordRef<'a>>,
+    ) {
+        for step in &self.steps {
+            let delta = step.find_delta(range.first);
+            let changes = delta.select_changes(range).iter();
+            records.extend(changes.map(|change| (&change.key, delta.get_value(change))));
+        }
+    }
+
+    /// Returns the sorted keys in `range` that consecutive `paths` change, with their final values.
+    /// The last path to apply comes first.
+    pub(crate) fn collect_changes<'a>(
+        paths: impl IntoIterator<Item = &'a Self>,
+        range: PrefixRange,
+    ) -> Vec<RecordRef<'a>> {
+        let mut changes = Vec::new();
+        for path in paths {
+            path.append_changes(range, &mut changes);
+        }
+        keep_first_changes(&mut changes);
+        changes
     }
 
     /// Returns the steps from the target to the source.

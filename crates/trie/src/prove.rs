@@ -1,7 +1,7 @@
 //! Proofs at any retained version. Stored nodes are used wherever the version agrees with the
 //! cursor, or with the base of a dense delta; the others are recomputed from records.
 
-use std::ops::Range;
+use std::{convert::Infallible, ops::Range};
 
 use kiroa_types::{Hash, Key, StateVersion, SubtreeRoot};
 
@@ -11,10 +11,12 @@ use crate::{
     changes::{Change, Delta},
     layout::extract_bits,
     node::{get_bit, is_leaf},
+    paged::prove_paged_key,
     pair_tree::PairTree,
     path::Path,
     record::RecordRef,
-    shape::PrefixRange,
+    shape::{PrefixRange, Shape},
+    stripe::StripeTable,
     subtree::{HashedTable, Subtree},
     subtree_hasher::hash_borrowed_subtrees,
     undo_tree::UndoNode,
@@ -34,8 +36,16 @@ impl Store {
         let stripe_index = self.layout.find_stripe(key.get_prefix());
         let top_nodes =
             (version.get_summary(stripe_index)).map_or(&[][..], |summary| &summary.top_nodes);
-        let mut reader = self.create_reader(&version);
-        let mut proof = reader.view_hashes(&self.stripes[stripe_index], |cursor, path| {
+        let (stripe, reader) = (&self.stripes[stripe_index], self.create_reader(&version));
+        let mut proofs = self.run_attempts(vec![reader], 0, |reader, reads| {
+            let (tree, contents) = stripe.lock_hashes();
+            let path = reader.find_path(&contents.cursor)?;
+            let cursor = match &contents.table {
+                StripeTable::Resident(table) => HashedTable { table, tree: &tree },
+                StripeTable::Paged(table) => {
+                    return prove_paged_key(table, path, stripe_index, top_nodes, key, reads);
+                }
+            };
             let mut prover = Prover {
                 cursor,
                 path,
@@ -43,8 +53,9 @@ impl Store {
                 top_nodes,
                 layers: Vec::new(),
             };
-            prover.prove_key(key, 0)
+            Ok(prover.prove_key(key, 0))
         })?;
+        let mut proof = proofs.remove(0);
         proof.prepend_subtrees(&version.list_stripe_roots(), stripe_index);
         Ok(PartialProof(proof))
     }
@@ -84,16 +95,9 @@ struct Prover<'a> {
 impl<'a> Prover<'a> {
     /// Returns the proof of `key` under the node at `root_depth`, or under the stripe's root.
     fn prove_key(&mut self, key: &Key, root_depth: u32) -> Proof {
-        let (shape, prefix) = (self.cursor.table.shape(), key.get_prefix());
-        let top_level = self.top_nodes.len().max(2).ilog2() - 1;
-        let mut siblings: Vec<_> = (1..=top_level)
-            .map(|level| shape.find_node(prefix, level) ^ 1)
-            .map(|sibling| (shape.get_range(sibling), self.top_nodes[sibling]))
-            .collect();
-        let mut node = self.find_node(PrefixRange::from_prefix(
-            prefix,
-            shape.range.depth + top_level,
-        ));
+        let (stripe_range, prefix) = (self.cursor.table.shape().range, key.get_prefix());
+        let (mut siblings, range) = list_top_siblings(stripe_range, self.top_nodes, prefix);
+        let mut node = self.find_node(range);
         let mut lower_siblings = Vec::new();
         while self.can_divide(&node) {
             let mut children = self.divide_node(&node);
@@ -104,28 +108,13 @@ impl<'a> Prover<'a> {
         }
         let ranges: Vec<_> = lower_siblings.iter().map(|sibling| sibling.range).collect();
         siblings.extend(ranges.into_iter().zip(self.hash_nodes(lower_siblings)));
-        let mut proof = self.prove_in_run(key, &node);
-        for &(range, hash) in siblings
-            .iter()
-            .rev()
-            .take_while(|(range, _)| range.depth > root_depth)
-        {
-            // Only a sibling that becomes the end of the path needs its record.
-            let is_end = is_leaf(&hash) && proof == Proof::default();
-            proof.prepend_sibling(&match is_end.then(|| self.find_leaf(range)).flatten() {
-                Some(ProofLeaf { key, value_hash }) => SubtreeRoot::Leaf { key, value_hash },
-                None if hash == Hash::ZERO => SubtreeRoot::Empty,
-                None => SubtreeRoot::Internal(hash),
-            });
-        }
+        let mut records = Vec::new();
+        self.collect_records(&node, &mut records);
+        let proof = prove_in_records(key, node.range.depth, &records);
+        let Ok(proof) = extend_proof(proof, &siblings, root_depth, |range| {
+            Ok::<_, Infallible>(self.prove_key(&get_first_key(range), range.depth).leaf)
+        });
         proof
-    }
-
-    /// Returns the only record in `range`, at which the path of each key in it ends.
-    fn find_leaf(&mut self, range: PrefixRange) -> Option<ProofLeaf> {
-        let mut key = Hash::ZERO;
-        key.0[..8].copy_from_slice(&range.first.to_be_bytes());
-        self.prove_key(&key, range.depth).leaf
     }
 
     /// Returns the node that covers `range`.
@@ -279,27 +268,77 @@ impl<'a> Prover<'a> {
         }
         hash_borrowed_subtrees(&all_records, subtrees)
     }
+}
 
-    /// Returns the proof of `key` under `node`, which cannot be divided.
-    fn prove_in_run(&self, key: &Key, node: &Node<'a>) -> Proof {
-        let mut records = Vec::new();
-        self.collect_records(node, &mut records);
-        let (mut span, mut depth) = (0..records.len(), node.range.depth);
-        let mut siblings = Vec::new();
-        while span.len() > 1 {
-            let is_left = |(key, _): &RecordRef<'_>| get_bit(key, depth as usize) == 0;
-            let middle = span.start + records[span.clone()].partition_point(is_left);
-            let children = [span.start..middle, middle..span.end];
-            let bit = get_bit(key, depth as usize);
-            (span, depth) = (children[bit].clone(), depth + 1);
-            siblings.push((depth, children[1 - bit].clone()));
-        }
-        Proof {
-            siblings: hash_borrowed_subtrees(&records, siblings),
-            leaf: records[span].first().map(|&(&key, value)| ProofLeaf {
-                key,
-                value_hash: Hash::digest(value),
-            }),
-        }
+/// Returns the siblings of the path of `prefix` among the `top_nodes` of the stripe that covers
+/// `range`, from the top, and the range of the path's last node among them.
+pub(crate) fn list_top_siblings(
+    range: PrefixRange,
+    top_nodes: &[Hash],
+    prefix: u64,
+) -> (Vec<(PrefixRange, Hash)>, PrefixRange) {
+    let top_level = top_nodes.len().max(2).ilog2() - 1;
+    let shape = Shape {
+        range,
+        bucket_count: 1 << top_level,
+    };
+    let siblings = (1..=top_level)
+        .map(|level| shape.find_node(prefix, level) ^ 1)
+        .map(|sibling| (shape.get_range(sibling), top_nodes[sibling]));
+    (
+        siblings.collect(),
+        PrefixRange::from_prefix(prefix, range.depth + top_level),
+    )
+}
+
+pub(crate) fn get_first_key(range: PrefixRange) -> Key {
+    let mut key = Hash::ZERO;
+    key.0[..8].copy_from_slice(&range.first.to_be_bytes());
+    key
+}
+
+/// Extends `proof` over those `siblings`, listed from the top, that are below `root_depth`.
+/// `find_leaf` returns the only record in a range, at which the path of each key in it ends.
+pub(crate) fn extend_proof<E>(
+    mut proof: Proof,
+    siblings: &[(PrefixRange, Hash)],
+    root_depth: u32,
+    mut find_leaf: impl FnMut(PrefixRange) -> Result<Option<ProofLeaf>, E>,
+) -> Result<Proof, E> {
+    for &(range, hash) in siblings
+        .iter()
+        .rev()
+        .take_while(|(range, _)| range.depth > root_depth)
+    {
+        // Only a sibling that becomes the end of the path needs its record.
+        let is_end = is_leaf(&hash) && proof == Proof::default();
+        proof.prepend_sibling(
+            &match is_end.then(|| find_leaf(range)).transpose()?.flatten() {
+                Some(ProofLeaf { key, value_hash }) => SubtreeRoot::Leaf { key, value_hash },
+                None if hash == Hash::ZERO => SubtreeRoot::Empty,
+                None => SubtreeRoot::Internal(hash),
+            },
+        );
+    }
+    Ok(proof)
+}
+
+/// Returns the proof of `key` under the node at `depth`, whose sorted records are `records`.
+pub(crate) fn prove_in_records(key: &Key, mut depth: u32, records: &[RecordRef<'_>]) -> Proof {
+    let (mut span, mut siblings) = (0..records.len(), Vec::new());
+    while span.len() > 1 {
+        let is_left = |(key, _): &RecordRef<'_>| get_bit(key, depth as usize) == 0;
+        let middle = span.start + records[span.clone()].partition_point(is_left);
+        let children = [span.start..middle, middle..span.end];
+        let bit = get_bit(key, depth as usize);
+        (span, depth) = (children[bit].clone(), depth + 1);
+        siblings.push((depth, children[1 - bit].clone()));
+    }
+    Proof {
+        siblings: hash_borrowed_subtrees(records, siblings),
+        leaf: records[span].first().map(|&(&key, value)| ProofLeaf {
+            key,
+            value_hash: Hash::digest(value),
+        }),
     }
 }

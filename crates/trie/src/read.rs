@@ -10,9 +10,9 @@ use crate::{
     Store, StoreError,
     buckets::MAX_RUN_DEPTH,
     reader::Reader,
-    record::{Slot, ValuePool, append_record, append_value},
+    record::{Slot, ValuePool, append_record, append_value, compare_keys},
     shape::PrefixRange,
-    stripe::Contents,
+    stripe::{Contents, Stripe},
     table::BURST_SIZE,
     view::look_up_burst,
     workers::run_tasks,
@@ -35,11 +35,15 @@ impl Store {
     pub fn read(&self, version: StateVersion, keys: &[Key]) -> Result<ValueList, StoreError> {
         let version = self.find_version(version)?;
         let reader = self.create_key_reader(&version)?;
-        let parts = run_tasks(
-            keys.chunks(KEYS_PER_TASK).collect(),
-            keys.len(),
-            |_, keys| self.read_packed_values(reader.clone(), keys),
-        )?;
+        // Only the calling thread reads files, and it reads all buckets together.
+        let part_size = if self.is_resident() {
+            KEYS_PER_TASK
+        } else {
+            usize::MAX
+        };
+        let parts = run_tasks(keys.chunks(part_size).collect(), keys.len(), |_, keys| {
+            self.read_packed_values(reader.clone(), keys)
+        })?;
         let bytes = match <[Vec<u8>; 1]>::try_from(parts) {
             Ok([part]) => part,
             Err(parts) => parts.concat(),
@@ -69,6 +73,7 @@ impl Store {
             keys,
             stripes: Vec::with_capacity(self.stripes.len()),
             key_count: 0,
+            paged_stripes: Vec::new(),
             slots: vec![Slot::default(); keys.len()],
             pool: ValuePool::default(),
         };
@@ -84,21 +89,56 @@ impl Store {
             .filter(|(_, indexes)| !indexes.is_empty())
         {
             match stripe.try_lock_contents() {
-                Some(contents) => batch.add_stripe(&mut reader, contents, indexes)?,
+                Some(contents) => batch.add_stripe(&mut reader, stripe, contents, indexes)?,
                 None => busy_stripes.push((stripe, indexes)),
             }
         }
         for (stripe, indexes) in busy_stripes {
             // A thread that waits for a lock must hold none.
             batch.read_stripes(&mut reader)?;
-            batch.add_stripe(&mut reader, stripe.lock_contents(), indexes)?;
+            batch.add_stripe(&mut reader, stripe, stripe.lock_contents(), indexes)?;
         }
         batch.read_stripes(&mut reader)?;
+        if !batch.paged_stripes.is_empty() {
+            self.read_paged_stripes(&reader, &mut batch)?;
+        }
         let mut bytes = Vec::with_capacity(size_of_val(&batch.slots[..]));
         for slot in &batch.slots {
             append_value(&mut bytes, batch.pool.get_value(slot));
         }
         Ok(bytes)
+    }
+
+    fn read_paged_stripes(
+        &self,
+        reader: &Reader<'_>,
+        batch: &mut StripeBatch<'_>,
+    ) -> Result<(), StoreError> {
+        let (keys, cache_limit) = (batch.keys, self.compute_cache_limit());
+        let get_key = |index: u32| &keys[index as usize];
+        let tasks = batch
+            .paged_stripes
+            .iter()
+            .map(|&(stripe, indexes)| (stripe, indexes.to_vec()));
+        let results =
+            self.run_attempts(tasks.collect(), keys.len(), |(stripe, indexes), reads| {
+                indexes
+                    .sort_unstable_by(|&left, &right| compare_keys(get_key(left), get_key(right)));
+                let keys: Vec<_> = indexes
+                    .iter()
+                    .map(|&index| (get_key(index), &[][..]))
+                    .collect();
+                let values = reader
+                    .clone()
+                    .read_paged_values(stripe, &keys, cache_limit, reads)?;
+                Ok((std::mem::take(indexes), values))
+            })?;
+        for (indexes, values) in results {
+            for (index, value) in indexes.into_iter().zip(values.iter()) {
+                batch.slots[index as usize] = batch.pool.store_value(value);
+            }
+        }
+        Ok(())
     }
 
     /// Returns a segment's records at exactly `version`: sorted, each `key, length u8, value`.
@@ -120,13 +160,16 @@ impl Store {
         let version = self.find_version(version)?;
         let stripe = &self.stripes[self.layout.find_range_stripe(range)?];
         let mut reader = self.create_reader(&version);
-        let (bucket_count, record_count) = reader.view_records(stripe, |view| {
+        let counts = reader.view_records(stripe, |view| {
             let shift = range.depth - view.table.shape().range.depth;
             (
                 view.table.shape().bucket_count >> shift,
                 view.table.record_count() >> shift,
             )
         })?;
+        let Some((bucket_count, record_count)) = counts else {
+            return self.export_paged_range(&version, range);
+        };
         let part_bits = (bucket_count / BUCKETS_PER_LOCK).max(1).ilog2();
         let mut bytes = Vec::with_capacity(record_count * 43);
         // Parts are packed into a reused buffer, so that page faults in `bytes` hold no lock.
@@ -135,23 +178,27 @@ impl Store {
             .rev()
             .map(|index| range.select_part(part_bits, index))
             .collect();
-        while let Some(range) = ranges.pop() {
-            reader.view_records(stripe, |view| {
+        while let Some(part_range) = ranges.pop() {
+            let result = reader.view_records(stripe, |view| {
                 let mut records =
                     Vec::with_capacity(MAX_RECORDS_PER_LOCK.min(2 * (record_count >> part_bits)));
-                let max_count = if range.depth < MAX_RUN_DEPTH {
+                let max_count = if part_range.depth < MAX_RUN_DEPTH {
                     MAX_RECORDS_PER_LOCK
                 } else {
                     usize::MAX
                 };
-                view.collect_records(range, max_count, &mut records);
+                view.collect_records(part_range, max_count, &mut records);
                 if records.len() == max_count {
-                    return ranges.extend((0..8).rev().map(|index| range.select_part(3, index)));
+                    return ranges
+                        .extend((0..8).rev().map(|index| part_range.select_part(3, index)));
                 }
                 records
                     .into_iter()
                     .for_each(|record| append_record(&mut part, record));
             })?;
+            if result.is_none() {
+                return self.export_paged_range(&version, range);
+            }
             bytes.append(&mut part);
         }
         Ok(bytes.into())
@@ -164,6 +211,8 @@ struct StripeBatch<'a> {
     keys: &'a [Key],
     /// Each stripe, and the indexes of its keys.
     stripes: Vec<(RwLockReadGuard<'a, Contents>, &'a [u32])>,
+    /// The stripes that were found to be paged. They are not locked, and not read here.
+    paged_stripes: Vec<(&'a Stripe, &'a [u32])>,
     /// The number of keys in `stripes`.
     key_count: usize,
     /// The value of each of `keys`.
@@ -175,9 +224,14 @@ impl<'a> StripeBatch<'a> {
     fn add_stripe(
         &mut self,
         reader: &mut Reader<'_>,
+        stripe: &'a Stripe,
         contents: RwLockReadGuard<'a, Contents>,
         indexes: &'a [u32],
     ) -> Result<(), StoreError> {
+        if contents.table.get_resident().is_none() {
+            self.paged_stripes.push((stripe, indexes));
+            return Ok(());
+        }
         let has_other_cursor = (self.stripes.first())
             .is_some_and(|(other, _)| !Arc::ptr_eq(&other.cursor, &contents.cursor));
         if has_other_cursor || self.key_count + indexes.len() > BURST_SIZE {
@@ -196,11 +250,11 @@ impl<'a> StripeBatch<'a> {
         let path = reader.find_path(&first.cursor)?;
         let mut requests = Vec::with_capacity(self.key_count);
         for (contents, indexes) in &self.stripes {
-            requests.extend(
-                indexes
-                    .iter()
-                    .map(|&index| (&contents.table, index as usize)),
-            );
+            let table = contents
+                .table
+                .get_resident()
+                .expect("only resident stripes are added");
+            requests.extend(indexes.iter().map(|&index| (table, index as usize)));
         }
         for burst in requests.chunks(BURST_SIZE) {
             let get_request = |index: usize| (burst[index].0, &self.keys[burst[index].1]);

@@ -6,7 +6,6 @@ use crate::{
     Store, StoreError,
     path::{EMPTY_PATH, Path, PathCache},
     stripe::Stripe,
-    subtree::HashedTable,
     version::Version,
     view::View,
 };
@@ -58,25 +57,17 @@ impl Reader<'_> {
         Ok(&self.last_path.insert(entry).0)
     }
 
-    /// Calls `visit` with the records of `stripe` at the version.
+    /// Calls `visit` with the records of `stripe` at the version, unless it is paged.
     pub(crate) fn view_records<R>(
         &mut self,
         stripe: &Stripe,
         visit: impl FnOnce(View<'_>) -> R,
-    ) -> Result<R, StoreError> {
+    ) -> Result<Option<R>, StoreError> {
         let contents = stripe.lock_contents();
-        Ok(visit(View {
-            table: &contents.table,
-            path: self.find_path(&contents.cursor)?,
-        }))
-    }
-
-    /// Calls `visit` with the table and hashes at the cursor of `stripe`, and the path from there.
-    pub(crate) fn view_hashes<R>(
-        &mut self,
-        stripe: &Stripe,
-        visit: impl for<'v> FnOnce(HashedTable<'v>, &'v Path) -> R,
-    ) -> Result<R, StoreError> {
-        stripe.view_hashes(|cursor, table| Ok(visit(table, self.find_path(cursor)?)))
+        let Some(table) = contents.table.get_resident() else {
+            return Ok(None);
+        };
+        let path = self.find_path(&contents.cursor)?;
+        Ok(Some(visit(View { table, path })))
     }
 }

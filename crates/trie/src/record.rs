@@ -1,5 +1,7 @@
 //! Fixed-size records in memory, and packed records in segments.
 
+use std::cmp::Ordering;
+
 use kiroa_types::{Key, limits::MAX_VALUE_BYTES};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -68,7 +70,7 @@ impl Record {
 
 /// Compares keys, usually by one integer comparison.
 #[inline]
-pub(crate) fn compare_keys(left: &Key, right: &Key) -> std::cmp::Ordering {
+pub(crate) fn compare_keys(left: &Key, right: &Key) -> Ordering {
     left.get_prefix().cmp(&right.get_prefix()).then_with(|| {
         let get_words = |key: &Key| {
             let words: [[u8; 16]; 2] = zerocopy::transmute!(key.0);
@@ -79,7 +81,7 @@ pub(crate) fn compare_keys(left: &Key, right: &Key) -> std::cmp::Ordering {
 }
 
 /// Holds the values that do not fit a [`Slot`].
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ValuePool {
     values: Vec<[u8; MAX_VALUE_BYTES]>,
     free_indexes: Vec<usize>,
@@ -229,7 +231,19 @@ pub(crate) fn unpack_sorted_records(
     range: PrefixRange,
     records: &[u8],
 ) -> Result<Vec<RecordRef<'_>>, StoreError> {
-    let mut decoded: Vec<RecordRef<'_>> = Vec::with_capacity(records.len() / size_of::<Record>());
+    let mut decoded = Vec::with_capacity(records.len() / size_of::<Record>());
+    unpack_records_into(range, records, &mut decoded)?;
+    Ok(decoded)
+}
+
+/// Like [`unpack_sorted_records`], but replaces the contents of `decoded`.
+#[inline]
+pub(crate) fn unpack_records_into<'a>(
+    range: PrefixRange,
+    records: &'a [u8],
+    decoded: &mut Vec<RecordRef<'a>>,
+) -> Result<(), StoreError> {
+    decoded.clear();
     let mut offset = 0;
     for record in decode_records(records) {
         let record @ (key, _) = record?;
@@ -246,5 +260,35 @@ pub(crate) fn unpack_sorted_records(
         decoded.push(record);
         offset += count_packed_bytes(record);
     }
-    Ok(decoded)
+    Ok(())
+}
+
+/// Lists packed `records` up to the first invalid one.
+#[inline]
+pub(crate) fn list_packed_records(mut records: &[u8]) -> impl Iterator<Item = RecordRef<'_>> {
+    std::iter::from_fn(move || Some((take_key(&mut records)?, take_value(&mut records)?)))
+}
+
+/// Calls `visit` with the sorted `records` after the sorted `changes`, in which an empty value is a deletion.
+#[inline]
+pub(crate) fn merge_changes<'a>(
+    mut records: impl Iterator<Item = RecordRef<'a>>,
+    changes: impl Iterator<Item = RecordRef<'a>>,
+    mut visit: impl FnMut(RecordRef<'a>),
+) {
+    let mut next = records.next();
+    for change in changes {
+        while let Some(record) = next {
+            match compare_keys(record.0, change.0) {
+                Ordering::Less => visit(record),
+                Ordering::Equal => (),
+                Ordering::Greater => break,
+            }
+            next = records.next();
+        }
+        if !change.1.is_empty() {
+            visit(change);
+        }
+    }
+    next.into_iter().chain(records).for_each(visit);
 }

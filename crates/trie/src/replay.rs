@@ -1,11 +1,13 @@
 //! Applying many encoded write sets without hashing each. See `journal/catch-up.md`.
 
+use std::sync::Arc;
+
 use kiroa_types::{StateVersion, SubtreeRoot};
 
 use crate::{
     Layout, Store, StoreError,
-    encoding::{Entry, parse_entries},
-    version::Version,
+    encoding::{EMPTY_WRITE_SET, Entry, parse_entries},
+    version::{Edge, Version},
     workers::run_tasks,
 };
 
@@ -30,9 +32,7 @@ pub(crate) fn apply_by_stripe<O: Send>(
         .into_iter()
         .flat_map(|groups| groups.into_iter().enumerate())
     {
-        if !entries.is_empty() {
-            stripe_groups[index].push(entries);
-        }
+        stripe_groups[index].push(entries);
     }
     run_tasks(stripe_groups, entry_count, apply)
 }
@@ -51,10 +51,14 @@ impl Store {
         write_sets: &[&[u8]],
     ) -> Result<SubtreeRoot, StoreError> {
         let (base, stripe_count) = (self.find_version(base)?, self.stripes.len());
+        let _guard = self.replay_lock.lock();
+        if !self.is_resident() {
+            return self.replay_paged(base, version, write_sets);
+        }
+        self.reset_cursors(self.stripes.iter().collect(), 0, &base)?;
         // No path leads from this cursor to a version, so no reader sees a table in between.
         let detached_cursor = Version::new(version, 0, 0, None);
         for stripe in &self.stripes {
-            stripe.reset_cursor(&base)?;
             stripe.replace_cursor(&detached_cursor);
         }
         let mut dirty_prefixes = vec![Vec::new(); stripe_count];
@@ -69,7 +73,10 @@ impl Store {
                 prefixes.extend(new_prefixes);
             }
         }
-        let record_count = self.stripes.iter().map(|stripe| stripe.count_records());
+        let record_count = self
+            .stripes
+            .iter()
+            .map(|stripe| stripe.count_replayed_records());
         let result = Version::new(version, record_count.sum(), stripe_count, None);
         let dirty_count = dirty_prefixes.iter().map(Vec::len).sum();
         run_tasks(dirty_prefixes, dirty_count, |index, prefixes| {
@@ -78,5 +85,35 @@ impl Store {
         })?;
         self.replace_versions(result);
         self.compute_root(version)
+    }
+
+    /// Hashes each write set, since the next one's buckets are checked against the tree.
+    fn replay_paged(
+        &self,
+        mut base: Arc<Version>,
+        id: StateVersion,
+        write_sets: &[&[u8]],
+    ) -> Result<SubtreeRoot, StoreError> {
+        // Without a write set, the version still needs its new id.
+        let empty_set = [&EMPTY_WRITE_SET[..]];
+        for encoded in if write_sets.is_empty() {
+            &empty_set
+        } else {
+            write_sets
+        } {
+            let write_set = self.decode_at_version(&base, encoded)?;
+            let record_count = base
+                .record_count
+                .saturating_add_signed(write_set.count_added_records());
+            let edge = Edge {
+                parent: base,
+                write_set,
+            };
+            base = Version::new(id, record_count, self.stripes.len(), Some(edge));
+            self.hash_lineage(&base)?;
+            base.cut_edge();
+        }
+        self.replace_versions(base);
+        self.compute_root(id)
     }
 }

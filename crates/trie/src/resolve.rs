@@ -1,17 +1,21 @@
 //! Resolution of a block's updates, or of an encoded write set, against a base version.
 
-use kiroa_types::{StateVersion, Update, UpdateList};
+use std::sync::Arc;
+
+use kiroa_types::{Key, StateVersion, Update, UpdateList};
 
 use crate::{
     GroupedUpdates, Store, StoreError, WriteSet,
     base_records::find_base_records,
-    changes::StripeChanges,
-    encoding::{parse_entries, resolve_entries},
+    changes::{StripeChanges, find_neighborhood},
+    encoding::{Entry, parse_entries, resolve_entries},
     layout::extract_bits,
+    paging::sort_keys,
     record::{add_to_counter, compare_keys},
+    shape::PrefixRange,
     updates::{KeyUpdate, collect_updates},
+    version::Version,
     view::View,
-    workers::run_tasks,
 };
 
 /// A bin with more updates is sorted by counting again.
@@ -33,15 +37,21 @@ impl Store {
     ///
     /// # Panics
     /// If a list was grouped for another partitioning than the store's.
-    pub fn resolve_grouped(
+    pub fn resolve_grouped<'a>(
         &self,
         base: StateVersion,
-        lists: &[GroupedUpdates],
+        lists: &'a [GroupedUpdates],
     ) -> Result<WriteSet, StoreError> {
         let update_count = lists.iter().map(GroupedUpdates::count_updates).sum();
-        let collect_group = |index, ()| collect_updates(lists, &self.layout, index);
-        let inputs = vec![(); self.stripes.len()];
-        self.build_write_set(base, inputs, update_count, collect_group, resolve_updates)
+        let collect_group = |index| collect_updates(lists, &self.layout, index);
+        let select_key = |update: &KeyUpdate<'a>| Ok(update.get_key());
+        self.build_write_set(
+            &self.find_version(base)?,
+            update_count,
+            collect_group,
+            select_key,
+            resolve_updates,
+        )
     }
 
     /// Validates and decodes the result of [`WriteSet::encode`] against its `base`.
@@ -50,38 +60,60 @@ impl Store {
         base: StateVersion,
         encoded: &[u8],
     ) -> Result<WriteSet, StoreError> {
+        self.decode_at_version(&self.find_version(base)?, encoded)
+    }
+
+    pub(crate) fn decode_at_version<'a>(
+        &self,
+        base: &Arc<Version>,
+        encoded: &'a [u8],
+    ) -> Result<WriteSet, StoreError> {
         let groups = parse_entries(&self.layout, encoded, |_| true)?;
         let entry_count = groups.iter().map(Vec::len).sum();
+        let select_key =
+            |entry: &Entry<'a>| entry.get_key().ok_or(find_neighborhood(entry.prefix()));
+        let collect_group = |index: usize| Ok(groups[index].clone());
         self.build_write_set(
             base,
-            groups,
             entry_count,
-            |_, group| Ok(group),
+            collect_group,
+            select_key,
             resolve_entries,
         )
     }
 
-    /// Each of `inputs` yields the items of one stripe. There are `item_count` in all.
-    fn build_write_set<I: Send, T>(
+    /// `collect_group` yields the items of one stripe; there are `item_count` in all. `select_key`
+    /// returns an item's key, or else the range of the records that can identify it.
+    fn build_write_set<'a, T>(
         &self,
-        base: StateVersion,
-        inputs: Vec<I>,
+        base: &Arc<Version>,
         item_count: usize,
-        collect_group: impl Fn(usize, I) -> Result<Vec<T>, StoreError> + Sync,
+        collect_group: impl Fn(usize) -> Result<Vec<T>, StoreError> + Sync,
+        select_key: impl Fn(&T) -> Result<&'a Key, PrefixRange> + Sync,
         resolve_group: impl Fn(View<'_>, Vec<T>) -> Result<StripeChanges, StoreError> + Sync,
     ) -> Result<WriteSet, StoreError> {
-        let version = self.find_version(base)?;
-        let reader = self.create_key_reader(&version)?;
-        let stripes = run_tasks(inputs, item_count, |index, input| {
-            let group = collect_group(index, input)?;
+        let (reader, cache_limit) = (self.create_key_reader(base)?, self.compute_cache_limit());
+        let indexes = (0..self.stripes.len()).collect();
+        let stripes = self.run_attempts(indexes, item_count, |&mut index, reads| {
+            let (stripe, mut reader) = (&self.stripes[index], reader.clone());
+            let mut group = collect_group(index)?;
             if group.is_empty() {
                 return Ok(StripeChanges::default());
             }
-            reader
-                .clone()
-                .view_records(&self.stripes[index], |view| resolve_group(view, group))?
+            let resolve = |view: View<'_>| resolve_group(view, std::mem::take(&mut group));
+            if let Some(changes) = reader.view_records(stripe, resolve)? {
+                return Ok(changes?);
+            }
+            let keys = sort_keys(group.iter().filter_map(|item| select_key(item).ok()));
+            let mut ranges: Vec<_> = group
+                .iter()
+                .filter_map(|item| select_key(item).err())
+                .collect();
+            ranges.dedup();
+            let table = reader.copy_paged_records(stripe, &keys, &ranges, cache_limit, reads)?;
+            Ok(resolve_group(View::from_table(&table), group)?.mark_paged())
         })?;
-        Ok(WriteSet::new(self.layout, base, stripes))
+        Ok(WriteSet::new(self.layout, base.id, stripes))
     }
 }
 

@@ -175,14 +175,35 @@ impl SegmentHeader {
             .ok_or(reject(Self::LENGTH, "the index has a wrong checksum"))
     }
 
-    /// Checks `bytes`, which were read at [`Self::locate_records`].
-    pub(crate) fn check_records(&self, bytes: &[u8]) -> Result<(), StoreError> {
+    /// Reads and checks the records of `file`, which has this header.
+    pub(crate) fn read_records(&self, file: &dyn SegmentFile) -> Result<Vec<u8>, StoreError> {
+        let bytes = read_bytes(file, self.range(), self.locate_records())?;
+        let result = self.check_records(&bytes);
+        result.map_err(|error| self.range().report_unreadable(error))?;
+        Ok(bytes)
+    }
+
+    fn check_records(&self, bytes: &[u8]) -> Result<(), StoreError> {
         if self.0.records_checksum != crc32fast::hash(bytes) {
             let offset = self.locate_records().start;
             return Err(reject(offset, "the records have a wrong checksum"));
         }
         Ok(())
     }
+}
+
+/// Reads the bytes at `offsets` of `file`, which is the segment of `range`.
+pub(crate) fn read_bytes(
+    file: &dyn SegmentFile,
+    range: SegmentRange,
+    offsets: Range<usize>,
+) -> Result<Vec<u8>, StoreError> {
+    let mut bytes = vec![0; offsets.len()];
+    if !bytes.is_empty() {
+        let result = file.read_at(offsets.start as u64, &mut bytes);
+        result.map_err(|error| range.report_unreadable(error))?;
+    }
+    Ok(bytes)
 }
 
 /// The contents of a new segment file.

@@ -81,6 +81,20 @@ impl PrefixRange {
         }
     }
 
+    /// Returns whether `parts` cover the range exactly, in key order.
+    pub(crate) fn is_tiled_by(self, mut parts: impl Iterator<Item = Self>) -> bool {
+        let end = parts.try_fold(u128::from(self.first), |first, part| {
+            (u128::from(part.first) == first).then(|| u128::from(part.last()) + 1)
+        });
+        end == Some(u128::from(self.last()) + 1)
+    }
+
+    /// Returns the index of the half that covers `prefix`.
+    #[inline(always)]
+    pub(crate) fn find_side(self, prefix: u64) -> usize {
+        extract_bits(prefix, self.depth, 1)
+    }
+
     /// Returns the lower and the upper half.
     #[inline]
     pub(crate) fn to_halves(self) -> [Self; 2] {

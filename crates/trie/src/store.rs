@@ -1,15 +1,19 @@
 //! The store and the life cycle of its versions.
 
-use std::{cmp::Reverse, fmt, sync::Arc};
+use std::{
+    cmp::Reverse,
+    fmt,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use kiroa_types::{StateVersion, SubtreeRoot};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Layout, StoreError, WriteSet,
+    Layout, ReadCounts, SegmentReader, StoreError, WriteSet,
+    paged::Stall,
     path::PathCache,
-    stripe::Stripe,
-    table::Table,
+    stripe::{Stripe, StripeTable},
     version::{Edge, Version},
     workers::run_tasks,
 };
@@ -23,6 +27,12 @@ pub struct Store {
     pub(crate) paths: PathCache,
     /// The retained versions in staging order, so a parent precedes its children.
     versions: RwLock<Vec<Arc<Version>>>,
+    /// `None` if the store has no files, and therefore stays resident.
+    pub(crate) reader: Option<Arc<dyn SegmentReader>>,
+    pub(crate) memory_limit: AtomicU64,
+    pub(crate) read_counts: Mutex<ReadCounts>,
+    /// Keeps a merge from paging a stripe out during a replay. Locked before any stripe.
+    pub(crate) replay_lock: Mutex<()>,
 }
 
 fn find_position(versions: &[Arc<Version>], id: StateVersion) -> Result<usize, StoreError> {
@@ -33,23 +43,30 @@ fn find_position(versions: &[Arc<Version>], id: StateVersion) -> Result<usize, S
 }
 
 impl Store {
-    /// Hashes `tables`, one for each stripe.
+    /// Hashes `tables`, one for each stripe, which have `record_count` records in all.
     pub(crate) fn from_tables(
         layout: Layout,
-        tables: Vec<Table>,
+        tables: Vec<StripeTable>,
         id: StateVersion,
+        record_count: u64,
+        reader: Option<Arc<dyn SegmentReader>>,
     ) -> Result<Self, StoreError> {
-        let record_count = tables.iter().map(Table::record_count).sum();
-        let version = Version::new(id, record_count as u64, tables.len(), None);
-        let stripes = run_tasks(tables, record_count, |index, table| {
+        let version = Version::new(id, record_count, tables.len(), None);
+        let stripes = run_tasks(tables, record_count as usize, |index, table| {
             Ok(Stripe::new(index, table, &version))
         })?;
-        Ok(Self {
+        let store = Self {
             layout,
             stripes,
             paths: PathCache::default(),
-            versions: RwLock::new(vec![version]),
-        })
+            versions: RwLock::new(vec![version.clone()]),
+            reader,
+            memory_limit: u64::MAX.into(),
+            read_counts: Mutex::default(),
+            replay_lock: Mutex::default(),
+        };
+        store.hash_lineage(&version)?;
+        Ok(store)
     }
 
     /// Returns the key range and segments.
@@ -143,12 +160,16 @@ impl Store {
         stripes.sort_unstable_by_key(|&(_, change_count)| Reverse(change_count));
         let change_count = stripes.iter().map(|(_, change_count)| change_count).sum();
         // Stripes do not wait for each other between versions.
-        run_tasks(stripes, change_count, |_, (stripe, _)| {
+        let cache_limit = self.compute_cache_limit();
+        self.run_attempts(stripes, change_count, |(stripe, _), reads| {
             for ancestor in ancestors.iter().rev() {
-                // The only failure is the ancestor's removal, after which its root is not needed.
-                let _ = stripe.hash_version(ancestor);
+                match stripe.hash_version(ancestor, cache_limit, reads) {
+                    // The root of an ancestor that was removed is not needed.
+                    Err(Stall::Failed(StoreError::UnknownVersion(_))) => (),
+                    result => result?,
+                }
             }
-            stripe.hash_version(version)
+            stripe.hash_version(version, cache_limit, reads)
         })?;
         for ancestor in ancestors.iter().filter(|ancestor| !ancestor.is_removed()) {
             ancestor.fold_root();
@@ -175,6 +196,7 @@ impl Store {
 
     /// Makes `version` the oldest retained one and removes all that do not descend from it.
     /// Cheap if the version hashed last is `version` or a descendant; otherwise it hashes.
+    /// After [`StoreError::Unreadable`] the versions are removed, and a later call frees them.
     pub fn prune(&self, version: StateVersion) -> Result<(), StoreError> {
         let oldest = {
             let mut versions = self.versions.write();
@@ -191,15 +213,29 @@ impl Store {
             .filter(|stripe| stripe.has_removed_cursor())
             .collect();
         let change_count = oldest.get_edge().map_or(0, |edge| edge.write_set.len());
-        // A failure means that a concurrent call pruned `oldest` as well; that call finishes the job.
-        if run_tasks(stripes, change_count, |_, stripe| {
-            stripe.reset_cursor(&oldest)
-        })
-        .is_ok()
-        {
+        let result = self.reset_cursors(stripes, change_count, &oldest);
+        if result.is_ok() {
             oldest.cut_edge();
         }
         self.paths.clear_paths();
+        match result {
+            // A concurrent call pruned `oldest` as well, and finishes the job.
+            Err(StoreError::UnknownVersion(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Moves the cursors of `stripes` to `version`, over about `change_count` changes.
+    pub(crate) fn reset_cursors(
+        &self,
+        stripes: Vec<&Stripe>,
+        change_count: usize,
+        version: &Arc<Version>,
+    ) -> Result<(), StoreError> {
+        let cache_limit = self.compute_cache_limit();
+        self.run_attempts(stripes, change_count, |stripe, reads| {
+            stripe.reset_cursor(version, cache_limit, reads)
+        })?;
         Ok(())
     }
 }

@@ -2,18 +2,24 @@
 //!
 //! A parallel section under a lock must use `run_locked_tasks`.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use kiroa_types::{Hash, SubtreeRoot};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use crate::{
-    StoreError,
+    MemoryUsage, StoreError,
     buffer::Growth,
     encoding::{Entry, apply_entries},
     hash_tree::HashTree,
     node::is_leaf,
+    paged::{BucketReads, NodeChange, OpenKeys, PagedTable, Stall},
     path::Path,
+    record::RecordRef,
+    shape::PrefixRange,
     subtree::HashedTable,
     table::Table,
     undo_tree::{UndoTree, is_dense},
@@ -24,35 +30,125 @@ use crate::{
 const TOP_LEVEL: u32 = 6;
 pub(crate) const TOP_NODE_BYTES: usize = size_of::<Hash>() << (TOP_LEVEL + 1);
 
+/// The records at the cursor. A resident stripe may become paged, but not the reverse.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "each stripe has one, and lookups should not follow a box"
+)]
+pub(crate) enum StripeTable {
+    Resident(Table),
+    Paged(PagedTable),
+}
+
+impl StripeTable {
+    #[inline(always)]
+    pub(crate) fn get_resident(&self) -> Option<&Table> {
+        match self {
+            Self::Resident(table) => Some(table),
+            Self::Paged(_) => None,
+        }
+    }
+
+    /// Returns the table of a stripe that was found to be paged.
+    pub(crate) fn as_paged(&self) -> &PagedTable {
+        match self {
+            Self::Resident(_) => unreachable!("a paged stripe never becomes resident"),
+            Self::Paged(table) => table,
+        }
+    }
+
+    fn as_paged_mut(&mut self) -> &mut PagedTable {
+        match self {
+            Self::Resident(_) => unreachable!("a paged stripe never becomes resident"),
+            Self::Paged(table) => table,
+        }
+    }
+
+    fn as_replayed(&mut self) -> &mut Table {
+        match self {
+            Self::Resident(table) => table,
+            Self::Paged(_) => unreachable!("the replay lock keeps the stripe resident"),
+        }
+    }
+}
+
+/// The paths along which a cursor moved, in their order, since a merge last took them.
+#[derive(Clone, Default)]
+pub(crate) struct CursorMoves(Arc<Mutex<Vec<Arc<Path>>>>);
+
+impl CursorMoves {
+    pub(crate) fn take_paths(&self) -> Vec<Arc<Path>> {
+        std::mem::take(&mut *self.0.lock())
+    }
+}
+
 pub(crate) struct Contents {
-    pub(crate) table: Table,
+    pub(crate) table: StripeTable,
     /// The version that the table holds.
     pub(crate) cursor: Arc<Version>,
+    /// The [`CursorMoves`] of the merges in progress.
+    merges: Mutex<Vec<Weak<Mutex<Vec<Arc<Path>>>>>>,
+}
+
+impl Contents {
+    /// Returns a list that receives every later move of the cursor.
+    pub(crate) fn record_moves(&self) -> CursorMoves {
+        let moves = CursorMoves::default();
+        self.merges.lock().push(Arc::downgrade(&moves.0));
+        moves
+    }
+
+    fn set_cursor(&mut self, cursor: &Arc<Version>, path: &Arc<Path>) {
+        self.cursor = cursor.clone();
+        self.merges.get_mut().retain(|moves| {
+            let moves = moves.upgrade();
+            moves
+                .inspect(|moves| moves.lock().push(path.clone()))
+                .is_some()
+        });
+    }
 }
 
 /// Aligned so that the locks of two stripes never share a cache line.
 #[repr(align(128))]
 pub(crate) struct Stripe {
     index: usize,
-    /// Locked before `contents`, and for the whole of a cursor move, so it matches the table
-    /// whenever it is free. Readers do not take it, so they wait for table updates only.
+    /// The hashes of a resident table. Locked before `contents`, and for the whole of a cursor
+    /// move, so it matches the table whenever it is free. Readers do not take it, so they wait for
+    /// table updates only.
     tree: Mutex<HashTree>,
     contents: RwLock<Contents>,
+    /// Copies from `contents` for callers that must not wait.
+    is_resident: AtomicBool,
+    usage: Mutex<MemoryUsage>,
 }
 
 impl Stripe {
-    /// Hashes `table`, which holds the stripe's records at `version`.
-    pub(crate) fn new(index: usize, table: Table, version: &Arc<Version>) -> Self {
-        let tree = HashTree::build(&table);
-        version.set_summary(index, summarize_stripe(&table, &tree, UndoTree::default()));
+    /// Takes `table`, which holds the stripe's records at `version`. Only a resident one is hashed.
+    pub(crate) fn new(index: usize, table: StripeTable, version: &Arc<Version>) -> Self {
+        let tree = table
+            .get_resident()
+            .map_or_else(HashTree::new, HashTree::build);
         Self {
             index,
+            is_resident: table.get_resident().is_some().into(),
+            usage: Mutex::new(measure_memory(&table, &tree)),
             tree: Mutex::new(tree),
             contents: RwLock::new(Contents {
                 table,
                 cursor: version.clone(),
+                merges: Mutex::default(),
             }),
         }
+    }
+
+    /// Returns false only if the stripe is paged.
+    pub(crate) fn is_resident(&self) -> bool {
+        self.is_resident.load(Relaxed)
+    }
+
+    pub(crate) fn get_memory_usage(&self) -> MemoryUsage {
+        *self.usage.lock()
     }
 
     /// Waits for a table update to end, and prevents the next.
@@ -65,35 +161,63 @@ impl Stripe {
         self.contents.try_read()
     }
 
-    /// Calls `visit` with the cursor, and the table and hashes at it.
-    pub(crate) fn view_hashes<R>(
+    /// Like `lock_contents`, with the hashes of a resident table.
+    pub(crate) fn lock_hashes(&self) -> (MutexGuard<'_, HashTree>, RwLockReadGuard<'_, Contents>) {
+        (self.tree.lock(), self.contents.read())
+    }
+
+    /// Calls `visit` with the cursor and the paged table, while the sorted `keys` are open in it.
+    pub(crate) fn view_open_keys<R>(
         &self,
-        visit: impl FnOnce(&Arc<Version>, HashedTable<'_>) -> R,
-    ) -> R {
-        let (tree, contents) = (&self.tree.lock(), self.contents.read());
-        visit(
-            &contents.cursor,
-            HashedTable {
-                table: &contents.table,
-                tree,
-            },
-        )
+        keys: &[RecordRef<'_>],
+        cache_limit: usize,
+        reads: &mut BucketReads,
+        visit: impl FnOnce(&Arc<Version>, &PagedTable, &OpenKeys<'_>) -> Result<R, StoreError>,
+    ) -> Result<R, Stall> {
+        if reads.is_empty() {
+            let contents = self.contents.read();
+            let table = contents.table.as_paged();
+            if let Some(open_keys) = table.find_open_keys(keys, reads)? {
+                return Ok(visit(&contents.cursor, table, &open_keys)?);
+            }
+        }
+        let contents = &mut *self.contents.write();
+        let table = contents.table.as_paged_mut();
+        let result = table.open_keys(keys, reads);
+        let result = result.and_then(|open_keys| Ok(visit(&contents.cursor, table, &open_keys)?));
+        self.trim_cache(table, cache_limit);
+        result
+    }
+
+    fn trim_cache(&self, table: &mut PagedTable, cache_limit: usize) {
+        table.trim_cache(cache_limit);
+        *self.usage.lock() = table.measure_memory();
     }
 
     /// Gives `version` this stripe's summary, unless it has it.
-    pub(crate) fn hash_version(&self, version: &Arc<Version>) -> Result<(), StoreError> {
+    pub(crate) fn hash_version(
+        &self,
+        version: &Arc<Version>,
+        cache_limit: usize,
+        reads: &mut BucketReads,
+    ) -> Result<(), Stall> {
         let mut tree = self.tree.lock();
         match version.get_summary(self.index) {
             Some(_) => Ok(()),
-            None => self.move_cursor(&mut tree, version),
+            None => self.move_cursor(&mut tree, version, cache_limit, reads),
         }
     }
 
     /// Does the page faults of the stripe's next growth now, without holding a lock.
     pub(crate) fn prefault_growth(&self) {
         let tree_growths = self.tree.lock().list_growths();
-        let table_growths = self.contents.read().table.list_growths();
-        let growths = table_growths.chain(tree_growths);
+        let table_growths = self
+            .contents
+            .read()
+            .table
+            .get_resident()
+            .map(Table::list_growths);
+        let growths = table_growths.into_iter().flatten().chain(tree_growths);
         growths.flatten().for_each(Growth::prefault_pages);
     }
 
@@ -102,18 +226,24 @@ impl Stripe {
     }
 
     /// Moves the cursor to `version`, even if that is already hashed.
-    pub(crate) fn reset_cursor(&self, version: &Arc<Version>) -> Result<(), StoreError> {
-        self.move_cursor(&mut self.tree.lock(), version)
+    pub(crate) fn reset_cursor(
+        &self,
+        version: &Arc<Version>,
+        cache_limit: usize,
+        reads: &mut BucketReads,
+    ) -> Result<(), Stall> {
+        self.move_cursor(&mut self.tree.lock(), version, cache_limit, reads)
     }
 
-    /// Sets the cursor without changing the table.
+    /// Sets the cursor without changing the table. No merge in progress can follow that.
     pub(crate) fn replace_cursor(&self, cursor: &Arc<Version>) {
-        let _tree = self.tree.lock();
-        self.contents.write().cursor = cursor.clone();
+        let (_tree, mut contents) = (self.tree.lock(), self.contents.write());
+        contents.cursor = cursor.clone();
+        contents.merges.get_mut().clear();
     }
 
-    pub(crate) fn count_records(&self) -> u64 {
-        self.contents.read().table.record_count() as u64
+    pub(crate) fn count_replayed_records(&self) -> u64 {
+        self.contents.write().table.as_replayed().record_count() as u64
     }
 
     /// Applies consecutive groups of entries to the table of a replay. Returns the dirty prefixes.
@@ -121,9 +251,9 @@ impl Stripe {
         &self,
         groups: Vec<Vec<Entry<'_>>>,
     ) -> Result<Vec<u64>, StoreError> {
-        let (table, mut dirty_prefixes) = (&mut self.contents.write().table, Vec::new());
+        let (mut contents, mut dirty_prefixes) = (self.contents.write(), Vec::new());
         for entries in groups {
-            apply_entries(table, &entries, &mut dirty_prefixes)?;
+            apply_entries(contents.table.as_replayed(), &entries, &mut dirty_prefixes)?;
         }
         Ok(dirty_prefixes)
     }
@@ -131,24 +261,89 @@ impl Stripe {
     /// Hashes the table of a replay, which holds `version`.
     pub(crate) fn finish_replay(&self, version: &Arc<Version>, dirty_prefixes: Vec<u64>) {
         let (mut tree, mut contents) = (self.tree.lock(), self.contents.write());
-        tree.update_prefixes(&contents.table, dirty_prefixes);
+        let table = contents.table.as_replayed();
+        tree.update_prefixes(table, dirty_prefixes);
         version.set_summary(
             self.index,
-            summarize_stripe(&contents.table, &tree, UndoTree::default()),
+            summarize_stripe(table, &tree, UndoTree::default()),
         );
+        *self.usage.lock() = measure_memory(&contents.table, &tree);
         contents.cursor = version.clone();
     }
 
-    fn move_cursor(&self, tree: &mut HashTree, version: &Arc<Version>) -> Result<(), StoreError> {
+    /// Replaces the records in `range` with the table of a merge, which `finish_table` brings to
+    /// the cursor. It does nothing if a replay or another merge has overtaken that merge, since
+    /// the stripe's own table and files then remain valid.
+    pub(crate) fn install_table(
+        &self,
+        range: PrefixRange,
+        moves: &CursorMoves,
+        finish_table: impl FnOnce() -> PagedTable,
+    ) {
+        let (mut tree, mut contents) = (self.tree.lock(), self.contents.write());
+        let merges = contents.merges.get_mut();
+        let is_following = merges
+            .iter()
+            .any(|other| other.as_ptr() == Arc::as_ptr(&moves.0));
+        let replaced = match &mut contents.table {
+            _ if !is_following => return,
+            StripeTable::Paged(table) if table.widen_to_segments(range) != range => return,
+            StripeTable::Paged(table) => {
+                let mut merged = finish_table();
+                table.exchange_segments(&mut merged);
+                StripeTable::Paged(merged)
+            }
+            table @ StripeTable::Resident(_) => {
+                let merged = finish_table();
+                assert_eq!(merged.hash_range(range), tree.as_nodes()[1]);
+                std::mem::replace(table, StripeTable::Paged(merged))
+            }
+        };
+        let replaced_tree = std::mem::replace(&mut *tree, HashTree::new());
+        self.is_resident.store(false, Relaxed);
+        *self.usage.lock() = measure_memory(&contents.table, &tree);
+        // Freeing the memory and closing the files takes milliseconds.
+        drop((tree, contents, replaced, replaced_tree));
+    }
+
+    fn move_cursor(
+        &self,
+        tree: &mut HashTree,
+        version: &Arc<Version>,
+        cache_limit: usize,
+        reads: &mut BucketReads,
+    ) -> Result<(), Stall> {
         let mut contents = self.contents.write();
         // `prune` marks versions, then checks each cursor under this lock, then cuts an edge.
         // Checking under the lock therefore keeps the cursor off the part that is cut away.
         if version.is_removed() {
-            return Err(StoreError::UnknownVersion(version.id));
+            return Err(StoreError::UnknownVersion(version.id).into());
         }
-        let path = Path::find(&contents.cursor, version)?;
-        let (table, mut dirty_prefixes) = (&mut contents.table, Vec::new());
+        let path = Arc::new(Path::find(&contents.cursor, version)?);
+        let table = match &mut contents.table {
+            StripeTable::Resident(table) => table,
+            StripeTable::Paged(table) => {
+                let changes = Path::collect_changes([&*path], table.range());
+                let result =
+                    table.apply_changes(&changes, table.range().depth + TOP_LEVEL + 1, reads);
+                self.trim_cache(table, cache_limit);
+                let mut node_changes = result?;
+                // The old hashes must be those of the version's parent.
+                if !matches!(path.steps(), [step] if !step.is_undo) {
+                    node_changes
+                        .iter_mut()
+                        .for_each(NodeChange::forget_old_hash);
+                }
+                contents.set_cursor(version, &path);
+                let contents = RwLockWriteGuard::downgrade(contents);
+                let summary =
+                    summarize_paged_stripe(contents.table.as_paged(), node_changes, reads)?;
+                version.set_summary(self.index, summary);
+                return Ok(());
+            }
+        };
         let (range, mut undo_tree) = (table.shape().range, UndoTree::default());
+        let mut dirty_prefixes = Vec::new();
         for step in path.steps().iter().rev() {
             let delta = step.find_delta(range.first);
             if Arc::ptr_eq(&step.version, version)
@@ -159,14 +354,26 @@ impl Stripe {
             }
             table.apply_delta(delta, &mut dirty_prefixes);
         }
-        contents.cursor = version.clone();
+        contents.set_cursor(version, &path);
         let contents = RwLockWriteGuard::downgrade(contents);
-        tree.update_prefixes(&contents.table, dirty_prefixes);
-        version.set_summary(
-            self.index,
-            summarize_stripe(&contents.table, tree, undo_tree),
-        );
+        let table = contents
+            .table
+            .get_resident()
+            .expect("the lock was not released");
+        tree.update_prefixes(table, dirty_prefixes);
+        version.set_summary(self.index, summarize_stripe(table, tree, undo_tree));
+        *self.usage.lock() = measure_memory(&contents.table, tree);
         Ok(())
+    }
+}
+
+fn measure_memory(table: &StripeTable, tree: &HashTree) -> MemoryUsage {
+    match table {
+        StripeTable::Resident(table) => MemoryUsage {
+            resident_bytes: (table.count_bytes() + tree.count_bytes()) as u64,
+            ..MemoryUsage::default()
+        },
+        StripeTable::Paged(table) => table.measure_memory(),
     }
 }
 
@@ -188,5 +395,21 @@ fn summarize_stripe(table: &Table, tree: &HashTree, undo_tree: UndoTree) -> Stri
         root,
         top_nodes: nodes.into(),
         undo_tree,
+        node_changes: Box::default(),
     }
+}
+
+/// If it stalls, the next attempt finds the cursor moved, and the summary has no `node_changes`.
+fn summarize_paged_stripe(
+    table: &PagedTable,
+    node_changes: Vec<NodeChange>,
+    reads: &mut BucketReads,
+) -> Result<StripeSummary, Stall> {
+    let top_nodes = table.compute_top_nodes(TOP_LEVEL);
+    Ok(StripeSummary {
+        root: table.describe_root(top_nodes[1], reads)?,
+        top_nodes,
+        undo_tree: UndoTree::default(),
+        node_changes: node_changes.into(),
+    })
 }

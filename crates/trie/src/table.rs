@@ -4,13 +4,14 @@ mod loading;
 mod lookup;
 mod update;
 
-use kiroa_types::Key;
+use kiroa_types::{Hash, Key};
 
 pub(crate) use self::{
     loading::UnsortedRecords,
     lookup::{BURST_SIZE, Candidates, locate_candidates},
 };
 use crate::{
+    DEFAULT_RECORDS_PER_BUCKET, SegmentHeader,
     bucket::BucketEntry,
     buckets::{Buckets, get_max_bucket_size},
     buffer::{Buffer, Growth, prefetch_line},
@@ -50,6 +51,24 @@ pub(crate) struct Table {
 }
 
 impl Table {
+    /// Returns a table of the distinct `records`, which are in `range`.
+    pub(crate) fn from_records(range: PrefixRange, records: &[RecordRef<'_>]) -> Self {
+        let mut unsorted = UnsortedRecords::new(DEFAULT_RECORDS_PER_BUCKET);
+        unsorted.append_records(records);
+        unsorted.into_table(range).expect("the keys are distinct")
+    }
+
+    /// Returns about the memory of the records of the segment with `header`, and of their hashes.
+    pub(crate) fn estimate_bytes(header: &SegmentHeader, records_per_bucket: usize) -> u64 {
+        let bucket_count = header.record_count() / records_per_bucket as u64;
+        let bucket_bytes = size_of::<BucketEntry>() + 2 * size_of::<Hash>();
+        header.locate_records().len() as u64 + bucket_count * bucket_bytes as u64
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        size_of_val(&self.entries[..]) + self.buckets.count_bytes()
+    }
+
     #[inline(always)]
     pub(crate) fn shape(&self) -> Shape {
         self.shape

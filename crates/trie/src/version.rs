@@ -12,6 +12,7 @@ use crate::{
     WriteSet,
     change_filter::{ChangeFilter, FilterSet},
     node::fold_subtrees,
+    paged::NodeChange,
     undo_tree::UndoTree,
 };
 
@@ -20,7 +21,10 @@ pub(crate) struct StripeSummary {
     pub(crate) root: SubtreeRoot,
     /// The first few levels of the hash tree. They spare a proof most of the rehashing.
     pub(crate) top_nodes: Box<[Hash]>,
+    /// For older proofs in a resident stripe.
     pub(crate) undo_tree: UndoTree,
+    /// For older proofs in a paged stripe, and for the log. Sorted by range.
+    pub(crate) node_changes: Box<[NodeChange]>,
 }
 
 /// The link from a version to its parent.

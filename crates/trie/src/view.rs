@@ -41,10 +41,7 @@ impl<'a> View<'a> {
         records: &mut Vec<RecordRef<'a>>,
     ) {
         records.clear();
-        for delta in self.list_deltas() {
-            let changes = delta.select_changes(range).iter();
-            records.extend(changes.map(|change| (&change.key, delta.get_value(change))));
-        }
+        self.path.append_changes(range, records);
         // Each change may delete one of the table's records.
         let change_count = records.len();
         (self.table).collect_records(range, max_count.saturating_add(2 * change_count), records);
@@ -55,10 +52,15 @@ impl<'a> View<'a> {
     }
 }
 
-/// Sorts `records` by key, keeps the first entry of each key, and drops those without a value.
+/// Sorts `changes` by key, and keeps the first entry of each key.
+pub(crate) fn keep_first_changes(changes: &mut Vec<RecordRef<'_>>) {
+    changes.sort_by(|left, right| compare_keys(left.0, right.0));
+    changes.dedup_by_key(|(key, _)| *key);
+}
+
+/// Like [`keep_first_changes`], and drops the entries without a value.
 pub(crate) fn keep_first_entries(records: &mut Vec<RecordRef<'_>>) {
-    records.sort_by(|left, right| compare_keys(left.0, right.0));
-    records.dedup_by_key(|(key, _)| *key);
+    keep_first_changes(records);
     records.retain(|(_, value)| !value.is_empty());
 }
 

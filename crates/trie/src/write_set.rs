@@ -9,6 +9,7 @@ use crate::{
     Layout,
     changes::StripeChanges,
     encoding::encode_changes,
+    paged::NodeChange,
     record::{Record, append_record},
     stripe::TOP_NODE_BYTES,
 };
@@ -70,10 +71,15 @@ impl WriteSet {
     }
 
     /// Returns about the memory that a version with these changes takes while it is retained: 65
-    /// bytes for a counter, up to 200 for a long value, and 4 KiB for each stripe.
+    /// bytes for a counter, up to 200 for a long value, 74 more in a paged stripe, and 4 KiB for each stripe.
     pub fn count_retained_bytes(&self) -> usize {
         let count_stripe_bytes = |changes: &StripeChanges| {
-            size_of::<StripeChanges>() + TOP_NODE_BYTES + changes.count_bytes()
+            let paged_count =
+                usize::from(changes.is_paged()) * changes.to_delta(false).list_changes().len();
+            size_of::<StripeChanges>()
+                + TOP_NODE_BYTES
+                + changes.count_bytes()
+                + paged_count * size_of::<NodeChange>()
         };
         self.stripes().iter().map(count_stripe_bytes).sum::<usize>()
             + self.len() * DERIVED_BYTES_PER_CHANGE
@@ -104,7 +110,7 @@ impl WriteSet {
     }
 
     /// Encodes the changes relative to the base version, in about 7 bytes for an existing counter.
-    /// The bytes depend only on the base version's records and the changes. They do not name the
+    /// The changes of a paged stripe are self-contained, so the bytes may differ between replicas. They do not name the
     /// base version, and decoding them against another one can succeed with other values.
     pub fn encode(&self) -> Bytes {
         encode_changes(self.stripes(), self.len(), false).into()

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{Hash, Key, KeyList, StateVersion, Value};
 use proptest::prelude::{ProptestConfig, proptest};
@@ -14,15 +15,43 @@ use rand::{
 
 use crate::model::*;
 
-struct History {
-    rng: StdRng,
-    keys: Vec<Key>,
-    stores: Vec<Store>,
+pub(crate) struct History {
+    pub(crate) rng: StdRng,
+    pub(crate) keys: Vec<Key>,
+    pub(crate) stores: Vec<Store>,
     /// The records and the ancestors, itself included, of each retained version.
-    versions: BTreeMap<StateVersion, (Records, BTreeSet<StateVersion>)>,
+    pub(crate) versions: BTreeMap<StateVersion, (Records, BTreeSet<StateVersion>)>,
+    /// The base of each version that was ever staged, and its encoded write set in each store.
+    pub(crate) edges: BTreeMap<StateVersion, (StateVersion, Vec<Bytes>)>,
+}
+
+/// Draws distinct keys, and the records of some of them.
+pub(crate) fn draw_genesis(
+    rng: &mut StdRng,
+    key_count: usize,
+    shared_probability: f64,
+    prefix_bits: usize,
+) -> (Vec<Key>, Records) {
+    let mut keys = draw_keys(rng, key_count, shared_probability);
+    share_prefix(&mut keys, prefix_bits);
+    keys.sort_by_key(|key| Hash::digest(&key.0));
+    keys.dedup();
+    let genesis_count = rng.random_range(0..=keys.len());
+    let records = draw_records(rng, &keys[..genesis_count]);
+    (keys, records)
 }
 
 impl History {
+    pub(crate) fn new(rng: StdRng, keys: Vec<Key>, stores: Vec<Store>, genesis: Records) -> Self {
+        Self {
+            rng,
+            keys,
+            stores,
+            versions: [(GENESIS, (genesis, [GENESIS].into()))].into(),
+            edges: BTreeMap::new(),
+        }
+    }
+
     fn stage_child(&mut self, base: StateVersion) {
         let block = draw_block(&mut self.rng, &self.keys);
         let version = base.derive_child(&Hash(self.rng.random()));
@@ -39,6 +68,8 @@ impl History {
             let expected =
                 changed_keys.map(|key| (key, records.get(key).map_or(&[][..], Value::as_bytes)));
             assert!(write_set.iter().eq(expected));
+            let edge = self.edges.entry(version).or_insert((base, Vec::new()));
+            edge.1.push(write_set.encode());
             let decoded = store.decode_write_set(base, &write_set.encode()).unwrap();
             assert_eq!(
                 (decoded.digest(), decoded.encode()),
@@ -96,7 +127,7 @@ impl History {
         }
     }
 
-    fn run_step(&mut self) {
+    pub(crate) fn run_step(&mut self) {
         let version = *self.versions.keys().choose(&mut self.rng).unwrap();
         let records = &self.versions[&version].0;
         match self.rng.random_range(0..14) {
@@ -138,20 +169,13 @@ proptest! {
         prefix_bits in select(&[0, 0, 0, 4, 13, 34, 39, 57][..]),
     ) {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mut keys = draw_keys(&mut rng, key_count, shared_probability);
-        share_prefix(&mut keys, prefix_bits);
-        keys.sort_by_key(|key| Hash::digest(&key.0));
-        keys.dedup();
-        let key_count = keys.len();
-        let genesis_count = rng.random_range(0..=key_count);
-        let records = draw_records(&mut rng, &keys[..genesis_count]);
+        let (keys, records) = draw_genesis(&mut rng, key_count, shared_probability, prefix_bits);
         let segment_count = usize::min(segment_count, 512 / partition_count);
         let stores = (0..partition_count as u16)
             .map(|partition| create_layout(partition_count, partition, segment_count))
             .map(|layout| create_store(layout.with_records_per_bucket(records_per_bucket), &records))
             .collect();
-        let versions = [(GENESIS, (records, [GENESIS].into()))].into();
-        let mut history = History { rng, keys, stores, versions };
+        let mut history = History::new(rng, keys, stores, records);
         (0..40).for_each(|_| history.run_step());
     }
 }

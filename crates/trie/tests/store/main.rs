@@ -2,8 +2,11 @@
 
 mod concurrency;
 mod distant_versions;
+mod files;
 mod ground_keys;
 mod histories;
 mod loading;
 mod model;
+mod paged_histories;
+mod paging;
 mod refusals;

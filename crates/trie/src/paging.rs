@@ -1,0 +1,185 @@
+//! The calls of a store that may need buckets from files.
+
+use bytes::Bytes;
+use kiroa_types::{Key, StateVersion};
+use zerocopy::IntoBytes;
+
+use crate::{
+    Store, StoreError,
+    merge::SerialReader,
+    paged::{BucketReads, Stall},
+    reader::Reader,
+    record::{RecordRef, Slot, ValuePool, compare_keys},
+    shape::PrefixRange,
+    stripe::Stripe,
+    table::{BURST_SIZE, Table},
+    view::keep_first_entries,
+    workers::run_tasks,
+};
+
+/// Checking a bucket that was read costs as much as this many lookups in memory.
+const LOOKUPS_PER_BUCKET: usize = 16;
+
+/// The values of some keys, in their order.
+#[derive(Default)]
+pub(crate) struct Values {
+    slots: Vec<Slot>,
+    pool: ValuePool,
+}
+
+impl Values {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.slots.iter().map(|slot| self.pool.get_value(slot))
+    }
+}
+
+/// Returns `keys` sorted, each with no value.
+pub(crate) fn sort_keys<'a>(keys: impl Iterator<Item = &'a Key>) -> Vec<RecordRef<'a>> {
+    let mut records: Vec<RecordRef<'_>> = keys.map(|key| (key, &[][..])).collect();
+    records.sort_unstable_by(|left, right| compare_keys(left.0, right.0));
+    records.dedup_by_key(|(key, _)| *key);
+    records
+}
+
+impl Store {
+    /// Calls `attempt` with each of `tasks`, which involve `record_count` records, in parallel and
+    /// until it has a result. Between the rounds, the calling thread reads the buckets that all
+    /// attempts requested, so no worker and no lock waits for a file.
+    pub(crate) fn run_attempts<T: Send, O: Send>(
+        &self,
+        tasks: Vec<T>,
+        mut record_count: usize,
+        attempt: impl Fn(&mut T, &mut BucketReads) -> Result<O, Stall> + Sync,
+    ) -> Result<Vec<O>, StoreError> {
+        let mut results: Vec<_> = tasks.iter().map(|_| None).collect();
+        let mut pending: Vec<_> = (tasks.into_iter().zip(&mut results))
+            .map(|(task, result)| (task, result, BucketReads::default()))
+            .collect();
+        loop {
+            let round = run_tasks(pending, record_count, |_, (mut task, result, mut reads)| {
+                match attempt(&mut task, &mut reads) {
+                    Ok(output) => *result = Some(output),
+                    Err(Stall::Pending) => return Ok(Some((task, result, reads))),
+                    Err(Stall::Failed(error)) => return Err(error),
+                }
+                Ok(None)
+            })?;
+            pending = round.into_iter().flatten().collect();
+            if pending.is_empty() {
+                return Ok(results.into_iter().flatten().collect());
+            }
+            let mut lists: Vec<_> = pending.iter_mut().map(|(_, _, reads)| reads).collect();
+            let reader = self.reader.as_deref().unwrap_or(&SerialReader);
+            let counts = BucketReads::complete_requests(&mut lists, reader);
+            let mut totals = self.read_counts.lock();
+            totals.bucket_count += counts.bucket_count;
+            totals.byte_count += counts.byte_count;
+            record_count = LOOKUPS_PER_BUCKET * counts.bucket_count as usize;
+        }
+    }
+
+    /// Reads the buckets of `keys` into the cache, so that later calls probably need no file.
+    pub fn open_keys(&self, keys: &[Key]) -> Result<(), StoreError> {
+        let check_key = |key| self.layout.check_key(key).map(|()| (key.get_prefix(), key));
+        let groups = self
+            .layout
+            .group_by_stripe(keys.len(), keys.iter().map(check_key))?;
+        let tasks = (self.stripes.iter().zip(groups))
+            .filter(|(stripe, keys)| !stripe.is_resident() && !keys.is_empty())
+            .map(|(stripe, keys)| (stripe, sort_keys(keys.into_iter())));
+        let cache_limit = self.compute_cache_limit();
+        self.run_attempts(tasks.collect(), keys.len(), |(stripe, keys), reads| {
+            stripe.view_open_keys(keys, cache_limit, reads, |_, _, _| Ok(()))
+        })?;
+        Ok(())
+    }
+
+    /// Returns the hashes of the paged buckets that `version` changed, hashing it if necessary:
+    /// for each, `first u64, depth u8, hash [32]`.
+    pub fn encode_bucket_hashes(&self, version: StateVersion) -> Result<Bytes, StoreError> {
+        let version = self.find_version(version)?;
+        self.hash_lineage(&version)?;
+        let mut bytes = Vec::new();
+        for summary in (0..self.stripes.len()).filter_map(|index| version.get_summary(index)) {
+            for change in summary
+                .node_changes
+                .iter()
+                .filter(|change| change.is_bucket)
+            {
+                bytes.extend_from_slice(change.new.as_bytes());
+            }
+        }
+        Ok(bytes.into())
+    }
+}
+
+impl Reader<'_> {
+    /// Returns the values of the sorted `keys` of the paged `stripe`. It opens each key, also one
+    /// whose value a write set has, since hashing will probably need it.
+    pub(crate) fn read_paged_values(
+        &mut self,
+        stripe: &Stripe,
+        keys: &[RecordRef<'_>],
+        cache_limit: usize,
+        reads: &mut BucketReads,
+    ) -> Result<Values, Stall> {
+        stripe.view_open_keys(keys, cache_limit, reads, |cursor, table, open_keys| {
+            let path = self.find_path(cursor)?;
+            let mut values = Vec::with_capacity(keys.len());
+            table.visit_values(open_keys, |_, value| values.push(value));
+            for (keys, values) in keys.chunks(BURST_SIZE).zip(values.chunks_mut(BURST_SIZE)) {
+                let prefixes: [u64; BURST_SIZE] = std::array::from_fn(|index| {
+                    keys.get(index).map_or(0, |(key, _)| key.get_prefix())
+                });
+                path.prefetch_search(&prefixes[..keys.len()]);
+                path.search_deltas(&prefixes[..keys.len()], |index, delta| {
+                    let value = delta.find_value(keys[index].0);
+                    value.inspect(|value| values[index] = value).is_some()
+                });
+            }
+            let mut pool = ValuePool::default();
+            let slots = values
+                .into_iter()
+                .map(|value| pool.store_value(value))
+                .collect();
+            Ok(Values { slots, pool })
+        })
+    }
+
+    /// Copies from the paged `stripe` the records of the sorted `keys`, and those in the sorted,
+    /// disjoint `ranges`, so that a write set is resolved as against a resident one.
+    pub(crate) fn copy_paged_records(
+        &mut self,
+        stripe: &Stripe,
+        keys: &[RecordRef<'_>],
+        ranges: &[PrefixRange],
+        cache_limit: usize,
+        reads: &mut BucketReads,
+    ) -> Result<Table, Stall> {
+        let values = self.read_paged_values(stripe, keys, cache_limit, reads)?;
+        let mut records: Vec<_> = keys
+            .iter()
+            .map(|&(key, _)| key)
+            .zip(values.iter())
+            .collect();
+        let contents = stripe.lock_contents();
+        let (table, path) = (contents.table.as_paged(), self.find_path(&contents.cursor)?);
+        for &range in ranges {
+            path.append_changes(range, &mut records);
+        }
+        let is_selected = |(key, _): &RecordRef<'_>| {
+            let index = ranges.partition_point(|range| range.last() < key.get_prefix());
+            ranges
+                .get(index)
+                .is_some_and(|range| range.contains(key.get_prefix()))
+        };
+        records.extend(
+            table
+                .load_ranges(ranges, reads)?
+                .into_iter()
+                .filter(is_selected),
+        );
+        keep_first_entries(&mut records);
+        Ok(Table::from_records(table.range(), &records))
+    }
+}

@@ -1,0 +1,341 @@
+//! The reads and memory of a paged store, and what it refuses.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use kiroa_trie::{MemoryUsage, SegmentLimits, Store, StoreError, decode_segment, encode_segments};
+use kiroa_types::{Hash, Key, StateVersion, Value};
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::{
+    files::{Files, pack_records},
+    model::*,
+};
+
+const KEY_COUNT: usize = 40_000;
+/// Ten bytes a key.
+const MEMORY_LIMIT: u64 = 10 * KEY_COUNT as u64;
+
+/// A store with a chain of committed blocks.
+struct Chain {
+    rng: StdRng,
+    keys: Vec<Key>,
+    files: Files,
+    store: Store,
+    version: StateVersion,
+    records: Records,
+}
+
+fn create_credits<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Block {
+    keys.into_iter().map(|&key| (key, (None, 1))).collect()
+}
+
+fn sum_usage(usage: MemoryUsage) -> u64 {
+    usage.resident_bytes + usage.index_bytes + usage.overlay_bytes + usage.cache_bytes
+}
+
+impl Chain {
+    fn new(genesis_count: usize, memory_limit: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let keys = draw_keys(&mut rng, KEY_COUNT, 0.0);
+        let records = keys[..genesis_count]
+            .iter()
+            .map(|&key| (key, Value::from_counter(9)))
+            .collect();
+        let limits = SegmentLimits {
+            max_segment_bytes: 64 << 10,
+            ..SegmentLimits::default()
+        };
+        let files = Files::new(create_layout(1, 0, 4), limits, &records);
+        Self {
+            store: files.open_store(memory_limit, GENESIS).unwrap(),
+            version: GENESIS,
+            rng,
+            keys,
+            files,
+            records,
+        }
+    }
+
+    fn commit_block(&mut self, block: &Block) {
+        let (version, encoded) = stage_block(&self.store, self.version, block);
+        self.files.log.push((
+            encoded.into(),
+            self.store.encode_bucket_hashes(version).unwrap(),
+        ));
+        (self.version, self.records) = (version, apply_block(&self.records, block));
+    }
+
+    fn commit_credits(&mut self, key_count: usize) {
+        let block = create_credits(self.keys.choose_multiple(&mut self.rng, key_count));
+        self.commit_block(&block);
+    }
+
+    fn count_reads(&self) -> u64 {
+        self.store.get_read_counts().bucket_count
+    }
+
+    fn check_state(&self, store: &Store) {
+        check_records(store, self.version, &self.records, &self.keys);
+        check_proofs(
+            std::slice::from_ref(store),
+            self.version,
+            &self.records,
+            &self.keys[..20],
+        );
+    }
+}
+
+#[test]
+fn a_cold_key_costs_one_read_from_its_opening_to_its_root() {
+    let mut chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
+    let keys = chain.keys[..50].to_vec();
+    chain.store.open_keys(&keys).unwrap();
+    let read_count = chain.count_reads();
+    assert!((45..=50).contains(&read_count), "{read_count} reads");
+    chain.store.read(GENESIS, &keys).unwrap();
+    chain.commit_block(&create_credits(&keys));
+    assert_eq!(chain.count_reads(), read_count);
+}
+
+#[test]
+fn an_open_key_stays_open_across_a_merge() {
+    let mut chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
+    let block = create_credits(&chain.keys[..50]);
+    chain.commit_block(&block);
+    let read_count = chain.count_reads();
+    for range in chain.files.list_ranges() {
+        let merge = chain
+            .store
+            .prepare_merge(chain.version, range, chain.files.limits);
+        chain.files.install_merge(&chain.store, merge.unwrap());
+    }
+    assert_eq!(chain.store.get_memory_usage().overlay_bytes, 0);
+    chain.commit_block(&block);
+    assert_eq!(chain.count_reads(), read_count);
+    chain.check_state(&chain.store);
+}
+
+#[test]
+fn a_growing_state_moves_to_its_files_and_stays_within_its_limit() {
+    let mut chain = Chain::new(1_000, MEMORY_LIMIT);
+    for (index, keys) in chain.keys.clone()[1_000..].chunks(500).enumerate() {
+        chain.commit_block(&create_credits(keys));
+        chain.files.run_selected_merges(&chain.store, chain.version);
+        // Each stripe trims its cache when it is next used.
+        chain.store.open_keys(&chain.keys[index..][..50]).unwrap();
+        assert!(
+            sum_usage(chain.store.get_memory_usage()) <= MEMORY_LIMIT,
+            "{index}: {:?}",
+            chain.store.get_memory_usage()
+        );
+        // A resident key takes 65 to 80 bytes.
+        let bytes_per_key = MEMORY_LIMIT / chain.records.len() as u64;
+        assert!(bytes_per_key >= 65 || !chain.store.is_resident());
+        assert!(bytes_per_key < 80 || chain.store.is_resident());
+    }
+    assert_eq!(chain.store.get_memory_usage().resident_bytes, 0);
+    chain.check_state(&chain.store);
+}
+
+#[test]
+fn a_restart_reads_no_record_if_the_log_has_bucket_hashes() {
+    let mut chain = Chain::new(KEY_COUNT / 2, MEMORY_LIMIT / 2);
+    for _ in 0..10 {
+        chain.commit_credits(300);
+    }
+    let count_read_bytes = |files: &Files| {
+        let start = files.count_read_bytes();
+        let store = files.open_store(MEMORY_LIMIT / 2, chain.version).unwrap();
+        assert_eq!(
+            store.compute_root(chain.version),
+            chain.store.compute_root(chain.version)
+        );
+        assert_eq!(
+            store.count_records(chain.version),
+            Ok(chain.records.len() as u64)
+        );
+        files.count_read_bytes() - start
+    };
+    // The index has under 2 bytes a key, and a record 41.
+    assert!(count_read_bytes(&chain.files) < KEY_COUNT as u64);
+    chain
+        .files
+        .log
+        .iter_mut()
+        .for_each(|(_, hashes)| *hashes = Bytes::new());
+    assert!(count_read_bytes(&chain.files) > 10 * KEY_COUNT as u64);
+}
+
+#[test]
+fn a_proof_at_an_old_version_reads_only_its_own_bucket() {
+    let mut chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
+    let genesis = chain.records.clone();
+    for _ in 0..10 {
+        chain.commit_credits(500);
+    }
+    let read_count = chain.count_reads();
+    check_proofs(
+        std::slice::from_ref(&chain.store),
+        GENESIS,
+        &genesis,
+        &chain.keys[..20],
+    );
+    assert_eq!(chain.count_reads(), read_count + 20);
+}
+
+#[test]
+fn a_read_stays_small_among_keys_that_share_a_prefix() {
+    let mut chain = Chain::new(1_000, 40_000);
+    share_prefix(&mut chain.keys[1_000..], 30);
+    for keys in chain.keys.clone()[1_000..].chunks(13_000) {
+        chain.commit_block(&create_credits(keys));
+    }
+    chain.check_state(&chain.store);
+    chain.files.run_selected_merges(&chain.store, chain.version);
+    let before = chain.store.get_read_counts();
+    chain
+        .store
+        .read(chain.version, &chain.keys[2_000..2_100])
+        .unwrap();
+    let after = chain.store.get_read_counts();
+    assert!((50_000..100 * 41 * 40).contains(&(after.byte_count - before.byte_count)));
+    chain.check_state(&chain.store);
+}
+
+#[test]
+fn a_paged_store_replays_the_write_sets_of_a_resident_one() {
+    let (mut resident, paged) = (
+        Chain::new(KEY_COUNT / 2, u64::MAX),
+        Chain::new(KEY_COUNT / 2, MEMORY_LIMIT / 2),
+    );
+    for _ in 0..5 {
+        resident.commit_credits(300);
+    }
+    let write_sets: Vec<_> = resident
+        .files
+        .log
+        .iter()
+        .map(|(write_set, _)| &write_set[..])
+        .collect();
+    let root = paged
+        .store
+        .replay_write_sets(GENESIS, resident.version, &write_sets);
+    assert_eq!(root, resident.store.compute_root(resident.version));
+    resident.check_state(&paged.store);
+}
+
+#[test]
+fn a_stripe_stays_resident_if_a_replay_overtakes_its_merge() {
+    let (mut source, mut chain) = (
+        Chain::new(KEY_COUNT, u64::MAX),
+        Chain::new(KEY_COUNT, u64::MAX),
+    );
+    source.commit_credits(300);
+    chain.store.set_memory_limit(MEMORY_LIMIT);
+    let merge = chain.store.prepare_merge(
+        GENESIS,
+        chain.store.select_merge().unwrap(),
+        chain.files.limits,
+    );
+    chain
+        .store
+        .replay_write_sets(GENESIS, source.version, &[&source.files.log[0].0])
+        .unwrap();
+    chain.files.install_merge(&chain.store, merge.unwrap());
+    assert!(chain.store.is_resident());
+    source.check_state(&chain.store);
+}
+
+#[test]
+fn a_repair_refuses_records_that_contradict_the_tree() {
+    let chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
+    let range = chain.files.list_ranges()[3];
+    let records = pack_records(&chain.records, range);
+    let mut changed = records.clone();
+    changed[33] += 1;
+    for records in [&changed[..], &records[41..], &[]] {
+        let result = chain
+            .store
+            .prepare_repair(GENESIS, range, records, chain.files.limits);
+        assert!(
+            matches!(result, Err(StoreError::Malformed { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn a_segment_with_any_flipped_bit_or_missing_byte_is_refused() {
+    let range = create_layout(1, 0, 1).list_stripe_ranges().next().unwrap();
+    let records = (0..5u8)
+        .map(|index| (Hash::digest(&[index]), Value::from_counter(7)))
+        .collect();
+    let segments = encode_segments(
+        range,
+        3,
+        &pack_records(&records, range),
+        SegmentLimits::default(),
+    );
+    let bytes = &segments.unwrap()[0].bytes;
+    assert_eq!(
+        decode_segment(bytes).unwrap().1,
+        pack_records(&records, range)
+    );
+    for bit in 0..8 * bytes.len() {
+        let mut damaged = bytes.to_vec();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(decode_segment(&damaged).is_err() && decode_segment(&bytes[..bit / 8]).is_err());
+    }
+}
+
+#[test]
+fn reads_are_right_while_blocks_are_hashed_and_stripes_are_paged_out_and_merged() {
+    let Chain {
+        keys, files, store, ..
+    } = Chain::new(KEY_COUNT / 4, u64::MAX);
+    let (committed, is_done, mut files) = (Mutex::new(GENESIS), AtomicBool::new(false), files);
+    let (block, keys) = (create_credits(&keys[..600]), &keys[..600]);
+    store.set_memory_limit(MEMORY_LIMIT / 4);
+    let accept_pruning = |error| assert!(matches!(error, StoreError::UnknownVersion(_)), "{error}");
+    std::thread::scope(|scope| {
+        let merger = scope.spawn(|| {
+            for index in 0..100 {
+                let ranges = files.list_ranges();
+                let range = store.select_merge().unwrap_or(ranges[index % ranges.len()]);
+                let version = *committed.lock();
+                match store.prepare_merge(version, range, files.limits) {
+                    Ok(merge) => files.install_merge(&store, merge),
+                    Err(error) => accept_pruning(error),
+                }
+            }
+        });
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                let version = *committed.lock();
+                let expected = Value::from_counter(9 + version.height);
+                match store.read(version, keys) {
+                    Ok(values) => assert!(values.iter().all(|value| value == expected.as_bytes())),
+                    Err(error) => accept_pruning(error),
+                }
+            }
+        });
+        let writer = scope.spawn(|| {
+            let (merger, mut versions) = (merger, vec![GENESIS]);
+            while !merger.is_finished() {
+                let (version, _) = stage_block(&store, versions[versions.len() - 1], &block);
+                store.compute_root(version).unwrap();
+                versions.push(version);
+                *committed.lock() = versions[versions.len().saturating_sub(3)];
+                store
+                    .prune(versions[versions.len().saturating_sub(60)])
+                    .unwrap();
+            }
+        });
+        let result = writer.join();
+        is_done.store(true, Relaxed);
+        result.unwrap();
+    });
+    assert!(!store.is_resident());
+}
