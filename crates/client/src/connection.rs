@@ -109,8 +109,7 @@ impl NodeStream {
                 SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
                 SockRef::from(&socket).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
             }
-            // An older kernel keeps its default.
-            let _ = kiroa_config::shorten_retransmission_timeout(&socket);
+            kiroa_config::shorten_retransmission_timeout(&socket)?;
             let config = revision.credentials.build_client_config(HTTP2_ALPN);
             let handshake = TlsConnector::from(config).connect(get_server_name(node), socket);
             let result = timeout(CONNECT_TIMEOUT, handshake).await;

@@ -3,17 +3,38 @@
 use std::{
     io,
     os::fd::{AsRawFd, RawFd},
+    time::Duration,
 };
+
+use rustix::time::{ClockId, clock_getres};
 
 /// Linux 6.15 and later have this option.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// Added to the round trip. The kernel's default is 200 ms.
-const MIN_RETRANSMISSION_MICROSECONDS: libc::c_int = 10_000;
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// Makes TCP repeat the lost last packet of a message within about 10 ms. A probe exposes such a
-/// loss sooner, but not if it is lost too or the congestion window holds it back.
+/// loss sooner, but not if it is lost too or the congestion window holds it back. A kernel
+/// without the option keeps its default.
 pub fn shorten_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<()> {
-    let value = MIN_RETRANSMISSION_MICROSECONDS;
+    match set_min_retransmission_timeout(socket, compute_min_timeout(get_kernel_tick())) {
+        Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => Ok(()),
+        result => result,
+    }
+}
+
+/// Returns the length of a jiffy, which is the resolution of the coarse clock.
+fn get_kernel_tick() -> Duration {
+    Duration::try_from(clock_getres(ClockId::MonotonicCoarse)).expect("a resolution is positive")
+}
+
+/// The kernel refuses less than two ticks, which are 20 ms with `CONFIG_HZ=100`.
+fn compute_min_timeout(tick: Duration) -> Duration {
+    MIN_RETRANSMISSION_TIMEOUT.max(2 * tick)
+}
+
+fn set_min_retransmission_timeout(socket: &impl AsRawFd, timeout: Duration) -> io::Result<()> {
+    let value = timeout.as_micros() as libc::c_int;
     // SAFETY: the kernel only reads `value`, whose size is passed with it.
     let result = unsafe {
         libc::setsockopt(
@@ -57,4 +78,28 @@ fn read_tcp_information(socket: RawFd) -> io::Result<libc::tcp_info> {
     (result == 0)
         .then_some(information)
         .ok_or_else(io::Error::last_os_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn minimum_retransmission_timeout_is_one_that_the_kernel_accepts() {
+        let milliseconds = [1, 4, 10]
+            .map(Duration::from_millis)
+            .map(compute_min_timeout);
+        assert_eq!(milliseconds, [10, 10, 20].map(Duration::from_millis));
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        shorten_retransmission_timeout(&socket).unwrap();
+        let get_error = |timeout| {
+            let result = set_min_retransmission_timeout(&socket, timeout);
+            result.err().and_then(|error| error.raw_os_error())
+        };
+        let errors = [1, 2].map(|tick_count| get_error(get_kernel_tick() * tick_count));
+        assert!(
+            errors == [Some(libc::EINVAL), None] || errors == [Some(libc::ENOPROTOOPT); 2],
+            "{errors:?}"
+        );
+    }
 }

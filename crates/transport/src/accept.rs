@@ -12,7 +12,7 @@ use tokio::{
 
 use crate::{
     ConnectionBudget, Handler, Transport,
-    connect::{PEER_TIMEOUT, authenticate_client},
+    connect::{DIAL_REQUEST_ALPN, PEER_TIMEOUT, authenticate_client},
     descriptors::{has_reserved_descriptor, scale_connection_limit},
     hello::Hello,
 };
@@ -74,10 +74,14 @@ impl Transport {
     }
 
     async fn route_connection(&self, stream: TcpStream, handler: &dyn Handler) -> io::Result<()> {
-        let alpns = self.peer_alpns.iter().map(Vec::as_slice).chain(API_ALPNS);
+        let peer_alpns = self.peer_alpns.iter().map(Vec::as_slice);
+        let alpns = peer_alpns.chain([DIAL_REQUEST_ALPN]).chain(API_ALPNS);
         let mut connection =
             authenticate_client(stream, self.credentials.subscribe(), alpns.collect()).await?;
         let (socket, session) = connection.stream.get_ref();
+        if session.alpn_protocol() == Some(DIAL_REQUEST_ALPN) {
+            return self.handle_dial_request(&connection.certificate);
+        }
         let Some(kind) = (self.peer_alpns.iter().zip(Connection::ALL))
             .find_map(|(alpn, kind)| (session.alpn_protocol() == Some(alpn)).then_some(kind))
         else {

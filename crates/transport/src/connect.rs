@@ -60,6 +60,9 @@ pub(crate) fn format_peer_alpn(config: &ClusterConfig, connection: Connection) -
     format!("kiroa/{PROTOCOL_VERSION}/{digest:.16}/{}", connection as u8).into_bytes()
 }
 
+/// Selects no data connection: a node that starts asks a peer with it to dial at once.
+pub(crate) const DIAL_REQUEST_ALPN: &[u8] = b"kiroa/dial";
+
 /// Socket buffer sizes are left to the kernel: setting one disables autotuning and caps it lower.
 fn configure_socket(stream: TcpStream, dead_timeout: Duration) -> io::Result<BufReader<TcpStream>> {
     let socket = SockRef::from(&stream);
@@ -70,8 +73,7 @@ fn configure_socket(stream: TcpStream, dead_timeout: Duration) -> io::Result<Buf
             .with_interval(KEEPALIVE_INTERVAL),
     )?;
     socket.set_tcp_user_timeout(Some(dead_timeout))?;
-    // An older kernel keeps its default.
-    let _ = kiroa_config::shorten_retransmission_timeout(&stream);
+    kiroa_config::shorten_retransmission_timeout(&stream)?;
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
 }
 

@@ -39,6 +39,7 @@ define_counters! {
     received_bytes: "Bytes read from peers, after decryption.",
     dropped_frames: "Frames dropped for a missing connection or a full queue.",
     connects: "Peer connections established.",
+    failed_dials: "Attempts to open a TCP connection to a peer that failed.",
     refused_connections: "Inbound connections that failed authentication or exceeded a limit.",
     injected_tail_delays: "Frames that fault injection made late.",
     injected_stalls: "Stalls that fault injection applied to a connection in use.",

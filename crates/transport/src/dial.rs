@@ -3,18 +3,21 @@
 use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use kiroa_config::NodeAddress;
+use kiroa_protocol::Backoff;
 use parking_lot::Mutex;
 use tokio::{
     net::TcpStream,
     sync::watch,
     task::JoinHandle,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// The least time that one address gets to accept a connection.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Interval between attempts to reach a peer that is down.
-const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The first interval between the starts of two attempts to reach a peer that is down.
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+/// The last one. A peer that starts requests a dial, so this delays only one whose request is lost.
+const MAX_REDIAL_INTERVAL: Duration = Duration::from_secs(4);
 /// Above the time in which the system's resolver tries three name servers twice.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(40);
 /// Interval between name lookups while a peer is down.
@@ -125,13 +128,26 @@ impl Dialer {
         (self.resolution).send_modify(|it| it.addresses.sort_by_key(|&other| other == address));
     }
 
-    /// Retries until the peer accepts a connection.
-    pub(crate) async fn connect_socket(&self) -> (TcpStream, SocketAddr) {
+    /// Retries with backoff until the peer accepts a connection.
+    pub(crate) async fn connect_socket(
+        &self,
+        record_failure: impl Fn(),
+    ) -> (TcpStream, SocketAddr) {
+        let mut backoff = Backoff::new(rand::random());
         loop {
-            match self.connect_once(CONNECT_TIMEOUT).await {
+            let started_at = Instant::now();
+            let interval = backoff.compute_delay(MIN_REDIAL_INTERVAL, MAX_REDIAL_INTERVAL);
+            let result = self.connect_once(CONNECT_TIMEOUT).await;
+            match result.inspect_err(|_| record_failure()) {
                 Ok(connection) => return connection,
-                Err(_) => sleep(REDIAL_INTERVAL).await,
+                // A refusal shows that no process listens. Any other failure may be the network's,
+                // whose end nobody reports.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    sleep(interval).await
+                }
+                Err(_) => sleep_until(started_at + interval.min(CONNECT_TIMEOUT)).await,
             }
+            backoff.advance();
         }
     }
 }
@@ -176,7 +192,7 @@ mod tests {
         .await;
         dialer.connect_once(CONNECT_TIMEOUT).await.unwrap();
         sleep(2 * LOOKUP_INTERVAL).await;
-        timeout(TEST_TIMEOUT, dialer.connect_socket())
+        timeout(TEST_TIMEOUT, dialer.connect_socket(|| ()))
             .await
             .unwrap();
     }
@@ -184,14 +200,14 @@ mod tests {
     #[tokio::test]
     async fn changed_name_is_resolved_while_its_old_address_accepts_connections() {
         let (dialer, listeners) = create_dialer(async |attempt, addresses| {
-            sleep(REDIAL_INTERVAL).await;
+            sleep(MIN_REDIAL_INTERVAL).await;
             Ok(vec![addresses[attempt.min(1)]])
         })
         .await;
         let reach_new_address = async {
-            while dialer.connect_socket().await.1 != listeners[1].local_addr().unwrap() {
+            while dialer.connect_socket(|| ()).await.1 != listeners[1].local_addr().unwrap() {
                 drop(listeners[0].accept().await);
-                sleep(REDIAL_INTERVAL).await;
+                sleep(MIN_REDIAL_INTERVAL).await;
             }
         };
         timeout(TEST_TIMEOUT, reach_new_address).await.unwrap();
@@ -200,10 +216,10 @@ mod tests {
     #[tokio::test]
     async fn demoted_address_is_tried_last_even_after_another_lookup() {
         let (dialer, listeners) = create_dialer(async |_, addresses| Ok(addresses.into())).await;
-        dialer.demote_address(dialer.connect_socket().await.1);
+        dialer.demote_address(dialer.connect_socket(|| ()).await.1);
         for _ in 0..3 {
             assert_eq!(
-                dialer.connect_socket().await.1,
+                dialer.connect_socket(|| ()).await.1,
                 listeners[1].local_addr().unwrap()
             );
             sleep(LOOKUP_INTERVAL * 3 / 4).await;
@@ -234,7 +250,7 @@ mod tests {
             _ => Ok(vec![addresses[0]]),
         })
         .await;
-        timeout(TEST_TIMEOUT, dialer.connect_socket())
+        timeout(TEST_TIMEOUT, dialer.connect_socket(|| ()))
             .await
             .unwrap();
         let text = String::from_utf8(log.0.lock().clone()).unwrap();

@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     runtime::Runtime,
     sync::watch,
 };
@@ -253,6 +253,64 @@ fn either_node_reconnects_after_a_restart_and_gets_the_newest_frame() {
     restart_peer(&listener, dialer, DIALER);
 }
 
+/// Time stands still, so only the node's request can end its peer's backoff.
+#[tokio::test(start_paused = true)]
+async fn node_that_starts_is_dialed_during_the_backoff_of_its_peer() {
+    let (_end_sender, end) = mpsc::channel::<()>();
+    // Paused time does not advance while a blocking task runs.
+    tokio::task::spawn_blocking(move || end.recv_timeout(TIMEOUT));
+    let start = tokio::time::Instant::now();
+    let mut test_cluster = TestCluster::create();
+    let closed_socket = TcpSocket::new_v4().unwrap();
+    closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let cluster = &mut test_cluster.cluster;
+    let address = cluster.config.nodes.get_mut(&LISTENER).unwrap();
+    address.port = closed_socket.local_addr().unwrap().port();
+    let start_transport = |node, listener| {
+        let credentials = cluster.load_credentials(Identity::Node(node)).unwrap();
+        let transport = Transport::new(&cluster.config, node, credentials, Faults::default());
+        let (transport, runtime) = (transport.unwrap(), tokio::runtime::Handle::current());
+        let handler = Recorder(mpsc::channel().0, mpsc::channel().0);
+        transport.confirm_address();
+        transport.start(listener, &runtime, Arc::new(handler));
+        transport
+    };
+    let wait_for_metric = async |transport: &Transport, name, expected| loop {
+        let mut metrics = Metrics::default();
+        transport.collect_metrics(&mut metrics);
+        assert_eq!(
+            start.elapsed(),
+            Duration::ZERO,
+            "{name} is below {expected}"
+        );
+        if metrics.sum_values(name) >= expected {
+            break;
+        }
+        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(2)))
+            .await
+            .unwrap();
+    };
+    let listener = test_cluster.listeners[&DIALER].try_clone().unwrap();
+    let dialer = start_transport(DIALER, listener.try_into().unwrap());
+    wait_for_metric(&dialer, "transport_failed_dials", 2).await;
+    let _node = start_transport(LISTENER, closed_socket.listen(16).unwrap());
+    wait_for_metric(&dialer, "transport_connects", 2).await;
+}
+
+#[test]
+fn closed_port_is_dialed_with_backoff() {
+    let mut cluster = TestCluster::create();
+    let closed_socket = TcpSocket::new_v4().unwrap();
+    closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = cluster.cluster.config.nodes.get_mut(&LISTENER).unwrap();
+    address.port = closed_socket.local_addr().unwrap().port();
+    let start = Instant::now();
+    let dialer = cluster.start_node(DIALER, Faults::default());
+    // One of the two connections has then waited for 50, 100, 200, 400 and 800 ms, less jitter.
+    dialer.wait_for_metric("transport_failed_dials", |count| count >= 12);
+    assert!(start.elapsed() > Duration::from_millis(1350));
+}
+
 /// P5. A socket filter discards every packet, as a host does that has lost its power.
 #[test]
 fn connection_without_a_reset_is_detected_as_dead_and_dialed_again() {
@@ -353,7 +411,7 @@ fn write_until_closed(
     let alpn = connect::format_peer_alpn(&source.config, Control);
     let exchange = async {
         let (socket, _) = Dialer::new(target.cluster.config.nodes[&LISTENER].clone())
-            .connect_socket()
+            .connect_socket(|| ())
             .await;
         let (mut stream, _) =
             connect::authenticate_server(socket, credentials, &alpn, expected_node).await?;
@@ -477,7 +535,7 @@ fn old_process_of_a_moved_peer_does_not_replace_the_new_one() {
     let (config, credentials) = (&cluster.cluster.config, old_credentials.unwrap());
     let connect_old_process = async {
         let (socket, _) = Dialer::new(config.nodes[&LISTENER].clone())
-            .connect_socket()
+            .connect_socket(|| ())
             .await;
         let credentials = tokio::sync::watch::Sender::new(credentials);
         let alpn = connect::format_peer_alpn(config, Control);

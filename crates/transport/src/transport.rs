@@ -11,24 +11,24 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use kiroa_config::{ClusterConfig, Credentials, NodeAddress};
+use kiroa_config::{ClusterConfig, Credentials, Identity, NodeAddress};
 use kiroa_protocol::{Connection, Frame, Metrics, are_peers};
 use kiroa_types::NodeId;
 use parking_lot::RwLock;
 use tokio::{
-    io::AsyncRead,
+    io::{AsyncRead, AsyncReadExt},
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, mpsc, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
     ApiConnection, Faults, PeerCertificate,
-    connect::{self, PeerStream},
+    connect::{self, DIAL_REQUEST_ALPN, HANDSHAKE_TIMEOUT, PeerStream},
     counters::Counters,
     delay::DelayQueue,
-    dial::Dialer,
+    dial::{CONNECT_TIMEOUT, Dialer},
     faults::ConnectionIndex,
     hello::Hello,
     receive::FrameReader,
@@ -64,6 +64,8 @@ struct Slot {
     sender: FrameSender,
     /// Passes accepted connections to the slot's task; unset if this node dials.
     accepted_sender: OnceLock<mpsc::Sender<ApiConnection>>,
+    /// Ends the backoff of the slot's task, if this node dials.
+    dial_request: Notify,
     /// Ends the slot's task.
     removal: Notify,
     connection_index: ConnectionIndex,
@@ -241,6 +243,7 @@ impl Transport {
                 connection,
                 sender: FrameSender::new(self.counters.clone()),
                 accepted_sender: OnceLock::new(),
+                dial_request: Notify::new(),
                 removal: Notify::new(),
                 connection_index: ConnectionIndex { index, count },
                 is_inbound_blocked: AtomicBool::new(false),
@@ -288,7 +291,17 @@ impl Transport {
         runtime.spawn(async move {
             let serve_peer = async {
                 match accepted {
-                    Some(accepted) => transport.serve_accepted(&slot, accepted, &*handler).await,
+                    Some(accepted) => {
+                        let serve = transport.serve_accepted(&slot, accepted, &*handler);
+                        let request_dial = async {
+                            if slot.connection == Connection::Control
+                                && let Err(error) = transport.request_dial(&slot).await
+                            {
+                                tracing::debug!(peer = %slot.peer, %error, "cannot request a dial");
+                            }
+                        };
+                        tokio::join!(serve, request_dial);
+                    }
                     None => transport.dial_peer(&slot, &*handler).await,
                 }
             };
@@ -417,7 +430,10 @@ impl Transport {
         drop((self.address_confirmation.subscribe().wait_for(|&it| it)).await);
         loop {
             let started_at = Instant::now();
-            let (socket, socket_address) = dialer.connect_socket().await;
+            let (socket, socket_address) = tokio::select! {
+                connection = dialer.connect_socket(|| self.counters.failed_dials.add(1)) => connection,
+                () = slot.dial_request.notified() => continue,
+            };
             let error = match self.perform_handshake(slot, socket).await {
                 Ok((stream, certificate)) => {
                     self.run_connection(slot, stream, certificate, handler)
@@ -438,8 +454,33 @@ impl Transport {
                     "cannot stay connected; the peer needs this cluster's credentials, cluster.toml and protocol version"
                 );
             }
-            sleep(backoff).await;
+            drop(timeout(backoff, slot.dial_request.notified()).await);
         }
+    }
+
+    /// Asks the peer of `slot` to dial this node now. One attempt is enough: a peer that is down
+    /// dials when it starts, and one that misses the request dials when its backoff ends.
+    async fn request_dial(&self, slot: &Slot) -> io::Result<()> {
+        let dialer = Dialer::new(slot.address.clone());
+        let (socket, _) = dialer.connect_once(CONNECT_TIMEOUT).await?;
+        let credentials = self.credentials.subscribe();
+        let (mut stream, _) =
+            connect::authenticate_server(socket, credentials, DIAL_REQUEST_ALPN, slot.peer).await?;
+        // The peer closes first, so that no reset discards the end of the handshake.
+        drop(timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await);
+        Ok(())
+    }
+
+    /// Ends the backoff of both connections to the holder of `certificate`.
+    pub(crate) fn handle_dial_request(&self, certificate: &PeerCertificate) -> io::Result<()> {
+        certificate.check_revocation().map_err(io::Error::other)?;
+        let identity = certificate.holder().identity;
+        for slot in self.slots.read().iter() {
+            if identity == Identity::Node(slot.peer) {
+                slot.dial_request.notify_one();
+            }
+        }
+        Ok(())
     }
 
     /// Serves the newest connection that the peer has dialed. One with an earlier generation of
