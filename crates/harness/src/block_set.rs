@@ -36,6 +36,10 @@ pub struct WorkloadArguments {
     /// Number of funded accounts, each one key. With --dir, the cluster's genesis sets it.
     #[arg(long, default_value_t = 1_000_000, value_name = "COUNT")]
     pub(crate) accounts: u64,
+    /// Number of accounts that can send; the generator holds 100 bytes for each. With --dir, the
+    /// cluster's genesis sets it [default: all, up to 2000000].
+    #[arg(long, value_name = "COUNT")]
+    pub(crate) signers: Option<u64>,
     /// Number of blocks. All are generated before the run.
     #[arg(long, default_value_t = 100, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub blocks: u32,
@@ -86,9 +90,12 @@ pub struct BlockSet {
 impl WorkloadArguments {
     /// Returns the workload, with `default_batch_count` unless --batches is given.
     pub(crate) fn build_config(&self, default_batch_count: usize) -> WorkloadConfig {
+        let config =
+            WorkloadConfig::new(self.workload, self.seed, self.accounts, self.transactions);
         WorkloadConfig {
+            signer_count: self.signers.unwrap_or(config.signer_count),
             batch_count: self.batches.unwrap_or(default_batch_count),
-            ..WorkloadConfig::new(self.workload, self.seed, self.accounts, self.transactions)
+            ..config
         }
     }
 

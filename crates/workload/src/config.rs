@@ -59,11 +59,15 @@ pub enum WorkloadKind {
     BadSignatures,
     /// Every kind and status among few accounts.
     Adversarial,
+    /// Separate hot accounts whose balances stay near zero, so that order decides the results.
+    HotAccounts,
+    /// Transfers that are mostly within an active set of accounts, which drifts.
+    Drifting,
 }
 
 impl WorkloadKind {
     /// Every kind.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::Uniform,
         Self::Skewed,
         Self::Payouts,
@@ -79,6 +83,8 @@ impl WorkloadKind {
         Self::GroundKeys,
         Self::BadSignatures,
         Self::Adversarial,
+        Self::HotAccounts,
+        Self::Drifting,
     ];
 
     /// Returns the name that the command line uses.
@@ -99,6 +105,8 @@ impl WorkloadKind {
             Self::GroundKeys => "ground-keys",
             Self::BadSignatures => "bad-signatures",
             Self::Adversarial => "adversarial",
+            Self::HotAccounts => "hot-accounts",
+            Self::Drifting => "drifting",
         }
     }
 
@@ -137,6 +145,12 @@ impl WorkloadKind {
             Self::BadSignatures => "uniform, but 10% of the signatures are invalid",
             Self::Adversarial => {
                 "every kind and status among few accounts, with aliased addresses; for tests"
+            }
+            Self::HotAccounts => {
+                "every transfer pays or drains one of 48 accounts whose balances stay near zero"
+            }
+            Self::Drifting => {
+                "90% of the transfers are within a fifth of the signers, which drifts with every block"
             }
         }
     }

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     WorkloadConfig, WorkloadKind,
-    config::ACCOUNT_BALANCE,
+    config::{ACCOUNT_BALANCE, MIN_FEE},
     draft::{BlockDraft, Defect, Draft, DraftKind},
     grinding::FIRST_GROUND_ACCOUNT,
 };
@@ -20,6 +20,13 @@ const CHAIN_AMOUNT: u64 = 1000 * ACCOUNT_BALANCE;
 /// The numbers of senders and fee payers of [`WorkloadKind::FewSenders`].
 const FEW_SENDER_COUNT: u64 = 100;
 const FEW_FEE_PAYER_COUNT: u64 = 8;
+/// The hot accounts of [`WorkloadKind::HotAccounts`] follow account 0, whose balance is larger.
+const HOT_ACCOUNT_COUNT: u64 = 48;
+const MAX_AMOUNT: u64 = 100;
+/// One signer in this many is in the active set of [`WorkloadKind::Drifting`].
+const ACTIVE_SIGNER_DIVISOR: u64 = 5;
+/// That set gains and loses one account for this many transactions.
+const TRANSACTIONS_PER_DRIFT_STEP: u64 = 50;
 
 /// Draws from `first..=last` with probability proportional to 1/rank. It uses integers only, so
 /// that the result does not depend on the platform's math library.
@@ -42,6 +49,8 @@ pub(crate) struct Traffic {
     /// Funded deposit accounts in deposit order, and the same as a set.
     unswept_queue: VecDeque<u64>,
     unswept_set: foldhash::HashSet<u64>,
+    /// The balance of each hot account, after the drafted transactions.
+    hot_balances: Vec<u64>,
 }
 
 impl Traffic {
@@ -52,6 +61,10 @@ impl Traffic {
             next_new_account: config.account_count,
             unswept_queue: VecDeque::new(),
             unswept_set: foldhash::HashSet::default(),
+            hot_balances: vec![
+                ACCOUNT_BALANCE;
+                HOT_ACCOUNT_COUNT.min(config.signer_count / 2) as usize
+            ],
         }
     }
 
@@ -62,6 +75,9 @@ impl Traffic {
             ..
         } = self.config;
         block.fee_recipient = account_count - 1 - block.height % VALIDATOR_COUNT % account_count;
+        if self.config.kind == WorkloadKind::HotAccounts {
+            block.fee_recipient = self.avoid_hot_account(block.fee_recipient);
+        }
         if self.config.kind == WorkloadKind::Outputs20 {
             return self.push_connected_payouts(rng, block, 20);
         }
@@ -70,11 +86,17 @@ impl Traffic {
             let sender = rng.random_range(0..signer_count);
             let output = (
                 rng.random_range(0..account_count),
-                rng.random_range(1..=100),
+                rng.random_range(1..=MAX_AMOUNT),
             );
             match self.config.kind {
                 WorkloadKind::Skewed => self.push_skewed(rng, block, output.1),
                 WorkloadKind::Sweeps => self.push_deposit_or_sweep(rng, block, output.1),
+                WorkloadKind::HotAccounts => self.push_hot_transfer(rng, block, sender, output),
+                WorkloadKind::Drifting if rng.random_ratio(9, 10) => {
+                    let [sender, recipient] =
+                        [(); 2].map(|()| self.draw_active_signer(rng, block.height));
+                    self.push_transfer(block, sender, &[(recipient, output.1)]);
+                }
                 WorkloadKind::Payouts if rng.random_ratio(1, 20) => {
                     let output_count = draw_rank(rng, 2, MAX_OUTPUTS as u64);
                     let outputs = self.draw_outputs(rng, output_count, output.1);
@@ -138,6 +160,51 @@ impl Traffic {
             .collect()
     }
 
+    /// Draws from the active set of `height`: a window of signers that moves with the height.
+    fn draw_active_signer(&self, rng: &mut ChaCha8Rng, height: u64) -> u64 {
+        let signer_count = self.config.signer_count;
+        let step = (self.config.transaction_count as u64).div_ceil(TRANSACTIONS_PER_DRIFT_STEP);
+        let offset = rng.random_range(0..signer_count.div_ceil(ACTIVE_SIGNER_DIVISOR));
+        (height * step + offset) % signer_count
+    }
+
+    /// Replaces a hot `account` with account 0, so that `hot_balances` misses no change.
+    fn avoid_hot_account(&self, account: u64) -> u64 {
+        match account <= self.hot_balances.len() as u64 {
+            true => 0,
+            false => account,
+        }
+    }
+
+    /// Appends a deposit of `sender` to a hot account, or a withdrawal to `recipient`. Withdrawals
+    /// are more frequent, so many find too small a balance. The first one empties the account.
+    fn push_hot_transfer(
+        &mut self,
+        rng: &mut ChaCha8Rng,
+        block: &mut BlockDraft,
+        sender: u64,
+        (recipient, amount): (u64, u64),
+    ) {
+        let index = rng.random_range(0..self.hot_balances.len() as u64);
+        let (hot_account, balance) = (index + 1, self.hot_balances[index as usize]);
+        let recipient = self.avoid_hot_account(recipient);
+        self.hot_balances[index as usize] = if rng.random_ratio(2, 5) {
+            let sender = self.avoid_hot_account(sender);
+            self.push_transfer(block, sender, &[(hot_account, amount)]);
+            balance + amount
+        } else if let Some(remainder) = balance.checked_sub(MIN_FEE) {
+            let amount = match balance >= ACCOUNT_BALANCE {
+                true => remainder,
+                false => amount,
+            };
+            self.push_transfer(block, hot_account, &[(recipient, amount)]);
+            remainder.checked_sub(amount).unwrap_or(remainder)
+        } else {
+            self.push_rejected(block, hot_account, (recipient, amount));
+            balance
+        };
+    }
+
     /// Appends a transfer between hot accounts; 5% have 2 to [`MAX_OUTPUTS`] outputs.
     fn push_contended_payout(&mut self, rng: &mut ChaCha8Rng, block: &mut BlockDraft, amount: u64) {
         let sender = draw_rank(rng, 1, self.config.signer_count) - 1;
@@ -163,7 +230,7 @@ impl Traffic {
             .map(|_| rng.random_range(0..self.config.signer_count))
             .collect();
         for (index, &sender) in senders.iter().enumerate() {
-            let amount = rng.random_range(1..=100);
+            let amount = rng.random_range(1..=MAX_AMOUNT);
             let mut outputs = self.draw_outputs(rng, output_count, amount);
             if let Some(&later_sender) = senders[index + 1..].choose(rng) {
                 outputs[0].0 = later_sender;

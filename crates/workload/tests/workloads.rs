@@ -133,8 +133,9 @@ fn skewed_has_the_specified_shares() {
 
 #[test]
 fn payment_workloads_succeed_at_tiny_and_larger_sizes() {
-    use WorkloadKind::{Adversarial, BadSignatures, Skewed};
-    let has_no_failures = |kind: &_| ![Skewed, BadSignatures, Adversarial].contains(kind);
+    use WorkloadKind::{Adversarial, BadSignatures, HotAccounts, Skewed};
+    let has_no_failures =
+        |kind: &_| ![Skewed, BadSignatures, Adversarial, HotAccounts].contains(kind);
     for kind in WorkloadKind::ALL.into_iter().filter(has_no_failures) {
         for (account_count, transaction_count) in [(2, 1), (5, 30), (1000, 300)] {
             let (_, shares) = execute_blocks(
@@ -201,6 +202,47 @@ fn generate_blocks(kind: WorkloadKind, transaction_count: usize, block_count: us
     create_workload(kind, 100_000, transaction_count)
         .generate_blocks(block_count)
         .unwrap()
+}
+
+#[test]
+fn hot_accounts_are_separate_and_their_withdrawals_fail_only_for_lack_of_funds() {
+    for account_count in [2, 60, 100_000] {
+        let mut workload = create_workload(WorkloadKind::HotAccounts, account_count, 5000);
+        let (blocks, shares) = execute_blocks(&mut workload, 3);
+        let [success, unfunded, unpaid] = [
+            Status::Success,
+            Status::InsufficientFunds,
+            Status::FeeUnpaid,
+        ]
+        .map(|status| shares[status as usize]);
+        assert_near(success + unfunded + unpaid, 1.0, 1e-9);
+        assert_near(unfunded + unpaid, 0.17, 0.05);
+        let hot_count = 48.min(account_count / 2);
+        let hot_accounts =
+            BTreeSet::from_iter((1..=hot_count).map(|it| workload.derive_address(it)));
+        for body in list_bodies(&blocks) {
+            assert_ne!(
+                hot_accounts.contains(body.sender),
+                hot_accounts.contains(&get_recipient(&body))
+            );
+        }
+    }
+}
+
+#[test]
+fn drifting_sends_90_percent_from_a_window_that_moves() {
+    let mut workload = create_workload(WorkloadKind::Drifting, 20_000, 5000);
+    for height in [1, 100] {
+        (workload.height() + 1..height).for_each(|_| workload.skip_block());
+        let window = height * 100..height * 100 + 4000;
+        let active = BTreeSet::from_iter(window.map(|it| workload.derive_address(it)));
+        let blocks = workload.generate_blocks(1).unwrap();
+        let is_active = |body: &&TransactionBody<'_>| {
+            active.contains(body.sender) && active.contains(&get_recipient(body))
+        };
+        let active_count = list_bodies(&blocks).iter().filter(is_active).count();
+        assert_near(active_count as f64 / 5000.0, 0.904, 0.015);
+    }
 }
 
 #[test]
