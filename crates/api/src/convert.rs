@@ -261,6 +261,7 @@ define_conversions!(
         revision: placement.revision,
         weights: placement.weights.into_iter().map(Into::into).collect(),
         slice_count: placement.slice_count.into(),
+        max_run_bytes: placement.max_run_bytes,
         min_slice_transactions: placement.min_slice_transactions,
         requested_runs: (placement.requested_runs.into_iter().map(Into::into)).collect(),
     },
@@ -269,6 +270,7 @@ define_conversions!(
         revision: message.revision,
         weights: parse_all(message.weights)?,
         slice_count: message.slice_count.try_into().map_err(describe_invalid)?,
+        max_run_bytes: message.max_run_bytes,
         min_slice_transactions: message.min_slice_transactions,
         requested_runs: parse_all(message.requested_runs)?,
     }

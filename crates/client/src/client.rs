@@ -13,6 +13,7 @@ use std::{
 use hyper_util::rt::TokioIo;
 use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, HistoryInterceptor};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
+use kiroa_protocol::LatencyEstimator;
 use kiroa_types::{Block, Hash, Header, HistoryId, NodeId, Topology};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -27,6 +28,7 @@ use crate::{
     connection::{NodeStream, TransferMeter},
     directory::Directory,
     leader::Leader,
+    preload::INITIAL_PRELOAD_LATENCY,
     sender::{Sender, SenderHandle},
 };
 
@@ -113,6 +115,8 @@ pub(crate) struct Shared {
     pub(crate) causes: Mutex<Causes>,
     /// Whether this client submits blocks. Only then does it report a lost leader to the standbys.
     pub(crate) is_submitting: AtomicBool,
+    /// The latency of `PreloadBatch`, divided by one more than the MiB of the batch.
+    pub(crate) preload_latency: Mutex<LatencyEstimator>,
     cluster: Cluster,
     interceptor: HistoryInterceptor,
     directory: Arc<Directory>,
@@ -145,6 +149,7 @@ impl Client {
             poll_locks: Default::default(),
             causes: Mutex::default(),
             is_submitting: AtomicBool::new(false),
+            preload_latency: Mutex::new(LatencyEstimator::new(INITIAL_PRELOAD_LATENCY)),
             cluster,
             interceptor: HistoryInterceptor::new(history_id),
             directory: directory.into(),

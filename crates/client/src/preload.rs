@@ -1,12 +1,20 @@
 //! Sending batches to shards ahead of ordering.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use kiroa_api::proto::{self, shard_client::ShardClient};
 use kiroa_protocol::api::{ApiError, BatchReference};
 use kiroa_types::{Block, Hash, NodeId, limits::MAX_SLICES};
+use tokio::time::{Instant, sleep};
 
-use crate::{Client, ClientError, client::Connection, nodes::call_node};
+use crate::{Client, ClientError, client::Connection, nodes::call_node, task::run_in_task};
+
+/// The assumed latency of a batch for each MiB, until calls have measured it.
+pub(crate) const INITIAL_PRELOAD_LATENCY: Duration = Duration::from_millis(20);
+/// A call that is only this late is scheduling noise.
+const MIN_REPEAT_DELAY: Duration = Duration::from_millis(10);
 
 /// A block to submit, with the location of its batches if they are preloaded.
 #[derive(Clone, Debug)]
@@ -33,7 +41,7 @@ impl Submission {
     }
 
     /// Fails if `references` would commit other content than `block`.
-    pub(crate) fn check_references(&self) -> Result<(), ApiError> {
+    pub(crate) async fn check_references(&self) -> Result<(), ApiError> {
         let Some(references) = &self.references else {
             return Ok(());
         };
@@ -45,7 +53,10 @@ impl Submission {
                 references.len()
             )));
         }
-        match (batches.zip(references)).position(|(batch, it)| Hash::digest(&batch) != it.digest) {
+        // The block waits for this check, so the batches are hashed on all worker threads.
+        let hash_batch = |batch: Bytes| run_in_task(async move { Hash::digest(&batch) });
+        let digests = join_all(batches.map(hash_batch)).await;
+        match (digests.iter().zip(references)).position(|(digest, it)| *digest != it.digest) {
             Some(index) => Err(ApiError::InvalidRequest(format!(
                 "reference {index} of height {height} does not have the digest of batch {index}"
             ))),
@@ -76,16 +87,51 @@ pub(crate) fn switch_to_whole(content: &mut proto::Block, submission: &Submissio
 }
 
 impl Client {
-    /// Gives an encoded `batch` to `shard`, which verifies its signatures ahead of ordering.
+    /// Sends `request` on one connection, and also on the other if that takes unusually long.
+    async fn send_batch(
+        &self,
+        node: NodeId,
+        request: proto::PreloadBatchRequest,
+    ) -> Result<proto::PreloadBatchResponse, ClientError> {
+        let send = async |connection_index| {
+            let channel = self.connect_node(node, Connection::Bulk(connection_index))?;
+            let mut service = ShardClient::new(channel);
+            let call = service.preload_batch(request.clone());
+            call_node(node, self.shared.options.preload_timeout, call).await
+        };
+        let estimator = &self.shared.preload_latency;
+        let load = 1.0 + request.batch.len() as f64 / f64::from(1 << 20);
+        let delay = estimator.lock().compute_upper_bound().mul_f64(load);
+        let repeat = async {
+            sleep(delay.max(MIN_REPEAT_DELAY)).await;
+            send(1).await
+        };
+        let started_at = Instant::now();
+        let response = tokio::select! {
+            biased;
+            result = send(0) => result?,
+            Ok(response) = repeat => response,
+        };
+        (estimator.lock()).record_sample(started_at.elapsed().div_f64(load));
+        Ok(response)
+    }
+
+    /// Gives an encoded `batch` to `shard`, which verifies its signatures ahead of ordering. Any
+    /// client may then submit the reference.
     pub async fn preload_batch(
         &self,
         shard: u16,
         batch: Bytes,
     ) -> Result<BatchReference, ClientError> {
         let node = NodeId::Shard(shard);
-        let mut service = ShardClient::new(self.connect_node(node, Connection::Default)?);
-        let call = service.preload_batch(proto::PreloadBatchRequest { batch });
-        let response = call_node(node, self.shared.options.preload_timeout, call).await?;
+        let mut request = proto::PreloadBatchRequest {
+            batch,
+            uncompressed_bytes: 0,
+        };
+        if self.is_remote(node) {
+            request.compress_batch();
+        }
+        let response = self.send_batch(node, request).await?;
         let digest = kiroa_api::parse_hash("digest", &response.digest)
             .map_err(|cause| ClientError::InvalidResponse(cause.to_string()))?;
         Ok(BatchReference {
@@ -107,7 +153,10 @@ impl Client {
         let first_index = (height as usize).wrapping_mul(batch_count) % shards.len();
         let calls = (block.iter_batches())
             .zip(shards.iter().cycle().skip(first_index))
-            .map(|(batch, &shard)| self.preload_batch(shard, batch));
+            .map(|(batch, &shard)| {
+                let client = self.clone();
+                run_in_task(async move { client.preload_batch(shard, batch).await })
+            });
         let references = try_join_all(calls)
             .await
             .inspect_err(|cause| tracing::debug!(height, %cause, "preloading failed"))

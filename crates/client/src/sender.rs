@@ -16,7 +16,10 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use kiroa_api::proto;
-use kiroa_protocol::api::{ApiError, BlockContent, ManifestRun, Placement};
+use kiroa_protocol::{
+    BlockRun,
+    api::{ApiError, BlockContent, ManifestRun, Placement},
+};
 use kiroa_types::{Block, Hash, Run};
 use parking_lot::Mutex;
 use tokio::{
@@ -25,7 +28,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use self::tracker::UploadTracker;
+use self::{tracker::UploadTracker, upload::QueuedRun};
 use crate::{Client, ClientError, Submission, client::Connection};
 
 /// A smaller block reaches the shards as soon through the coordinator, with fewer calls.
@@ -184,7 +187,9 @@ impl Sender {
                 placement, tracker, ..
             } = &mut *self.state.lock();
             let placement = tracker.restrict_placement(placement.as_ref()?)?;
-            let runs = placement.create_cutter().cut_block(block);
+            let runs = placement
+                .create_cutter(block.as_bytes().len())
+                .cut_block(block);
             let shards = tracker.choose_shards(&placement.weights, runs.len());
             (runs, shards)
         };
@@ -202,12 +207,14 @@ impl Sender {
             held_since: Instant::now(),
         };
         self.state.lock().hold_block(get_key(block), held);
-        let digests = manifest.iter().map(|entry| entry.descriptor.digest());
-        self.start_uploads(
-            block.context().height,
-            false,
-            shards.into_iter().zip(digests).zip(runs),
-        );
+        let height = block.context().height;
+        let queue_run = |((shard, entry), run): ((_, &ManifestRun), _)| QueuedRun {
+            shard,
+            digest: entry.descriptor.digest(),
+            run: BlockRun { height, run },
+        };
+        let queued_runs = shards.into_iter().zip(&manifest).zip(runs).map(queue_run);
+        self.start_uploads(queued_runs.collect(), false);
         Some(manifest)
     }
 }
@@ -243,6 +250,13 @@ impl Client {
             Some(sender) => sender.upload_block(block).await.is_some(),
             None => false,
         }
+    }
+
+    /// Lists the shards that the coordinator selects and this client reaches, for
+    /// [`Self::preload_block`]. It is empty until [`Self::prepare_uploads`] or a submission has connected.
+    pub fn list_upload_shards(&self) -> Vec<u16> {
+        let list_shards = |sender: &Arc<Sender>| sender.state.lock().tracker.list_usable_shards();
+        self.start_sender().map(list_shards).unwrap_or_default()
     }
 
     /// Returns whether `cause` only reports a run that this client is still uploading. The whole

@@ -260,7 +260,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             submission,
             mut parent_lineage,
         } = input.into();
-        submission.check_references()?;
+        submission.check_references().await?;
         let height = submission.get_height();
         if self.options.is_interleaved && parent_lineage.is_none() {
             return Err(ApiError::InvalidRequest(format!(

@@ -33,6 +33,8 @@ pub struct CoordinatorOptions {
     pub backlog_per_lookback_block: usize,
     /// A block is spread over fewer shards if its slices would be smaller than this.
     pub min_slice_transactions: usize,
+    /// A block whose runs would be larger gives each shard several runs.
+    pub max_run_bytes: usize,
     /// Whether the runs of a whole block go to the shards while the rest is still arriving.
     pub is_forwarding_enabled: bool,
     /// The number of slices of each block under a backlog, if blocks overlap.
@@ -61,6 +63,7 @@ impl Default for CoordinatorOptions {
             lookback_depth: 32,
             backlog_per_lookback_block: 3,
             min_slice_transactions: 256,
+            max_run_bytes: 1 << 20,
             is_forwarding_enabled: true,
             backlog_slice_count: 4,
             max_hops: 1,

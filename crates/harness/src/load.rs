@@ -23,7 +23,8 @@ pub struct LoadArguments {
     /// scheduled time. Without it, blocks are sent as fast as the cluster accepts them.
     #[arg(long, value_parser = crate::parse_duration)]
     pub interval: Option<Duration>,
-    /// Upload each block to the shards ahead of its submission, by half the interval.
+    /// Upload each block to the shards ahead of its submission, by half the interval. A block
+    /// with a batch for every shard is sent as unordered batches, and submitted by reference.
     #[arg(long)]
     pub preload: bool,
     /// Send whole blocks to the coordinator, as a plain gRPC caller does, and nothing to the shards.
@@ -101,15 +102,22 @@ async fn sleep_precisely(deadline: Instant) {
     }
 }
 
+/// Preloads the batches of `block` if they can occupy every shard, and otherwise uploads its runs.
 async fn preload_block(
     client: Client,
-    block: ChainSubmission,
+    mut block: ChainSubmission,
     start: Option<Instant>,
 ) -> ChainSubmission {
     if let Some(start) = start {
         sleep_until(start).await;
     }
-    client.upload_block(&block.submission.block).await;
+    let (content, shards) = (block.submission.block.clone(), client.list_upload_shards());
+    if content.iter_batches().len() >= shards.len() {
+        block.submission = client.preload_block(content, &shards).await;
+    }
+    if block.submission.references.is_none() {
+        client.upload_block(&block.submission.block).await;
+    }
     block
 }
 

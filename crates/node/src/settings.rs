@@ -8,7 +8,7 @@ use kiroa_ed25519::Backend;
 use kiroa_protocol::LinkOptions;
 use kiroa_shard::ShardOptions;
 use kiroa_state_service::ReplicaOptions;
-use kiroa_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_LIVE_SESSIONS};
+use kiroa_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_LIVE_SESSIONS};
 
 use crate::pools::ThreadOptions;
 
@@ -112,6 +112,7 @@ define_settings! {
     link.acknowledgement_delay: parse_duration(),
     coordinator.pipeline_depth: parse_number(1..=MAX_LIVE_SESSIONS),
     coordinator.min_slice_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
+    coordinator.max_run_bytes: parse_number(1..=MAX_BLOCK_BYTES),
     coordinator.is_forwarding_enabled: parse_boolean(),
     coordinator.pipeline_bytes: parse_number(0..=1 << 40),
     coordinator.overlap: parse_overlap(),

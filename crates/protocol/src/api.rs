@@ -155,8 +155,10 @@ pub struct Placement {
     pub revision: u64,
     /// Each shard that should get runs, with its share of them, which is above 0.
     pub weights: Vec<(u16, u8)>,
-    /// The most runs that a block should be cut into now; small under a backlog.
+    /// The most shards that a block should use at once; small under a backlog.
     pub slice_count: u16,
+    /// A block whose runs would be larger has a multiple of `slice_count` runs. 0 sets no limit.
+    pub max_run_bytes: u32,
     /// Lower bound on the size of every run of a block but the last.
     pub min_slice_transactions: u32,
     /// The runs that shards lack.
@@ -164,9 +166,15 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// Returns the cutter for one block.
-    pub fn create_cutter(&self) -> RunCutter {
-        let max_run_count = usize::from(self.slice_count).min(MAX_SLICES);
+    /// Returns the cutter for a block of `byte_count` bytes. A large block gives each shard several
+    /// runs, so that the shard works on one while the next arrives (journal/upload-rounds.md).
+    pub fn create_cutter(&self, byte_count: usize) -> RunCutter {
+        let slice_count = usize::from(self.slice_count).clamp(1, MAX_SLICES);
+        let round_count = match slice_count * self.max_run_bytes as usize {
+            0 => 1,
+            round_bytes => byte_count.div_ceil(round_bytes),
+        };
+        let max_run_count = slice_count * round_count.min(MAX_SLICES / slice_count);
         RunCutter::new(max_run_count, self.min_slice_transactions as usize)
     }
 }

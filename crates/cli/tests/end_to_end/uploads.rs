@@ -10,7 +10,7 @@ use std::{
 };
 
 use kiroa_api::proto::{SubmitRequest, coordinator_client::CoordinatorClient};
-use kiroa_client::{ApiError, Client, ClientOptions, Commit, SubmitOptions};
+use kiroa_client::{ApiError, Client, ClientOptions, Commit, Submission, SubmitOptions};
 use kiroa_protocol::api::{BlockContent, ManifestRun};
 use kiroa_types::{Block, BlockContext, BlockReader, NodeId, RunCutter};
 use serde_json::json;
@@ -103,6 +103,51 @@ async fn upload_block(client: &Client, block: &Block) {
         }
     };
     tokio::time::timeout(TIMEOUT, upload).await.unwrap();
+}
+
+/// The block has more bytes than the client uploads at once.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_block_reaches_its_shard_as_runs_of_at_most_max_run_bytes() {
+    let block_flags = "--workload outputs-80 --transactions 6000";
+    let fixture = start_cluster_with_blocks(1, block_flags, "--shards 1 --partitions 1");
+    let (client, block) = (fixture.open_client(), &fixture.vector.blocks[0]);
+    let run_count = block.as_bytes().len().div_ceil(1 << 20);
+    assert!(run_count > 16);
+    upload_block(&client, block).await;
+    assert!(commit_block(&fixture, &client, 1).await.is_preloaded);
+    let diagnostics = client.get_diagnostics(NodeId::Shard(0), Some(0)).await;
+    let events = diagnostics.unwrap().trace_events;
+    let executed_count = events.iter().filter(|it| it.stage == "executed").count();
+    assert!(executed_count >= run_count, "{events:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_that_several_senders_preloaded_commit_as_one_block() {
+    let block_flags = format!("{BLOCK_FLAGS} --batches 3");
+    let fixture = start_cluster_with_blocks(1, &block_flags, "--shards 1 --partitions 1");
+    let options = ClientOptions {
+        preload_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let (block, mut references) = (fixture.vector.blocks[0].clone(), Vec::new());
+    for batch in Vec::from_iter(block.iter_batches()).into_iter().rev() {
+        let sender = Client::open(&fixture.cluster.directory, options).unwrap();
+        references.insert(0, sender.preload_batch(0, batch).await.unwrap());
+    }
+    let (submissions, mut commits) = fixture
+        .open_client()
+        .start_submitter(SubmitOptions::default());
+    let references = Some(references);
+    submissions
+        .send(Submission { block, references })
+        .await
+        .unwrap();
+    let commit = commits.recv().await.unwrap().unwrap();
+    assert!(commit.is_preloaded);
+    assert_eq!(
+        json!(commit.result.header.state_root),
+        fixture.vector.expected[1]["state_root"]
+    );
 }
 
 /// P4.

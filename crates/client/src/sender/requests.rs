@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use kiroa_protocol::api::RunRequest;
+use kiroa_protocol::{BlockRun, api::RunRequest};
 use kiroa_types::Run;
 use tokio::time::{Instant, sleep};
 
-use super::{Sender, State};
+use super::{Sender, State, upload::QueuedRun};
 
 /// A request that has waited gives the block this fraction of that time to execute without it.
 const EXECUTION_TIME_RATIO: u32 = 8;
@@ -63,11 +63,13 @@ impl Sender {
         };
         if let Some(run) = run {
             tracing::debug!(request.height, request.shard, "uploading a requested run");
-            self.start_uploads(
-                request.height,
-                true,
-                [((request.shard, request.digest), run)],
-            );
+            let height = request.height;
+            let queued = QueuedRun {
+                shard: request.shard,
+                digest: request.digest,
+                run: BlockRun { height, run },
+            };
+            self.start_uploads(vec![queued], true);
         }
     }
 }

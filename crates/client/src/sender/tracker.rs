@@ -217,6 +217,11 @@ impl UploadTracker {
             .filter(move |(_, link)| link.is_listed && link.status == status)
     }
 
+    pub(super) fn list_usable_shards(&self) -> Vec<u16> {
+        let links = self.iter_listed(LinkStatus::Usable);
+        links.map(|(shard, _)| shard).collect()
+    }
+
     pub(super) fn has_new_shard(&self) -> bool {
         (self.iter_listed(LinkStatus::New)).any(|(_, link)| !link.is_probing)
     }
@@ -268,13 +273,18 @@ impl UploadTracker {
             .collect()
     }
 
-    /// Starts the uploads of one block, each given by its shard and size.
+    /// Starts the first uploads of one block, each given by its shard and size.
     pub(super) fn start_uploads(&mut self, now: Timestamp, sizes: &[(u16, usize)]) -> Vec<Upload> {
+        self.tail_count = sizes.len().div_ceil(4);
+        self.hedge_count = sizes.len() / HEDGE_RATIO;
+        self.add_uploads(now, sizes)
+    }
+
+    /// Starts uploads that replace finished ones of their block.
+    pub(super) fn add_uploads(&mut self, now: Timestamp, sizes: &[(u16, usize)]) -> Vec<Upload> {
         let byte_count: usize = sizes.iter().map(|(_, byte_count)| byte_count).sum();
         self.window_bytes += byte_count;
         self.open_count += sizes.len();
-        self.tail_count = sizes.len().div_ceil(4);
-        self.hedge_count = sizes.len() / HEDGE_RATIO;
         self.repeat_credit =
             MAX_REPEAT_CREDIT.min(self.repeat_credit + (byte_count / REPEAT_RATIO) as isize);
         let load = 1.0 + self.window_bytes as f64 / f64::from(1 << 20);

@@ -10,7 +10,10 @@ use futures::{
 use kiroa_api::proto;
 use kiroa_protocol::BlockRun;
 use kiroa_types::{Hash, NodeId, Run, encode_batch};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep_until, timeout_at},
+};
 
 use super::{
     OpenUpload, Sender,
@@ -18,6 +21,9 @@ use super::{
 };
 use crate::{ClientError, client::Connection, nodes::call_node, request_body::upload_run};
 
+/// The bytes of one block that are uploaded at once. They occupy enough connections to fill the
+/// client's link, and more would only delay the first runs, on which the shards can start.
+const MAX_CONCURRENT_BYTES: usize = 16 << 20;
 /// Large enough to open the congestion window, and to take 20 ms at 50 Mbit/s.
 const PROBE_BYTES: usize = 128 << 10;
 /// A probe fails after this long without progress.
@@ -30,37 +36,71 @@ fn create_probe_request() -> proto::UploadRunRequest {
     BlockRun { height: 0, run }.into()
 }
 
+/// A run that is due on a shard.
+pub(super) struct QueuedRun {
+    pub(super) shard: u16,
+    pub(super) digest: Hash,
+    pub(super) run: BlockRun,
+}
+
+impl QueuedRun {
+    fn get_size(&self) -> (u16, usize) {
+        (self.shard, self.run.run.count_bytes())
+    }
+}
+
+/// Returns how many of the leading `runs` are uploaded at once; at least one.
+fn count_concurrent_runs(runs: &[QueuedRun]) -> usize {
+    let mut byte_count = 0;
+    let has_room = |queued: &&QueuedRun| {
+        byte_count += queued.get_size().1;
+        byte_count <= MAX_CONCURRENT_BYTES
+    };
+    runs.iter().take_while(has_room).count().max(1)
+}
+
 impl Sender {
-    /// Starts one task for each run of one block, given with its shard and its digest.
-    pub(super) fn start_uploads(
-        self: &Arc<Self>,
-        height: u64,
-        is_requested: bool,
-        uploads: impl IntoIterator<Item = ((u16, Hash), Run)>,
-    ) {
-        let uploads = Vec::from_iter(uploads);
-        let sizes: Vec<_> = (uploads
-            .iter()
-            .map(|((shard, _), run)| (*shard, run.count_bytes())))
-        .collect();
-        let started = {
+    /// Uploads the `runs` of one block in their order.
+    pub(super) fn start_uploads(self: &Arc<Self>, mut runs: Vec<QueuedRun>, is_requested: bool) {
+        let sizes = runs.iter().take(count_concurrent_runs(&runs));
+        let sizes = Vec::from_iter(sizes.map(QueuedRun::get_size));
+        let uploads = {
             let mut state = self.state.lock();
-            for (key, _) in &uploads {
+            for queued in &runs {
                 let upload = OpenUpload {
-                    height,
+                    height: queued.run.height,
                     is_requested,
                     is_on_time: true,
                 };
-                state.open_uploads.insert(*key, upload);
+                let key = (queued.shard, queued.digest);
+                state.open_uploads.insert(key, upload);
             }
             state.tracker.start_uploads(self.origin.elapsed(), &sizes)
         };
-        for (upload, ((_, digest), run)) in started.into_iter().zip(uploads) {
-            tokio::spawn(self.clone().deliver_run(
-                upload,
-                (height, digest),
-                BlockRun { height, run }.into(),
-            ));
+        let later_runs = runs.split_off(sizes.len());
+        let deliver = |(upload, queued)| tokio::spawn(self.clone().deliver_run(upload, queued));
+        let tasks = uploads.into_iter().zip(runs).map(deliver).collect();
+        if !later_runs.is_empty() {
+            tokio::spawn(self.clone().continue_uploads(tasks, later_runs));
+        }
+    }
+
+    /// Starts the next of `runs` whenever any upload ends, so a late one delays no other.
+    async fn continue_uploads(
+        self: Arc<Self>,
+        mut tasks: FuturesUnordered<JoinHandle<()>>,
+        runs: Vec<QueuedRun>,
+    ) {
+        for queued in runs {
+            tasks.next().await;
+            let (now, size) = (self.origin.elapsed(), queued.get_size());
+            let upload = self
+                .state
+                .lock()
+                .tracker
+                .add_uploads(now, &[size])
+                .remove(0);
+            tasks.push(tokio::spawn(self.clone().deliver_run(upload, queued)));
         }
     }
 
@@ -100,12 +140,9 @@ impl Sender {
         }
     }
 
-    async fn deliver_run(
-        self: Arc<Self>,
-        mut upload: Upload,
-        (height, digest): (u64, Hash),
-        mut request: proto::UploadRunRequest,
-    ) {
+    async fn deliver_run(self: Arc<Self>, mut upload: Upload, queued: QueuedRun) {
+        let (height, digest) = (queued.run.height, queued.digest);
+        let mut request = proto::UploadRunRequest::from(queued.run);
         // The client's link bounds the time of an upload, unless the shards are on this machine.
         if self.client.is_remote(NodeId::Shard(upload.shard())) {
             request.compress_content();

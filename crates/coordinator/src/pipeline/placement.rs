@@ -69,6 +69,7 @@ impl Placer {
             revision: self.published.revision,
             weights: shards.map(|&shard| (shard, 1)).collect(),
             slice_count: slice_count.min(shard_count).max(1) as u16,
+            max_run_bytes: options.max_run_bytes as u32,
             min_slice_transactions: options.min_slice_transactions as u32,
             requested_runs,
         };

@@ -65,7 +65,8 @@ impl shard_server::Shard for Service<Shard> {
         &self,
         request: Request<proto::PreloadBatchRequest>,
     ) -> Result<Response<proto::PreloadBatchResponse>, Status> {
-        let run = Run::from_batch(request.into_inner().batch).map_err(refuse_run)?;
+        let batch = request.get_ref().decompress_batch();
+        let run = Run::from_batch(batch.map_err(encode_status)?).map_err(refuse_run)?;
         let descriptor = self.store_run(None, &run).await?;
         Ok(Response::new(proto::PreloadBatchResponse {
             digest: descriptor.digest().0.to_vec().into(),

@@ -82,7 +82,7 @@ impl Upload {
     fn new(range: Range<usize>, placement: Placement) -> Option<Self> {
         Some(Self {
             parser: BlockParser::new(range.len()).ok()?,
-            cutter: placement.create_cutter(),
+            cutter: placement.create_cutter(range.len()),
             weights: match range.len() < MIN_FORWARDED_BYTES {
                 true => Vec::new(),
                 false => placement.weights,
@@ -157,7 +157,10 @@ impl Service<Coordinator> {
     async fn convert_block(&self, block: Option<proto::Block>) -> Result<SubmittedBlock, ApiError> {
         match parse_required("block", block)? {
             BlockContent::Full(block) => {
-                let runs = self.get_placement().await.create_cutter().cut_block(&block);
+                let placement = self.get_placement().await;
+                let runs = placement
+                    .create_cutter(block.as_bytes().len())
+                    .cut_block(&block);
                 SubmittedBlock::from_runs(*block.context(), runs)
             }
             BlockContent::Preloaded { context, batches } => {

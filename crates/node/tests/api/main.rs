@@ -93,6 +93,7 @@ async fn invalid_block_ends_the_stream_after_the_earlier_results_p5() {
     }
     let batch = proto::PreloadBatchRequest {
         batch: vec![1].into(),
+        uncompressed_bytes: 0,
     };
     let mut shard = ShardClient::new(cluster.admin.get_channel(SHARD).unwrap());
     let error = expect_refusal(async || shard.preload_batch(batch.clone()).await).await;

@@ -157,7 +157,9 @@ impl Client<'_> {
             .or(self.uploads.last_placement.as_ref().filter(|_| is_polling))
             .cloned();
         let runs = match &placement {
-            Some(placement) => placement.create_cutter().cut_block(block),
+            Some(placement) => placement
+                .create_cutter(block.as_bytes().len())
+                .cut_block(block),
             None => self.uploads.cut_at_random(block),
         };
         let (weights, height) = (

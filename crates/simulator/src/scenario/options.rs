@@ -66,6 +66,7 @@ impl NodeOptions {
         storage.checkpoint_sync_bytes = random.choose_item(&[512, 512 << 10]);
         storage.segment_count = random.choose_item(&[None, Some(2), Some(4)]);
         storage.max_segment_bytes = random.choose_item(&[2 << 10, 8 << 20]);
+        options.coordinator.max_run_bytes = random.choose_item(&[600, 1 << 20, 1 << 20]);
         options
     }
 }
