@@ -109,7 +109,7 @@ mod tests {
     fn markup_in_text_is_escaped_in_tables_and_chart_data() {
         let text = "</script><b>&";
         let section = Section {
-            title: "title",
+            title: "title".into(),
             header: &[],
             rows: vec![vec![text.into()]],
         };

@@ -21,6 +21,7 @@ mod share;
 mod summary;
 mod test_cluster;
 mod text;
+mod trace;
 
 pub use block_file::{read_ahead, write_blocks};
 pub use block_line::BlockLine;
@@ -40,6 +41,7 @@ pub use share::ShareArguments;
 pub(crate) use summary::Section;
 pub(crate) use test_cluster::{ClusterArguments, TestCluster};
 pub use text::read_text;
+pub use trace::BlockTrace;
 
 use std::time::Duration;
 

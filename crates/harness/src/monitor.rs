@@ -8,13 +8,15 @@ use std::{
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use kiroa_api::proto::NodeDiagnostics;
-use kiroa_client::Client;
+use kiroa_client::{Client, ClientError};
 use kiroa_protocol::Stage;
 use kiroa_types::NodeId;
 use tokio::{sync::watch, task::JoinHandle};
 
 /// Short enough that a node's trace buffer does not wrap at peak throughput.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The first call also opens the connection, and any other may be late.
+const CLOCK_SAMPLE_COUNT: usize = 4;
 /// Two clocks drift apart by at most one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 10_000;
 
@@ -134,6 +136,39 @@ impl NodeHistory {
         }
     }
 
+    /// Returns a bound on the error of the events' times.
+    pub(crate) fn get_clock_error_us(&self) -> u64 {
+        let round_trip = self.clock_offset.map(|it| it.round_trip);
+        (round_trip.unwrap_or_default() / 2).as_micros() as u64
+    }
+
+    /// Calls `node`, and takes the answer as a sample of its clock.
+    async fn fetch_diagnostics(
+        &mut self,
+        client: &Client,
+        node: NodeId,
+        trace_index: Option<u64>,
+    ) -> Result<NodeDiagnostics, ClientError> {
+        let started_at = Instant::now();
+        let answer = client.get_diagnostics(node, trace_index).await?;
+        // Nodes of earlier releases leave the time 0.
+        if answer.unix_time_us > 0 {
+            let ended_at = UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.add_clock_sample(answer.unix_time_us, ended_at, started_at.elapsed());
+        }
+        Ok(answer)
+    }
+
+    /// Estimates the clock of `node` with calls that carry no events, and returns whether it answered.
+    pub(crate) async fn measure_clock(&mut self, client: &Client, node: NodeId) -> bool {
+        for _ in 0..CLOCK_SAMPLE_COUNT {
+            if self.fetch_diagnostics(client, node, None).await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
     fn is_same_process(&self, diagnostics: &NodeDiagnostics) -> bool {
         (self.latest.as_ref()).is_some_and(|latest| latest.incarnation == diagnostics.incarnation)
     }
@@ -173,13 +208,7 @@ impl NodeHistory {
             .latest
             .as_ref()
             .map_or(0, |latest| latest.next_trace_index);
-        let started_at = Instant::now();
-        let mut answer = client.get_diagnostics(node, Some(index)).await;
-        // Nodes of earlier releases leave the time 0.
-        if let Some(answer) = answer.as_ref().ok().filter(|it| it.unix_time_us > 0) {
-            let ended_at = UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.add_clock_sample(answer.unix_time_us, ended_at, started_at.elapsed());
-        }
+        let mut answer = self.fetch_diagnostics(client, node, Some(index)).await;
         if index > 0
             && answer
                 .as_ref()

@@ -4,7 +4,7 @@
 const { blocks, faults, nodes, stages, timelines } = JSON.parse(document.getElementById("data").textContent);
 const WIDTH = 1100, LEFT = 96, RIGHT = WIDTH - 24, ROW_HEIGHT = 13, SLOT_MS = 300;
 const STAGE_COLORS = ["#9aa5b1", "#52606d", "#a6cee3", "#1f78b4", "#b07aa1", "#8cd17d", "#f28e2b",
-  "#2e8540", "#e6c84f", "#76b7b2", "#e15759", "#6a3d9a", "#1c2530"];
+  "#2e8540", "#e6c84f", "#76b7b2", "#e15759", "#9c755f", "#6a3d9a", "#1c2530"];
 const RETRY_WAIT_COLOR = "#fbdcdc", RETRY_WAIT_LABEL = "waiting for a retry";
 const latencyChart = document.getElementById("latency");
 const timelineChart = document.getElementById("timeline");

@@ -2,12 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::Stage;
+use kiroa_protocol::{CriticalPath, Stage};
 use kiroa_types::{Hash, NodeId};
 use kiroa_workload::WorkloadConfig;
 use serde::Serialize;
 
-use crate::{BlockRecord, Session, convert_to_ms, monitor::NodeHistory, run::Measurement};
+use crate::{
+    BlockRecord, Session, convert_to_ms, monitor::NodeHistory, run::Measurement, trace::BlockStage,
+};
 
 /// The time within which every block should commit.
 const SLOT: Duration = Duration::from_millis(300);
@@ -63,16 +65,8 @@ pub(crate) struct BlockFigures {
     pub(crate) scheduled_ms: f64,
     pub(crate) latency_ms: f64,
     pub(crate) send_count: u32,
+    /// In the order of their completion, counted from the scheduled time.
     pub(crate) stages: Vec<BlockStage>,
-}
-
-/// When the nodes reached a stage of one block before its result, counted from its scheduled time.
-#[derive(Clone, Debug, Serialize)]
-pub(crate) struct BlockStage {
-    stage: Stage,
-    first_node_ms: f32,
-    last_node_ms: f32,
-    last_node: String,
 }
 
 /// The mean load of one node.
@@ -100,6 +94,9 @@ pub(crate) struct StageFigures {
     pub(crate) first_node_ms: Distribution,
     /// Only events before the block's result count, so a lagging replica does not.
     pub(crate) last_node_ms: Distribution,
+    /// The node that was last in the most blocks, and their percentage.
+    pub(crate) usual_last_node: String,
+    pub(crate) usual_last_node_percent: usize,
 }
 
 /// Resource usage, summed over the nodes of one role.
@@ -226,27 +223,16 @@ fn describe_setup(session: &Session) -> Setup {
     }
 }
 
-/// Returns the stages of each block by its height.
-fn collect_block_stages(measurement: &Measurement) -> BTreeMap<u64, BTreeMap<Stage, BlockStage>> {
-    let mut blocks = BTreeMap::<_, BTreeMap<_, _>>::new();
+/// Returns the path of each block by its height, counted from its scheduled time.
+fn collect_paths(measurement: &Measurement) -> BTreeMap<u64, CriticalPath> {
+    let mut paths = BTreeMap::<_, CriticalPath>::new();
     for (node, record, stage, offset_ms) in measurement.iter_events() {
-        if offset_ms > convert_to_ms(record.get_latency()) {
-            continue;
-        }
-        let offset_ms = offset_ms as f32;
-        let stages = blocks.entry(record.get_height()).or_default();
-        let range = stages.entry(stage).or_insert(BlockStage {
-            stage,
-            first_node_ms: offset_ms,
-            last_node_ms: f32::MIN,
-            last_node: String::new(),
-        });
-        range.first_node_ms = range.first_node_ms.min(offset_ms);
-        if offset_ms > range.last_node_ms {
-            (range.last_node_ms, range.last_node) = (offset_ms, node.to_string());
+        if offset_ms <= convert_to_ms(record.get_latency()) {
+            let path = paths.entry(record.get_height()).or_default();
+            path.add_event(node, stage, offset_ms);
         }
     }
-    blocks
+    paths
 }
 
 fn summarize_stages(blocks: &[BlockFigures]) -> Vec<StageFigures> {
@@ -254,10 +240,19 @@ fn summarize_stages(blocks: &[BlockFigures]) -> Vec<StageFigures> {
     for range in blocks.iter().flat_map(|block| &block.stages) {
         ranges.entry(range.stage).or_default().push(range);
     }
-    let summarize = |(stage, ranges): (Stage, Vec<&BlockStage>)| StageFigures {
-        stage,
-        first_node_ms: Distribution::new(ranges.iter().map(|range| range.first_node_ms.into())),
-        last_node_ms: Distribution::new(ranges.iter().map(|range| range.last_node_ms.into())),
+    let summarize = |(stage, ranges): (Stage, Vec<&BlockStage>)| {
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for range in &ranges {
+            *counts.entry(&range.last_node).or_default() += 1;
+        }
+        let (node, count) = counts.into_iter().max_by_key(|it| it.1).unwrap_or_default();
+        StageFigures {
+            stage,
+            first_node_ms: Distribution::new(ranges.iter().map(|it| it.first_node_ms.into())),
+            last_node_ms: Distribution::new(ranges.iter().map(|it| it.last_node_ms.into())),
+            usual_last_node: node.to_owned(),
+            usual_last_node_percent: 100 * count / ranges.len(),
+        }
     };
     ranges.into_iter().map(summarize).collect()
 }
@@ -346,14 +341,20 @@ impl Report {
         let checkpoint_counts = (nodes.iter())
             .filter(|(node, _)| matches!(node, NodeId::State { .. }))
             .map(|(_, history)| history.sum_counter("checkpoints"));
-        let mut block_stages = collect_block_stages(measurement);
+        let paths = collect_paths(measurement);
+        let list_stages = |height| {
+            let steps = paths
+                .get(&height)
+                .into_iter()
+                .flat_map(CriticalPath::list_steps);
+            steps.map(BlockStage::from).collect()
+        };
         let blocks = records.iter().map(|record| BlockFigures {
             height: record.get_height(),
             scheduled_ms: convert_to_ms(record.scheduled_at - measurement.started_at),
             latency_ms: convert_to_ms(record.get_latency()),
             send_count: record.commit.send_count,
-            stages: (block_stages.remove(&record.get_height()))
-                .map_or_else(Vec::new, |stages| stages.into_values().collect()),
+            stages: list_stages(record.get_height()),
         });
         let blocks: Vec<_> = blocks.collect();
         let faults = measurement.faults.iter().map(|fault| FaultFigures {

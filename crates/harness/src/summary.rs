@@ -7,12 +7,13 @@ use indicatif::{DecimalBytes, HumanCount};
 
 use crate::chaos::Findings;
 use crate::report::Report;
+use crate::trace::describe_path;
 
 const AGES: [&str; 7] = ["0", "1", "2", "3", "4", "5", "6"];
 
 /// A titled table whose first column names the row.
 pub(crate) struct Section {
-    pub(crate) title: &'static str,
+    pub(crate) title: String,
     pub(crate) header: &'static [&'static str],
     pub(crate) rows: Vec<Vec<String>>,
 }
@@ -118,13 +119,34 @@ impl Report {
             let times = times.map(|time| format!("{time:.1}"));
             std::iter::once(kiroa_api::format_stage(figures.stage))
                 .chain(times)
+                .chain([format!(
+                    "{} ({}%)",
+                    figures.usual_last_node, figures.usual_last_node_percent
+                )])
                 .collect()
         });
         Section {
-            title: "Time by stage, in ms after the scheduled submission",
-            header: &["stage", "first node p50", "last node p50", "p99", "maximum"],
+            title: "Time by stage, in ms after the scheduled submission".into(),
+            header: &[
+                "stage",
+                "first node p50",
+                "last node p50",
+                "p99",
+                "maximum",
+                "most often last",
+            ],
             rows: rows.collect(),
         }
+    }
+
+    fn describe_slowest_block(&self) -> Option<Section> {
+        let blocks = self.blocks[self.warmup_block_count..].iter();
+        let block = blocks.max_by(|left, right| left.latency_ms.total_cmp(&right.latency_ms))?;
+        let title = format!(
+            "Critical path of the slowest block, {}, in ms",
+            block.height
+        );
+        Some(describe_path(title, &block.stages))
     }
 
     fn describe_roles(&self) -> Section {
@@ -143,7 +165,7 @@ impl Report {
             ]
         });
         Section {
-            title: "CPU and resident memory by role",
+            title: "CPU and resident memory by role".into(),
             header: &[
                 "role",
                 "cores",
@@ -169,7 +191,7 @@ impl Report {
             format_row(&shard.node, counts)
         });
         Section {
-            title: "Work by shard",
+            title: "Work by shard".into(),
             header: &[
                 "shard",
                 "keys prefetched",
@@ -187,7 +209,7 @@ impl Report {
             format_row(verdict, AGES.map(|age| ages.get(age).copied().unwrap_or(0)))
         });
         Section {
-            title: "Messages by the fence's verdict and their age in blocks",
+            title: "Messages by the fence's verdict and their age in blocks".into(),
             header: &["verdict", "0", "1", "2", "3", "4", "5", "6+"],
             rows: rows.collect(),
         }
@@ -204,7 +226,7 @@ impl Report {
             row
         };
         Section {
-            title: "Traffic, hedging and checkpoints",
+            title: "Traffic, hedging and checkpoints".into(),
             header: &["counter", "count", "extra traffic"],
             rows: vec![
                 format_row("messages", [traffic.messages]),
@@ -229,6 +251,7 @@ impl Report {
             self.describe_roles(),
             self.describe_stages(),
         ];
+        sections.extend(self.describe_slowest_block());
         sections.extend(self.chaos.iter().map(Findings::describe_faults));
         sections
     }

@@ -31,7 +31,7 @@ use tokio::{
 
 use crate::{
     api::Sequencer, first_commit::FirstCommit, pools::Pools, process_metrics::ProcessMetrics,
-    telemetry::Telemetry,
+    slow_blocks::SlowBlockLog, telemetry::Telemetry,
 };
 
 /// A deadline that moves later by less than this leaves the timer alone: an early expiry is
@@ -51,6 +51,7 @@ pub(crate) struct Resources {
     pub(crate) runtime: Arc<dyn kiroa_types::Runtime>,
     pub(crate) pools: Pools,
     pub(crate) telemetry: Telemetry,
+    pub(crate) slow_blocks: SlowBlockLog,
     pub(crate) process: ProcessMetrics,
     pub(crate) io_runtime: Handle,
     /// Parses and hashes arriving blocks, while the API's threads decrypt their next bytes.
@@ -132,6 +133,10 @@ impl<M: Machine> Driver<M> {
     }
 
     pub(crate) fn handle_frames(self: &Arc<Self>, frames: &mut Vec<(NodeId, Frame)>) {
+        for (peer, frame) in frames.extract_if(.., |(_, frame)| frame.trace.is_some()) {
+            let message = frame.trace.expect("the filter selected it");
+            self.resources.handle_trace_message(peer, *message);
+        }
         self.process_input(|core, now| {
             for (peer, frame) in frames.drain(..) {
                 core.endpoint.handle_frame(now, peer, frame);
@@ -245,9 +250,10 @@ impl<M: Machine> Driver<M> {
         }
         // Before the responses, so that a client that has its result also finds its trace.
         for (session, stage) in stages {
-            self.resources
-                .telemetry
-                .record_stage(session, stage, self.origin + now);
+            let (resources, time) = (&self.resources, self.origin + now);
+            if let Some(latency) = resources.telemetry.record_stage(session, stage, time) {
+                resources.observe_commit(session.height, time, latency);
+            }
         }
         for ((sender, _permit), response) in responses {
             drop(sender.send(response));

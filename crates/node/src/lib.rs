@@ -22,6 +22,7 @@ mod process_metrics;
 mod reload;
 mod settings;
 mod signals;
+mod slow_blocks;
 mod stopped_peers;
 mod supervisor;
 mod telemetry;

@@ -37,6 +37,7 @@ use crate::{
     reload::Reloader,
     settings::Settings,
     signals::stop_on_signal,
+    slow_blocks::SlowBlockLog,
     stopped_peers::report_stopped_nodes,
     supervisor::{bind_to_supervisor, restore_process_name},
     telemetry::Telemetry,
@@ -250,6 +251,7 @@ impl Node {
             runtime: runtime.clone(),
             pools: Pools::start(node, threads).map_err(NodeError::Resource)?,
             telemetry: Telemetry::new(incarnation),
+            slow_blocks: SlowBlockLog::new(node),
             process: ProcessMetrics::new(
                 cluster.get_data_directory(node),
                 versions,

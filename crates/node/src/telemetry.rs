@@ -28,7 +28,7 @@ const MAX_TRACE_EVENTS: usize = 1 << 16;
 const MAX_TIMED_SESSIONS: usize = 2 * MAX_LIVE_SESSIONS;
 /// The threshold of the alert `KiroaSlowCommits`. A quantile is interpolated within a bucket, so a
 /// comparison is exact only at a bucket's bound.
-const SLOW_COMMIT_SECONDS: f64 = 0.3;
+pub(crate) const SLOW_COMMIT_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy)]
 struct TraceEvent {
@@ -44,6 +44,8 @@ struct Traces {
     next_index: u64,
     /// When each recent session reached the first stage of this node's role.
     session_starts: VecDeque<(SessionId, Instant)>,
+    /// When each recent proposal became final.
+    finalizations: VecDeque<(SessionId, Instant)>,
     /// Events without a start. Threads record concurrently, so the start may still follow.
     untimed_events: VecDeque<(SessionId, Stage, Instant)>,
     histograms: BTreeMap<Stage, Histogram>,
@@ -53,7 +55,7 @@ impl Traces {
     fn observe_stage(&mut self, stage: Stage, elapsed: Duration) {
         let create_histogram = || {
             let mut bounds = Vec::from_iter(exponential_buckets(0.000_125, 2.0, 17));
-            bounds.push(SLOW_COMMIT_SECONDS);
+            bounds.push(SLOW_COMMIT_TIME.as_secs_f64());
             bounds.sort_by(f64::total_cmp);
             Histogram::new(bounds)
         };
@@ -113,7 +115,13 @@ impl Telemetry {
         }
     }
 
-    pub(crate) fn record_stage(&self, session: SessionId, stage: Stage, time: Instant) {
+    /// For [`Stage::Committed`], returns the time since the block arrived or was finalized.
+    pub(crate) fn record_stage(
+        &self,
+        session: SessionId,
+        stage: Stage,
+        time: Instant,
+    ) -> Option<Duration> {
         let unix_time = (SystemTime::now() - time.elapsed())
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default();
@@ -126,6 +134,19 @@ impl Telemetry {
         push_bounded(&mut traces.events, event, MAX_TRACE_EVENTS);
         traces.next_index += 1;
         let elapsed = traces.time_stage(session, stage, time);
+        if stage == Stage::Finalized {
+            push_bounded(
+                &mut traces.finalizations,
+                (session, time),
+                MAX_TIMED_SESSIONS,
+            );
+        }
+        let commit_latency = elapsed
+            .filter(|_| stage == Stage::Committed)
+            .map(|elapsed| {
+                let finalization = traces.finalizations.iter().rfind(|it| it.0 == session);
+                finalization.map_or(elapsed, |it| time.saturating_duration_since(it.1))
+            });
         drop(traces);
         tracing::debug!(
             height = session.height,
@@ -135,6 +156,19 @@ impl Telemetry {
             elapsed_us = elapsed.map(|elapsed| elapsed.as_micros() as u64),
             "stage reached"
         );
+        commit_latency
+    }
+
+    /// Lists the time since this node last reached each stage of `height`.
+    pub(crate) fn list_stage_ages(&self, height: u64) -> Vec<(Stage, Duration)> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let get_age = |event: &TraceEvent| {
+            let time = Duration::from_micros(event.unix_time_us);
+            (event.stage, now.saturating_sub(time))
+        };
+        let traces = self.traces.lock();
+        let events = traces.events.iter().filter(|event| event.height == height);
+        Vec::from_iter(BTreeMap::from_iter(events.map(get_age)))
     }
 
     /// Builds the diagnostics with the retained events from `trace_index` on.
@@ -302,6 +336,22 @@ mod tests {
             r#"kiroa_stage_seconds_count{stage="assigned"} 2"#,
         ] {
             assert!(text.lines().any(|actual| actual == line), "{line}: {text}");
+        }
+    }
+
+    #[test]
+    fn commit_latency_of_a_proposal_excludes_the_wait_for_its_finalization() {
+        let (telemetry, start) = (Telemetry::new(1), Instant::now() - Duration::from_secs(2));
+        for (height, stage, time_ms, expected_ms) in [
+            (1, Stage::Received, 0, None),
+            (2, Stage::Received, 0, None),
+            (2, Stage::Finalized, 900, None),
+            (1, Stage::Committed, 1000, Some(1000)),
+            (2, Stage::Committed, 1000, Some(100)),
+        ] {
+            let time = start + Duration::from_millis(time_ms);
+            let latency = telemetry.record_stage(create_session(height), stage, time);
+            assert_eq!(latency, expected_ms.map(Duration::from_millis));
         }
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kiroa_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
+use crate::{Message, TraceMessage};
 
 /// Version of the wire format. The transport refuses a peer with another one.
 pub const PROTOCOL_VERSION: u16 = 6;
@@ -81,6 +81,8 @@ pub struct Frame {
     pub fragment: Option<Fragment>,
     /// Ignored bytes, with which a probe tests the transfer rate.
     pub padding: Bytes,
+    /// A message for the receiver's driver.
+    pub trace: Option<Box<TraceMessage>>,
 }
 
 /// Bytes that are not a frame.

@@ -22,6 +22,7 @@ mod scheduler;
 mod session;
 mod shard_status;
 mod timing;
+mod trace;
 
 pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
 pub use backlog::Backlogs;
@@ -50,3 +51,4 @@ pub use shard_status::{
     Build, PartitionReplicas, PathProbe, Probe, ShardStatus, SliceProgress, SliceReport,
 };
 pub use timing::{Backoff, LatencyEstimator, TimerLag};
+pub use trace::{CriticalPath, StageSpan, Step, TraceMessage};

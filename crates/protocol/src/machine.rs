@@ -125,6 +125,8 @@ pub enum Stage {
     Staged,
     /// A replica computed its subtree root.
     Hashed,
+    /// The coordinator made a proposal final.
+    Finalized,
     /// A replica synced the log record.
     Logged,
     /// The coordinator committed the block.

@@ -25,6 +25,7 @@ mod status;
 mod submit;
 mod targets;
 mod top;
+mod trace;
 mod up;
 
 /// The subcommands. The documentation of each `Arguments` is its help text.
@@ -48,6 +49,7 @@ pub(crate) enum Command {
     Pack(pack::Arguments),
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
+    Trace(trace::Arguments),
     Targets(targets::Arguments),
     Generate(generate::Arguments),
     Feed(feed::Arguments),
@@ -101,6 +103,7 @@ impl Command {
             Self::Pack(arguments) => pack::run(arguments),
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
+            Self::Trace(arguments) => trace::run(arguments),
             Self::Targets(arguments) => targets::run(arguments),
             Self::Generate(arguments) => generate::run(arguments),
             Self::Feed(arguments) => feed::run(arguments),

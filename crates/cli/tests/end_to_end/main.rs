@@ -16,6 +16,7 @@ mod recovery;
 mod rules;
 mod snapshot;
 mod speculation;
+mod trace;
 mod uploads;
 mod vectors;
 mod wallet;

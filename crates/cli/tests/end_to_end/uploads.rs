@@ -32,7 +32,7 @@ fn start_cluster(block_count: usize, init_arguments: &str) -> Fixture {
     start_cluster_with_blocks(block_count, BLOCK_FLAGS, init_arguments)
 }
 
-fn start_cluster_with_blocks(
+pub(crate) fn start_cluster_with_blocks(
     block_count: usize,
     block_flags: &str,
     init_arguments: &str,

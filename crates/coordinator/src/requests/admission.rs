@@ -261,7 +261,11 @@ pub(super) fn finalize_proposal(
     if version.height > context.commits.history().committed_height() {
         (context.pipeline.sessions().find_session(version))
             .ok_or_else(|| report_unknown_version(version, context))?;
+        let final_count = context.pipeline.sessions().iter_final().count();
         context.pipeline.finalize_version(context.now, version)?;
+        for session in context.pipeline.sessions().iter_final().skip(final_count) {
+            context.outbox.record_stage(session.id(), Stage::Finalized);
+        }
     }
     Ok(Condition::Committed {
         height: version.height,

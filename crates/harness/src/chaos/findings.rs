@@ -200,7 +200,7 @@ impl Findings {
             ]
         });
         Section {
-            title: "Slowest block of each fault, in ms",
+            title: "Slowest block of each fault, in ms".into(),
             header: &[
                 "fault",
                 "count",

@@ -1,0 +1,119 @@
+//! The critical path of a block, from the stages that all nodes recorded.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kiroa_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Stage;
+
+/// Exchanged by the drivers of two nodes, without retries. No state machine sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TraceMessage {
+    /// Asks for the stages of `height`.
+    Request {
+        /// Returned in the reply.
+        id: u64,
+        /// The height of the block.
+        height: u64,
+    },
+    /// Answers a request.
+    Reply {
+        /// That of the request.
+        id: u64,
+        /// The time since the node last reached each stage. Ages need no common clock.
+        ages: Vec<(Stage, Duration)>,
+    },
+}
+
+/// When the nodes reached one stage of a block, in milliseconds after the caller's origin.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StageSpan {
+    /// The stage.
+    pub stage: Stage,
+    /// The earliest event.
+    pub first_ms: f64,
+    /// The latest event.
+    pub last_ms: f64,
+    /// The node of the latest event.
+    pub last_node: NodeId,
+}
+
+/// The time from the completion of one stage on all nodes to that of the next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Step {
+    /// The stage that ends the step.
+    pub span: StageSpan,
+    /// The part of the step that follows the origin.
+    pub duration_ms: f64,
+}
+
+/// The stages of one block. The caller leaves out events after the commit, which did not delay it.
+#[derive(Clone, Debug, Default)]
+pub struct CriticalPath {
+    spans: BTreeMap<Stage, StageSpan>,
+}
+
+impl CriticalPath {
+    /// Records that `node` reached `stage` at `time_ms` after the origin.
+    pub fn add_event(&mut self, node: NodeId, stage: Stage, time_ms: f64) {
+        let span = self.spans.entry(stage).or_insert(StageSpan {
+            stage,
+            first_ms: time_ms,
+            last_ms: time_ms,
+            last_node: node,
+        });
+        span.first_ms = span.first_ms.min(time_ms);
+        if time_ms > span.last_ms {
+            (span.last_ms, span.last_node) = (time_ms, node);
+        }
+    }
+
+    /// Lists one step for each stage, in the order of their completion. Stages overlap, so that
+    /// order differs between blocks.
+    pub fn list_steps(&self) -> Vec<Step> {
+        let mut spans = Vec::from_iter(self.spans.values().copied());
+        spans.sort_by(|left, right| left.last_ms.total_cmp(&right.last_ms));
+        let mut previous_ms = 0.0;
+        let create_step = |span: StageSpan| {
+            let end_ms = span.last_ms.max(0.0);
+            let duration_ms = end_ms - std::mem::replace(&mut previous_ms, end_ms);
+            Step { span, duration_ms }
+        };
+        spans.into_iter().map(create_step).collect()
+    }
+
+    /// Returns the longest step, unless there is no event.
+    pub fn find_longest_step(&self) -> Option<Step> {
+        let steps = self.list_steps().into_iter();
+        steps.max_by(|left, right| left.duration_ms.total_cmp(&right.duration_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_step_names_the_last_node_and_excludes_work_before_the_origin() {
+        let mut path = CriticalPath::default();
+        for (node, stage, time_ms) in [
+            (NodeId::Shard(0), Stage::Verified, -500.0),
+            (NodeId::Coordinator(0), Stage::Committed, 90.0),
+            (NodeId::Shard(1), Stage::Executed, 70.0),
+            (NodeId::Shard(0), Stage::Executed, 20.0),
+            (NodeId::Coordinator(0), Stage::Received, 5.0),
+        ] {
+            path.add_event(node, stage, time_ms);
+        }
+        let steps = path.list_steps().into_iter();
+        assert!(steps.map(|it| it.duration_ms).eq([0.0, 5.0, 65.0, 20.0]));
+        let expected = StageSpan {
+            stage: Stage::Executed,
+            first_ms: 20.0,
+            last_ms: 70.0,
+            last_node: NodeId::Shard(1),
+        };
+        assert_eq!(path.find_longest_step().unwrap().span, expected);
+    }
+}
