@@ -1,11 +1,11 @@
 # The baseline
 
-The tag `baseline` is commit `a65c9d4`, the first that took signed blocks through a coordinator, 16
+The baseline is commit `a65c9d4`, the first that took signed blocks through a coordinator, 16
 shards and 4 partitions, each a process with TLS and fsync, and produced the reference's roots.
 
 These are single runs of `kiroa bench` with 20,000 transactions a block, every root verified. The
 32-core machine was shared with builds and other benchmarks, so they show that the job works and are
-**not** figures to compare against. A comparison must run the tag and the candidate alternately on an
+**not** figures to compare against. A comparison must run that commit and the candidate alternately on an
 idle machine.
 
 | arguments | load average | p50 | p99 | maximum | over 300 ms |
