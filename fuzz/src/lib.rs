@@ -9,7 +9,7 @@ mod storage;
 use bytes::Bytes;
 pub use decoder_checks::{check_block, check_genesis, check_packed_lists, check_transaction};
 pub use differential::check_signatures;
-use kiroa_planner::{Program, plan_block};
+use kiroa_planner::{ChainPlanner, Program, plan_block};
 use kiroa_protocol::Frame;
 pub use storage::{check_data_directory, check_write_set};
 
@@ -28,9 +28,10 @@ pub fn check_summary(bytes: &[u8]) -> bool {
     };
     let summaries = vec![Bytes::copy_from_slice(summary); usize::from(slice_count % 4) + 1];
     let check_plan = |plan: &kiroa_planner::Plan| assert_eq!(plan.programs.len(), summaries.len());
-    plan_block(&summaries, *max_hops)
-        .inspect(check_plan)
-        .is_ok()
+    let mut planner = ChainPlanner::new();
+    let chain_plan = (planner.push_block(1, 0, &summaries)).map(|()| planner.plan_blocks(1).remove(0));
+    let plan = chain_plan.or_else(|_| plan_block(&summaries, *max_hops));
+    plan.inspect(check_plan).is_ok()
 }
 
 /// The input is the slice index, the slice count and the transaction count, then the program.

@@ -1,11 +1,12 @@
 //! The order-preserving block planner.
 //!
-//! A shard describes each slice with [`encode_summary`]. The coordinator passes the summaries to
-//! a [`ChainPlanner`] or to [`plan_block`], and sends each slice its [`ChainProgram`] or
-//! [`Program`]. `docs/planner.md` explains the model.
+//! A shard describes each slice with [`SliceClasses`] or [`encode_summary`]. The coordinator passes
+//! the summaries to a [`ChainPlanner`] or to [`plan_block`], and sends each slice its
+//! [`ChainProgram`] or [`Program`]. `docs/planner.md` explains the model.
 
 mod chain;
 mod chain_program;
+mod chain_summary;
 mod class_partition;
 mod components;
 mod contention;
@@ -19,6 +20,7 @@ mod window_index;
 
 pub use chain::ChainPlanner;
 pub use chain_program::{AccessMarks, ChainProgram};
+pub use chain_summary::SliceClasses;
 pub use fingerprint::{CellIdentity, FINGERPRINT_BITS, Fingerprinter};
 pub use plan::{Plan, PlanError, plan_block};
 pub use program::{Deferral, Export, Program, ProgramError, RELOCATION_ROUND, TaskId};

@@ -17,7 +17,7 @@ pub struct Plan {
     pub programs: Vec<Bytes>,
     /// The highest round, which bounds the longest chain of dependency messages.
     pub hop_count: u8,
-    /// Number of transactions that execute outside their home slice.
+    /// Number of transactions that execute on another slice than their own.
     pub relocated_count: u32,
 }
 
@@ -32,7 +32,7 @@ pub struct PlanError {
 }
 
 /// Returns the summaries and their total number of entries.
-pub(crate) fn parse_summaries(encoded: &[Bytes]) -> Result<(Vec<Summary<'_>>, usize), PlanError> {
+fn parse_summaries(encoded: &[Bytes]) -> Result<(Vec<Summary<'_>>, usize), PlanError> {
     let (mut summaries, mut transaction_count, mut entry_count) = (Vec::new(), 0, 0);
     for (slice, bytes) in (0..).zip(encoded) {
         let summary = Summary::parse(bytes).map_err(|cause| PlanError { slice, cause })?;

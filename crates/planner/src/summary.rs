@@ -1,4 +1,4 @@
-//! The access summary of a slice.
+//! The access summary of a slice in a component plan, and the checks of either kind of summary.
 //!
 //! Layout: [`SummaryHeader`], the common entries, the entries of all transactions, then each
 //! transaction's entry count as bytes that add up, where 255 means that another byte follows.
@@ -10,8 +10,10 @@ use kiroa_types::{
 };
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, little_endian::U32};
 
+use crate::chain_summary::{ChainSummary, split_access_count};
+
 /// Maximum number of entries that apply to every transaction of a slice.
-pub(crate) const MAX_COMMON_ENTRIES: usize = 4;
+const MAX_COMMON_ENTRIES: usize = 4;
 /// Mode bit of an access that observes the value. A write has both mode bits.
 pub(crate) const OBSERVES: u32 = 1;
 /// Mode bit of an access that changes the value.
@@ -82,7 +84,7 @@ fn find_common_entries(entries: &[u32], sets: &AccessSets) -> Vec<u32> {
     common
 }
 
-/// Encodes the summary of a slice. `fingerprints` has one element for each of `sets.accesses`.
+/// Encodes a slice's summary for [`plan_block`](crate::plan_block). `fingerprints` has one element for each of `sets.accesses`.
 pub fn encode_summary(sets: &AccessSets, fingerprints: &[u32]) -> Bytes {
     let entries: Vec<u32> = std::iter::zip(&sets.accesses, fingerprints)
         .map(|(access, &fingerprint)| encode_entry(fingerprint, access.mode))
@@ -131,8 +133,9 @@ pub fn encode_oversized_summary() -> Bytes {
 pub fn check_access_count<'a>(
     summaries: impl Iterator<Item = &'a Bytes> + Clone,
 ) -> Result<(), BlockError> {
-    let count_accesses = |bytes: &Bytes| {
-        SummaryHeader::ref_from_prefix(bytes).map_or(0, |it| it.0.get_access_count())
+    let count_accesses = |bytes: &Bytes| match split_access_count(bytes) {
+        Some((access_count, _)) => access_count,
+        None => SummaryHeader::ref_from_prefix(bytes).map_or(0, |it| it.0.get_access_count()),
     };
     let (unit, limit) = ("accesses", MAX_BLOCK_ACCESSES);
     // Validation reads a whole summary, so it only confirms an excess.
@@ -150,9 +153,9 @@ pub fn check_access_count<'a>(
     }
 }
 
-/// Returns whether `bytes` are a well-formed summary.
-pub fn is_valid_summary(bytes: &[u8]) -> bool {
-    Summary::parse(bytes).is_ok()
+/// Returns whether `bytes` are a well-formed summary of either kind.
+pub fn is_valid_summary(bytes: &Bytes) -> bool {
+    ChainSummary::parse(bytes).is_ok() || Summary::parse(bytes).is_ok()
 }
 
 /// A validated summary.
@@ -193,24 +196,6 @@ impl<'a> Summary<'a> {
             entries,
             counts,
         })
-    }
-
-    /// Sets `indexes` to `transaction_count` for each common entry, followed by the transaction of
-    /// each other entry.
-    pub(crate) fn list_transaction_indexes(&self, indexes: &mut Vec<u32>) {
-        // Most transactions need one store of this width, whose excess the next one overwrites.
-        const STORE_WIDTH: usize = 8;
-        let (mut start, mut transaction) = (self.common.len(), 0);
-        indexes.resize(start + self.entries.len() + STORE_WIDTH, 0);
-        indexes[..start].fill(self.transaction_count);
-        self.visit_transactions(|entries| {
-            indexes[start..][..STORE_WIDTH].fill(transaction);
-            if entries.len() > STORE_WIDTH {
-                indexes[start..][..entries.len()].fill(transaction);
-            }
-            (start, transaction) = (start + entries.len(), transaction + 1);
-        });
-        indexes.truncate(start);
     }
 
     /// Passes the entries of each transaction to `visit`, without the common ones.

@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use kiroa_ledger::Ledger;
-use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS, plan_block};
+use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS};
 use kiroa_reference::Reference;
 use kiroa_shard::{ExecutorInput, SerialExecutor};
 use kiroa_types::Block;
@@ -80,7 +80,8 @@ fn run_chain(
     let (mut planner, mut serial_executor) = (ChainPlanner::new(), SerialExecutor::new());
     let (mut unsealed, mut all_costs) = (VecDeque::new(), Vec::new());
     for (index, block) in blocks.iter().enumerate() {
-        let mut pipeline = Pipeline::new(Arc::new(Ledger), block, slice_count, FINGERPRINT_BITS);
+        let mut pipeline =
+            Pipeline::new(Arc::new(Ledger), block, slice_count, FINGERPRINT_BITS, true);
         let declare_time = run_slices(&mut pipeline, &reference, |_| false);
         let read_height = get_read_height(index, depth);
         (planner.push_block(block.context().height, read_height, &pipeline.summaries)).unwrap();
@@ -89,7 +90,7 @@ fn run_chain(
             continue;
         }
         let (block, read_height, mut pipeline, declare_time) = unsealed.pop_front().unwrap();
-        let plan = planner.seal_block().unwrap();
+        let plan = planner.plan_blocks(1).remove(0);
         pipeline.push_programs(&plan.programs);
         let is_program = |input: &ExecutorInput| matches!(input, ExecutorInput::Program(_));
         let link_time = run_slices(&mut pipeline, &reference, is_program);
@@ -113,7 +114,7 @@ fn run_chain(
                 .sum(),
             summaries: pipeline.summaries,
             requests: pipeline.requests,
-            dependent_count: plan.relocated_count as usize,
+            dependent_count: serial_executor.take_executed_count() as usize,
             reply_bytes,
             step_times: [declare_time, link_time, execute_time, output_time],
         });
@@ -134,36 +135,13 @@ fn measure_passes<Step: FnMut(usize)>(depth: usize, create_step: impl Fn() -> St
     (0..PASS_COUNT).map(measure_pass).min().unwrap()
 }
 
-/// Plans the first `depth` blocks as one with conflict components, which is the alternative to a
-/// chain. Returns the time for each block and the share of transactions that leave their slice.
-fn measure_window(costs: &[Costs], depth: usize) -> String {
-    let blocks = &costs[..depth.max(1)];
-    let summaries: Vec<_> = blocks
-        .iter()
-        .flat_map(|costs| costs.summaries.clone())
-        .collect();
-    let measure_pass = |_| {
-        let start = Instant::now();
-        let plan = plan_block(&summaries, 1).ok()?;
-        Some((start.elapsed(), plan.relocated_count))
-    };
-    let Some((time, relocated_count)) = (0..PASS_COUNT).filter_map(measure_pass).min() else {
-        return "above the limits of a block".to_owned();
-    };
-    format!(
-        "{:.2}, {:.0}%",
-        time.as_secs_f64() * 1e3 / blocks.len() as f64,
-        100.0 * f64::from(relocated_count) / (blocks.len() * TRANSACTION_COUNT) as f64
-    )
-}
-
 fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
     let plan_time = measure_passes(depth, || {
         let mut planner = ChainPlanner::new();
         move |index| {
             let (height, summaries) = (index as u64 + 1, &costs[index].summaries);
             (planner.push_block(height, get_read_height(index, depth), summaries)).unwrap();
-            std::hint::black_box((index >= depth).then(|| planner.seal_block()));
+            std::hint::black_box(planner.plan_blocks((index >= depth).into()));
         }
     });
     let serial_time = measure_passes(depth, || {
@@ -184,7 +162,7 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
         )
     });
     println!(
-        "| {label} | {:.0}% | {:.2} | {:.0} | {:.1} | {:.1} | {:.0} | {} | {} |",
+        "| {label} | {:.0}% | {:.2} | {:.0} | {:.1} | {:.1} | {:.0} | {} | {:.1} |",
         100.0 * compute_mean(&|costs| costs.dependent_count),
         plan_time.as_secs_f64() * 1e3 / MEASURED_BLOCK_COUNT as f64,
         serial_time.as_nanos() as f64 / transaction_count,
@@ -192,7 +170,7 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
         compute_mean(&|costs| costs.reply_bytes),
         compute_mean(&|costs| costs.output_bytes),
         steps.join(", "),
-        measure_window(costs, depth),
+        compute_mean(&|costs| costs.summaries.iter().map(Bytes::len).sum()),
     );
 }
 
@@ -211,7 +189,7 @@ fn main() {
     let names: Vec<_> = arguments.collect();
     println!(
         "| workload | depth | slices | dependent | plan ms | serial ns/tx | request B/tx | reply B/tx \
-         | output B/tx | declare, link, execute, output ns/tx | as one window: plan ms, relocated |\n{}|",
+         | output B/tx | declare, link, execute, output ns/tx | summary B/tx |\n{}|",
         "|---".repeat(11)
     );
     let mut genesis = None;

@@ -139,7 +139,13 @@ fn measure_block(
     network: (Duration, u32),
 ) -> ([f64; 9], Pipeline) {
     let mut timed = TimedPipeline {
-        pipeline: Pipeline::new(Arc::new(Ledger), block, SLICE_COUNT, FINGERPRINT_BITS),
+        pipeline: Pipeline::new(
+            Arc::new(Ledger),
+            block,
+            SLICE_COUNT,
+            FINGERPRINT_BITS,
+            max_hops.is_none(),
+        ),
         reference,
         block,
         processor_time: Duration::ZERO,
@@ -155,7 +161,7 @@ fn measure_block(
         || {
             let mut planner = ChainPlanner::new();
             planner.push_block(1, 0, summaries).unwrap();
-            planner.seal_block().unwrap()
+            planner.plan_blocks(1).remove(0)
         },
         |max_hops| plan_block(summaries, max_hops).unwrap(),
     );

@@ -130,6 +130,7 @@ impl Intake {
             runtime: self.runtime.clone(),
             block: assignment.context,
             read_height: live.read_version.height,
+            is_chained: assignment.chain.is_some(),
             fingerprinter: Fingerprinter::new(&seed),
             partitioning: topology.partitioning,
             placements: assignment.placements.clone(),

@@ -483,7 +483,7 @@ impl Attempts {
         );
         metrics.add_counter(
             "relocated_transactions",
-            "Transactions planned on another slice than their own, or on the serial executor.",
+            "Transactions planned on another slice than their own, outside chains.",
             self.relocated_count,
         );
         self.fence.collect_metrics(metrics);

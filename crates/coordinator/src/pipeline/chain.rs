@@ -49,8 +49,9 @@ impl PlanningStep {
                 return (None, vec![(tag, Err(error))]);
             }
         }
-        let seal_block = |tag| (tag, Ok(self.planner.seal_block().expect("it was pushed")));
-        let plans = self.sealed.into_iter().map(seal_block).collect();
+        let plans = self.planner.plan_blocks(self.sealed.len());
+        assert_eq!(plans.len(), self.sealed.len(), "sealed blocks were pushed");
+        let plans = std::iter::zip(self.sealed, plans.into_iter().map(Ok)).collect();
         (Some(self.planner), plans)
     }
 }

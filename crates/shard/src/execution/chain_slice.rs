@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use kiroa_planner::{AccessMarks, CellIdentity, ChainProgram};
-use kiroa_types::{AccessMode, Cells, TransactionState, take_varint};
+use kiroa_types::{AccessMode, AccessSets, Cells, TransactionState, take_varint};
 
 use super::{
     ExecutionError, SliceContext,
@@ -24,6 +24,39 @@ struct KeyUse {
     is_observed: bool,
     /// Whether any transaction of the slice writes or credits the key.
     is_modified: bool,
+    /// Whether only the serial executor knows the key's value, after the transactions so far.
+    is_serial: bool,
+}
+
+/// Returns whether each transaction is dependent, and the use of each key.
+fn find_dependent_transactions(
+    sets: &AccessSets,
+    layout: &ReadLayout,
+    key_marks: &[AccessMarks],
+) -> (Vec<bool>, Vec<KeyUse>) {
+    let create_use = |marks: &AccessMarks| KeyUse {
+        is_serial: marks.is_stale(),
+        ..KeyUse::default()
+    };
+    let mut key_uses = Vec::from_iter(key_marks.iter().map(create_use));
+    let visit_transaction = |index| {
+        let range = sets.get_range(index);
+        let accesses = std::iter::zip(&sets.accesses[range.clone()], &layout.key_indexes[range]);
+        let is_dependent = accesses.clone().fold(false, |found, (access, &key)| {
+            found | (key_uses[key as usize].is_serial & (access.mode != AccessMode::Credit))
+        });
+        for (access, &key) in accesses {
+            let key_use = &mut key_uses[key as usize];
+            key_use.access_count += u32::from(is_dependent);
+            key_use.is_observed |= is_dependent & (access.mode != AccessMode::Credit);
+            key_use.is_modified |= access.mode != AccessMode::Read;
+            // A dependent transaction also takes over the earlier changes of a key that it reads.
+            key_use.is_serial |= is_dependent & key_use.is_modified;
+        }
+        is_dependent
+    };
+    let is_dependent = (0..sets.ends.len()).map(visit_transaction).collect();
+    (is_dependent, key_uses)
 }
 
 /// A [`ChainProgram`] that is bound to the slice's keys. A key's index is also that of its cell.
@@ -49,33 +82,15 @@ impl ChainSlice {
     ) -> Result<Self, ExecutionError> {
         let (sets, keys) = (&declared.sets, &layout.keys);
         let ChainProgram {
-            is_dependent,
-            marks,
+            key_marks,
             is_reply_required,
-        } = ChainProgram::parse(program, sets, &declared.fingerprints)?;
-        let mut key_marks = vec![AccessMarks::default(); keys.len()];
-        for (&key, marks) in layout.key_indexes.iter().zip(marks) {
-            key_marks[key as usize] |= marks;
-        }
-        let (mut key_uses, mut is_consistent) = (vec![KeyUse::default(); keys.len()], true);
-        for (index, &is_dependent) in is_dependent.iter().enumerate() {
-            let range = sets.get_range(index);
-            for (access, &key) in sets.accesses[range.clone()]
-                .iter()
-                .zip(&layout.key_indexes[range])
-            {
-                let (marks, observes) =
-                    (key_marks[key as usize], access.mode != AccessMode::Credit);
-                // Only the serial executor has the base value of a stale key (P2).
-                is_consistent &=
-                    !(observes & marks.is_stale()) | (is_dependent & marks.is_shared());
-                let key_use = &mut key_uses[key as usize];
-                key_use.access_count += u32::from(is_dependent);
-                key_use.is_observed |= is_dependent & observes;
-                key_use.is_modified |= access.mode != AccessMode::Read;
-            }
-        }
-        if !is_consistent {
+        } = ChainProgram::parse(program, &layout.classes)?;
+        let (is_dependent, key_uses) = find_dependent_transactions(sets, layout, &key_marks);
+        // Only the serial executor has the base value of a stale key (P2).
+        let is_inconsistent = |(marks, key_use): (&AccessMarks, &KeyUse)| {
+            key_use.is_observed & marks.is_stale() & !marks.is_shared()
+        };
+        if key_marks.iter().zip(&key_uses).any(is_inconsistent) {
             return Err(ExecutionError::StaleValue);
         }
         let mut groups: [Vec<u32>; CellGroup::COUNT] = Default::default();

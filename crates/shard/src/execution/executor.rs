@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiroa_planner::{ChainProgram, ProgramError, TaskId, encode_oversized_summary, encode_summary};
+use kiroa_planner::{ProgramError, TaskId, encode_oversized_summary, encode_summary};
 use kiroa_protocol::{Contribution, SliceProgress};
 use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
@@ -19,7 +19,7 @@ use super::{
 /// Something that a slice awaits. Inputs may arrive in any order.
 #[derive(Clone, Debug)]
 pub enum ExecutorInput {
-    /// The slice's encoded program, whose kind selects the mode.
+    /// The slice's encoded program.
     Program(Bytes),
     /// The values of the keys in [`Progress::reads`] at the block's read version, for every
     /// partition. Outside a chain that version must be the base.
@@ -243,7 +243,10 @@ impl SliceExecutor {
         }
         let layout;
         (layout, progress.reads) = ReadLayout::new(&declared, self.context.partitioning);
-        progress.summary = Some(encode_summary(&declared.sets, &declared.fingerprints));
+        progress.summary = Some(match self.context.is_chained {
+            true => layout.classes.encode_summary(),
+            false => encode_summary(&declared.sets, &declared.fingerprints),
+        });
         self.declared = Some((Arc::new(declared), layout));
         Phase::Declared
     }
@@ -251,7 +254,7 @@ impl SliceExecutor {
     fn link_program(&self, progress: &mut Progress) -> Result<Phase, ExecutionError> {
         let (declared, layout) = self.declared.as_ref().expect(STEP_INVARIANT);
         let (context, program) = (&self.context, self.program.as_ref().expect(STEP_INVARIANT));
-        if ChainProgram::has_chain_tag(program) {
+        if context.is_chained {
             return ChainSlice::new(context, declared, layout, program).map(Phase::ChainLinked);
         }
         if context.read_height.checked_add(1) != Some(context.block.height) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiroa_planner::Fingerprinter;
+use kiroa_planner::{Fingerprinter, SliceClasses};
 use kiroa_protocol::SlicePlacement;
 use kiroa_types::{
     AccessMode, AccessSets, BlockContext, Key, KeyList, Partitioning, Runtime, ValueList,
@@ -19,6 +19,8 @@ pub struct SliceContext {
     pub block: BlockContext,
     /// The height at which the slices prefetch. Only in a chain can it be below the base.
     pub read_height: u64,
+    /// Whether the block has a serial executor, which selects the kind of summary and program.
+    pub is_chained: bool,
     /// Maps keys to classes.
     pub fingerprinter: Fingerprinter,
     /// Divides reads and outputs.
@@ -63,6 +65,8 @@ pub(super) struct ReadLayout {
     pub(super) keys: Vec<Key>,
     /// For each access, the index of its key.
     pub(super) key_indexes: Vec<u32>,
+    /// For each key, its class and modes.
+    pub(super) classes: SliceClasses,
     /// For each key, the index of its base value, or [`NOT_READ`] if it is only credited.
     value_indexes: Vec<u32>,
     /// Number of keys read from each partition.
@@ -108,7 +112,9 @@ impl ReadLayout {
             .iter()
             .map(|count| KeyList::try_from(rest.split_to(count * 32)).expect("keys are whole"))
             .collect();
+        let key_count = value_indexes.len();
         let layout = Self {
+            classes: SliceClasses::new(accesses, &declared.fingerprints, &key_indexes, key_count),
             keys: table.into_keys(),
             key_indexes,
             value_indexes,

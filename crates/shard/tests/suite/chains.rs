@@ -86,6 +86,7 @@ impl Chain {
                 block,
                 *slice_count,
                 self.fingerprint_bits,
+                true,
             );
             for slice in 0..*slice_count {
                 pipeline.run_slice(slice, &self.reference)?;
@@ -98,7 +99,7 @@ impl Chain {
                 .push_back((block.clone(), *read_height, pipeline));
         }
         self.execute_through(u64::MAX)?;
-        assert_eq!(self.planner.seal_block(), None);
+        assert_eq!(self.planner.plan_blocks(1), []);
         Ok(self.trace)
     }
 
@@ -106,7 +107,7 @@ impl Chain {
         while let Some((block, read_height, mut pipeline)) =
             (self.unsealed).pop_front_if(|(block, ..)| block.context().height <= height)
         {
-            let mut plan = self.planner.seal_block().unwrap();
+            let mut plan = self.planner.plan_blocks(1).remove(0);
             self.mutate_messages(plan.programs.iter_mut());
             pipeline.push_programs(&plan.programs);
             self.deliver_inputs(&mut pipeline)?;
@@ -118,7 +119,8 @@ impl Chain {
                 &pipeline.requests,
             )?;
             self.mutate_messages(replies.iter_mut().flatten());
-            self.trace.dependent_counts.push(plan.relocated_count);
+            let dependent_count = self.serial_executor.take_executed_count();
+            self.trace.dependent_counts.push(dependent_count as u32);
             self.trace
                 .reply_counts
                 .push(replies.iter().flatten().count());
@@ -250,18 +252,18 @@ fn every_workload_matches_the_reference() {
     }
 }
 
-/// A block of 2,500 transactions has more entries than the planner handles on one thread.
+/// A block of 12,000 transactions has more entries than the planner handles on one thread.
 #[test]
 fn blocks_that_are_planned_in_parallel_match_the_reference() {
     for kind in [WorkloadKind::Skewed, WorkloadKind::Sponsor] {
-        let mut workload = Workload::new(WorkloadConfig::new(kind, 1, 20_000, 2500)).unwrap();
+        let mut workload = Workload::new(WorkloadConfig::new(kind, 1, 100_000, 12_000)).unwrap();
         let reference = Reference::new(Arc::new(Ledger), &**workload.genesis());
         let generate_block = |index: u64| {
             let block = workload.generate_block().unwrap();
             (block, index.saturating_sub(2), 1 + index as usize)
         };
         let blocks: Vec<_> = (0..5).map(generate_block).collect();
-        Chain::new(Arc::new(Ledger), reference, 1, 17)
+        Chain::new(Arc::new(Ledger), reference, 1, 19)
             .run_blocks(&blocks)
             .unwrap();
     }
@@ -337,7 +339,7 @@ fn blocks_that_do_not_continue_the_chain_are_refused() {
         );
         assert!(execute_block(&mut executor, 8, 7).is_err());
         // The exports of a sealed block are fixed, so no later block may read below it.
-        (0..2).for_each(|_| _ = planner.seal_block().unwrap());
+        assert_eq!(planner.plan_blocks(2).len(), 2);
         assert!(planner.push_block(8, 5, &[]).is_err());
         planner.push_block(8, 6, &[]).unwrap();
     }
@@ -351,7 +353,7 @@ fn wrong_number_of_values_or_verdicts_is_refused() {
         ExecutorInput::Verdicts(Vec::new()),
     ] {
         let mut chain = Chain::with_toy(0, FINGERPRINT_BITS);
-        let mut pipeline = Pipeline::new(Arc::new(Toy), &block, 1, FINGERPRINT_BITS);
+        let mut pipeline = Pipeline::new(Arc::new(Toy), &block, 1, FINGERPRINT_BITS, true);
         pipeline.executors[0].push_input(input);
         pipeline.run_slice(0, &chain.reference).unwrap();
         chain.planner.push_block(1, 0, &pipeline.summaries).unwrap();
@@ -393,13 +395,14 @@ fn mutated_programs_requests_and_replies_reach_every_check_without_a_panic() {
 #[test]
 fn mutated_summary_is_refused_or_planned() {
     let (mut refused_count, reference) = (0, toy::create_reference());
-    for seed in 0..3000 {
+    for seed in 0..9000 {
         let (mut random, mut planner) = (ChaCha8Rng::seed_from_u64(seed), ChainPlanner::new());
         let mut pipeline = Pipeline::new(
             Arc::new(Toy),
             &toy::generate_block(&mut random, 1, 20),
             2,
             5,
+            true,
         );
         (0..2).for_each(|slice| pipeline.run_slice(slice, &reference).unwrap());
         planner.push_block(1, 0, &pipeline.summaries).unwrap();
@@ -407,9 +410,9 @@ fn mutated_summary_is_refused_or_planned() {
         let result = planner.push_block(2, 0, &pipeline.summaries);
         refused_count += usize::from(result.as_ref().is_err_and(|error| error.slice == 1));
         assert_eq!(
-            std::iter::from_fn(|| planner.seal_block()).count(),
+            planner.plan_blocks(usize::MAX).len(),
             1 + usize::from(result.is_ok())
         );
     }
-    assert!((500..2500).contains(&refused_count), "{refused_count}");
+    assert!((500..8500).contains(&refused_count), "{refused_count}");
 }

@@ -47,6 +47,7 @@ impl Scenario {
             block,
             self.slice_count,
             self.fingerprint_bits,
+            false,
         );
         for slice in 0..self.slice_count {
             pipeline.run_slice(slice, reference).unwrap();

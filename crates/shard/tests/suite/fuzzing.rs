@@ -38,7 +38,7 @@ fn visit_pipelines(mut check: impl FnMut(&mut ChaCha8Rng, Pipeline)) {
     for seed in 0..10_000 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let block = toy::generate_block(&mut random, 1, SLICE_COUNT * SLICE_TRANSACTIONS);
-        let mut pipeline = Pipeline::new(Arc::new(Toy), &block, SLICE_COUNT, 5);
+        let mut pipeline = Pipeline::new(Arc::new(Toy), &block, SLICE_COUNT, 5, false);
         for slice in 0..SLICE_COUNT {
             pipeline.run_slice(slice, &reference).unwrap();
         }

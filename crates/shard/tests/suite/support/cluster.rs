@@ -367,7 +367,7 @@ impl Cluster {
             let plan = if self.serial_executor.is_some() {
                 let mut planner = ChainPlanner::new();
                 planner.push_block(2, 1, &summaries).unwrap();
-                planner.seal_block().unwrap()
+                planner.plan_blocks(1).remove(0)
             } else {
                 plan_block(&summaries, self.random.random_range(1..4)).unwrap()
             };

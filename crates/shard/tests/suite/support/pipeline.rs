@@ -58,11 +58,13 @@ impl Pipeline {
         block: &Block,
         slice_count: usize,
         fingerprint_bits: u32,
+        is_chained: bool,
     ) -> Self {
         let context = Arc::new(SliceContext {
             runtime,
             block: *block.context(),
             read_height: block.context().height - 1,
+            is_chained,
             fingerprinter: Fingerprinter::new(&Hash::ZERO).truncate_bits(fingerprint_bits),
             partitioning: Partitioning::new(4).unwrap(),
             placements: cut_slices(block.transaction_count(), slice_count),

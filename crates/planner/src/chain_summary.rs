@@ -1,0 +1,130 @@
+//! The summary of a slice in a chain: one entry for each distinct key, grouped by partition.
+//!
+//! Layout: [`CHAIN_SUMMARY_TAG`], the number of declared accesses and the entry count of each
+//! partition as varints, then the entries of each partition in [`ENTRY_BYTES`] bytes each.
+
+use bytes::Bytes;
+use kiroa_types::{Access, append_varint, limits::MAX_BLOCK_ACCESSES, take_varint};
+
+use crate::summary::{MODE_MASK, encode_entry, get_fingerprint};
+
+/// The low bits of a fingerprint select its partition, so an entry omits them.
+pub(crate) const PARTITION_COUNT: usize = 256;
+const ENTRY_BYTES: usize = 3;
+/// The first bytes. In the summary of a component plan, they would exceed the limit of transactions.
+const CHAIN_SUMMARY_TAG: &[u8] = &[u8::MAX; 4];
+
+/// The class and the combined modes of each distinct key of a slice.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SliceClasses {
+    /// By key index.
+    entries: Vec<u32>,
+    access_count: usize,
+}
+
+#[inline]
+fn get_partition(entry: u32) -> usize {
+    get_fingerprint(entry) as usize % PARTITION_COUNT
+}
+
+impl SliceClasses {
+    /// Combines the `accesses` to each of `key_count` keys. `fingerprints` and `key_indexes` have
+    /// one element for each access.
+    pub fn new(
+        accesses: &[Access],
+        fingerprints: &[u32],
+        key_indexes: &[u32],
+        key_count: usize,
+    ) -> Self {
+        let mut entries = vec![0; key_count];
+        for ((access, &fingerprint), &key) in accesses.iter().zip(fingerprints).zip(key_indexes) {
+            entries[key as usize] |= encode_entry(fingerprint, access.mode);
+        }
+        Self {
+            entries,
+            access_count: accesses.len(),
+        }
+    }
+
+    /// Returns the partition of each key. Within a partition, the summary lists keys in this order.
+    pub(crate) fn iter_partitions(&self) -> impl Iterator<Item = usize> {
+        self.entries.iter().copied().map(get_partition)
+    }
+
+    /// Returns the number of keys in each partition.
+    pub(crate) fn count_keys(&self) -> [usize; PARTITION_COUNT] {
+        let mut counts = [0; PARTITION_COUNT];
+        self.iter_partitions().for_each(|index| counts[index] += 1);
+        counts
+    }
+
+    /// Encodes the summary for a [`ChainPlanner`](crate::ChainPlanner).
+    pub fn encode_summary(&self) -> Bytes {
+        let (mut bytes, counts) = (CHAIN_SUMMARY_TAG.to_vec(), self.count_keys());
+        for count in [self.access_count].iter().chain(&counts) {
+            append_varint(&mut bytes, *count as u64);
+        }
+        let mut end = bytes.len();
+        let mut offsets = counts.map(|count| {
+            end += count * ENTRY_BYTES;
+            end - count * ENTRY_BYTES
+        });
+        bytes.resize(end, 0);
+        for &entry in &self.entries {
+            let short_entry = (entry / PARTITION_COUNT as u32) & !MODE_MASK | entry & MODE_MASK;
+            let offset = &mut offsets[get_partition(entry)];
+            bytes[*offset..][..ENTRY_BYTES]
+                .copy_from_slice(&short_entry.to_le_bytes()[..ENTRY_BYTES]);
+            *offset += ENTRY_BYTES;
+        }
+        bytes.into()
+    }
+}
+
+/// A validated summary. Every entry is valid, so validation reads only the counts.
+pub(crate) struct ChainSummary {
+    /// The index of each partition's first entry, and then the number of entries.
+    starts: [u32; PARTITION_COUNT + 1],
+    entries: Bytes,
+}
+
+/// Returns the number of accesses that `bytes` declare and the rest, if they claim to be a chain's
+/// summary.
+pub(crate) fn split_access_count(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    let mut rest = bytes.strip_prefix(CHAIN_SUMMARY_TAG)?;
+    Some((u32::try_from(take_varint(&mut rest)?).ok()? as usize, rest))
+}
+
+impl ChainSummary {
+    /// Validates `bytes`, or returns the violated rule.
+    pub(crate) fn parse(bytes: &Bytes) -> Result<Self, &'static str> {
+        let (access_count, mut rest) = split_access_count(bytes)
+            .filter(|&(access_count, _)| access_count <= MAX_BLOCK_ACCESSES)
+            .ok_or("the header is not that of a chain's summary")?;
+        let mut starts = [0; PARTITION_COUNT + 1];
+        for index in 0..PARTITION_COUNT {
+            let count = take_varint(&mut rest)
+                .filter(|&count| count <= access_count as u64 - u64::from(starts[index]))
+                .ok_or("the entry counts are truncated or exceed the number of accesses")?;
+            starts[index + 1] = starts[index] + count as u32;
+        }
+        if rest.len() != starts[PARTITION_COUNT] as usize * ENTRY_BYTES {
+            return Err("the entry counts differ from the number of entries");
+        }
+        let entries = bytes.slice(bytes.len() - rest.len()..);
+        Ok(Self { starts, entries })
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.starts[PARTITION_COUNT] as usize
+    }
+
+    /// Returns the entries of `partition`, whose fingerprints lack the partition's bits.
+    #[inline]
+    pub(crate) fn iter_entries(&self, partition: usize) -> impl ExactSizeIterator<Item = u32> {
+        let (entries, _) = self.entries.as_chunks::<ENTRY_BYTES>();
+        entries[self.starts[partition] as usize..self.starts[partition + 1] as usize]
+            .iter()
+            .map(|&[low, middle, high]| u32::from_le_bytes([low, middle, high, 0]))
+    }
+}
