@@ -2,6 +2,7 @@
 //!
 //! Layout: [`CHAIN_SUMMARY_TAG`], the number of declared accesses and the entry count of each
 //! partition as varints, then the entries of each partition in [`ENTRY_BYTES`] bytes each.
+//! A count of 0 is followed by the number of further empty partitions, so small slices stay small.
 
 use bytes::Bytes;
 use kiroa_types::{Access, append_varint, limits::MAX_BLOCK_ACCESSES, take_varint};
@@ -61,8 +62,10 @@ impl SliceClasses {
     /// Encodes the summary for a [`ChainPlanner`](crate::ChainPlanner).
     pub fn encode_summary(&self) -> Bytes {
         let (mut bytes, counts) = (CHAIN_SUMMARY_TAG.to_vec(), self.count_keys());
-        for count in [self.access_count].iter().chain(&counts) {
-            append_varint(&mut bytes, *count as u64);
+        append_varint(&mut bytes, self.access_count as u64);
+        for run in counts.chunk_by(|&first, &second| first == 0 && second == 0) {
+            append_varint(&mut bytes, run[0] as u64);
+            bytes.extend((run[0] == 0).then_some((run.len() - 1) as u8));
         }
         let mut end = bytes.len();
         let mut offsets = counts.map(|count| {
@@ -95,19 +98,30 @@ pub(crate) fn split_access_count(bytes: &[u8]) -> Option<(usize, &[u8])> {
     Some((u32::try_from(take_varint(&mut rest)?).ok()? as usize, rest))
 }
 
+/// Removes the entry counts from the front of `rest`, and returns their prefix sums.
+fn take_starts(rest: &mut &[u8], max_entry_count: u32) -> Option<[u32; PARTITION_COUNT + 1]> {
+    let (mut starts, mut index) = ([0u32; PARTITION_COUNT + 1], 0);
+    while index < PARTITION_COUNT {
+        let count = u32::try_from(take_varint(rest)?).ok()?;
+        let run_length = match count {
+            0 => 1 + usize::from(*rest.split_off_first()?),
+            _ => 1,
+        };
+        let end = (starts[index].checked_add(count)).filter(|&end| end <= max_entry_count)?;
+        starts.get_mut(index + 1..=index + run_length)?.fill(end);
+        index += run_length;
+    }
+    Some(starts)
+}
+
 impl ChainSummary {
     /// Validates `bytes`, or returns the violated rule.
     pub(crate) fn parse(bytes: &Bytes) -> Result<Self, &'static str> {
         let (access_count, mut rest) = split_access_count(bytes)
             .filter(|&(access_count, _)| access_count <= MAX_BLOCK_ACCESSES)
             .ok_or("the header is not that of a chain's summary")?;
-        let mut starts = [0; PARTITION_COUNT + 1];
-        for index in 0..PARTITION_COUNT {
-            let count = take_varint(&mut rest)
-                .filter(|&count| count <= access_count as u64 - u64::from(starts[index]))
-                .ok_or("the entry counts are truncated or exceed the number of accesses")?;
-            starts[index + 1] = starts[index] + count as u32;
-        }
+        let starts = take_starts(&mut rest, access_count as u32)
+            .ok_or("the entry counts are malformed or exceed the number of accesses")?;
         if rest.len() != starts[PARTITION_COUNT] as usize * ENTRY_BYTES {
             return Err("the entry counts differ from the number of entries");
         }
