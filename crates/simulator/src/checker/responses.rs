@@ -245,6 +245,10 @@ impl Checker {
     fn check_error(&mut self, received: &ReceivedRequest, error: &ApiError) -> CheckResult {
         let request = &received.request;
         let (counter, is_justified) = match error {
+            // The client ends a run by sending this to every coordinator, standbys included.
+            ApiError::NotActive if matches!(request, Request::Abandon { height: 0 }) => {
+                ("client.final_abandonment_at_standby", true)
+            }
             ApiError::NotActive => ("error.not_active", true),
             ApiError::NoUsableShard => ("error.no_usable_shard", true),
             ApiError::PartitionUnavailable { .. } => ("error.partition_unavailable", true),
