@@ -86,6 +86,38 @@ impl AccessWriter<'_> {
     }
 }
 
+fn derive_fee_key(context: &BlockContext, asset: u32) -> Key {
+    RecordId::Balance(asset, &context.fee_recipient).derive_key()
+}
+
+/// Appends the access sets of `transactions`, which credit their fees to `get_fee_key` of the asset.
+fn declare_with_fee_keys(
+    transactions: &[&[u8]],
+    sets: &mut AccessSets,
+    mut get_fee_key: impl FnMut(u32) -> Key,
+) {
+    let config_key = RecordId::Config.derive_key();
+    // Direct-mapped by asset.
+    let mut fee_keys: [Option<(u32, Key)>; 16] = [None; 16];
+    sets.accesses.reserve(transactions.len() * 6);
+    sets.ends.reserve(transactions.len());
+    let mut writer = AccessWriter {
+        sets,
+        pending_inputs: Vec::with_capacity(KEY_BATCH_SIZE),
+        pending_indexes: Vec::with_capacity(KEY_BATCH_SIZE),
+    };
+    for bytes in transactions {
+        if let Some(Transaction { body, .. }) = Transaction::parse(bytes) {
+            let entry = &mut fee_keys[body.asset as usize % 16];
+            entry.take_if(|(asset, _)| *asset != body.asset);
+            let (_, fee_key) = entry.get_or_insert_with(|| (body.asset, get_fee_key(body.asset)));
+            writer.push_body(&body, config_key, *fee_key);
+        }
+        writer.sets.end_transaction();
+    }
+    writer.flush_keys();
+}
+
 /// Returns whether each of `transactions` parses and `verify_signatures` accepts its signatures.
 fn verify_with(
     transactions: &[&[u8]],
@@ -122,31 +154,27 @@ impl Runtime for Ledger {
         transactions: &[&[u8]],
         sets: &mut AccessSets,
     ) {
-        let config_key = RecordId::Config.derive_key();
-        // The fee recipient's balance key, direct-mapped by asset.
-        let mut fee_keys: [Option<(u32, Key)>; 16] = [None; 16];
-        sets.accesses.reserve(transactions.len() * 6);
-        sets.ends.reserve(transactions.len());
-        let mut writer = AccessWriter {
-            sets,
-            pending_inputs: Vec::with_capacity(KEY_BATCH_SIZE),
-            pending_indexes: Vec::with_capacity(KEY_BATCH_SIZE),
-        };
-        for bytes in transactions {
-            if let Some(Transaction { body, .. }) = Transaction::parse(bytes) {
-                let entry = &mut fee_keys[body.asset as usize % 16];
-                entry.take_if(|(asset, _)| *asset != body.asset);
-                let (_, fee_key) = entry.get_or_insert_with(|| {
-                    (
-                        body.asset,
-                        RecordId::Balance(body.asset, &context.fee_recipient).derive_key(),
-                    )
-                });
-                writer.push_body(&body, config_key, *fee_key);
-            }
-            writer.sets.end_transaction();
-        }
-        writer.flush_keys();
+        declare_with_fee_keys(transactions, sets, |asset| derive_fee_key(context, asset));
+    }
+
+    fn declare_unordered_accesses(
+        &self,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    ) -> Option<Vec<Key>> {
+        let mut placeholders = Vec::new();
+        declare_with_fee_keys(transactions, sets, |asset| {
+            // Every record's key is a digest, so none ends with 28 zero bytes.
+            let mut placeholder = Hash::ZERO;
+            placeholder.0[..4].copy_from_slice(&asset.to_le_bytes());
+            placeholders.push(placeholder);
+            placeholder
+        });
+        Some(placeholders)
+    }
+
+    fn resolve_placeholder(&self, context: &BlockContext, placeholder: &Key) -> Key {
+        derive_fee_key(context, u32::from_le_bytes(placeholder.0.as_chunks().0[0]))
     }
 
     fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {

@@ -5,7 +5,7 @@
 //! A count of 0 is followed by the number of further empty partitions, so small slices stay small.
 
 use bytes::Bytes;
-use kiroa_types::{Access, append_varint, limits::MAX_BLOCK_ACCESSES, take_varint};
+use kiroa_types::{AccessMode, append_varint, limits::MAX_BLOCK_ACCESSES, take_varint};
 
 use crate::summary::{MODE_MASK, encode_entry, get_fingerprint};
 
@@ -29,21 +29,13 @@ fn get_partition(entry: u32) -> usize {
 }
 
 impl SliceClasses {
-    /// Combines the `accesses` to each of `key_count` keys. `fingerprints` and `key_indexes` have
-    /// one element for each access.
-    pub fn new(
-        accesses: &[Access],
-        fingerprints: &[u32],
-        key_indexes: &[u32],
-        key_count: usize,
-    ) -> Self {
-        let mut entries = vec![0; key_count];
-        for ((access, &fingerprint), &key) in accesses.iter().zip(fingerprints).zip(key_indexes) {
-            entries[key as usize] |= encode_entry(fingerprint, access.mode);
-        }
+    /// Takes the fingerprint and the mode of each key of a slice with `access_count` accesses. A key
+    /// that is accessed in different modes counts as written.
+    pub fn new(keys: impl Iterator<Item = (u32, AccessMode)>, access_count: usize) -> Self {
+        let entries = keys.map(|(fingerprint, mode)| encode_entry(fingerprint, mode));
         Self {
-            entries,
-            access_count: accesses.len(),
+            entries: entries.collect(),
+            access_count,
         }
     }
 

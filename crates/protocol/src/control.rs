@@ -75,6 +75,9 @@ pub enum Message {
     CatchUp(Bytes),
     /// Coordinator to shard, before or after the assignment that names the run.
     Run(BlockRun),
+    /// Shard to replica: the keys of a preloaded batch in the replica's partition, for a
+    /// [`Body::StoredReadRequest`](crate::Body::StoredReadRequest). It only fills a cache.
+    StoreKeys(KeyList),
     /// Coordinator to shard, from there to the replicas, and back the same way.
     PathProbe(crate::PathProbe),
     /// Coordinator to shard or coordinator, in each epoch and before an admission without a
@@ -111,6 +114,7 @@ impl Message {
                 Self::Probe(probe) => probe.padding.len(),
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) => bytes.len(),
+                Self::StoreKeys(keys) => keys.as_bytes().len(),
                 Self::Run(block_run) => block_run.run.count_bytes(),
                 Self::ReplicaStatus(status) => status
                     .versions

@@ -7,6 +7,7 @@ pub mod api;
 mod assignment;
 mod backlog;
 mod control;
+mod digest_cache;
 mod endpoint;
 mod epoch;
 mod fence;
@@ -32,6 +33,7 @@ pub use control::{
     RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, SLOW_LEADER_LATENCY, VersionReport,
     VotingStatus,
 };
+pub use digest_cache::DigestCache;
 pub use endpoint::{Effect, Endpoint};
 pub use epoch::{
     CLOCK_EPOCH_ORIGIN, RECOVERY_EPOCH_STEP, compute_clock_epoch, compute_next_epoch,

@@ -105,6 +105,7 @@ impl Message {
             | Self::QueryReply { .. }
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }
+            | Self::StoreKeys(_)
             | Self::CatchUp(_)
             | Self::Run(_) => true,
         }

@@ -1,7 +1,7 @@
 //! Messages that belong to one attempt. They are reachable only through the [`Fence`](crate::Fence).
 
 use bytes::Bytes;
-use kiroa_types::{KeyList, Run, StateVersion, UpdateList, ValueList};
+use kiroa_types::{Hash, KeyList, Run, StateVersion, UpdateList, ValueList};
 use serde::{Deserialize, Serialize};
 
 use crate::Assignment;
@@ -47,6 +47,19 @@ pub enum Body {
         version: StateVersion,
         /// Keys of the replica's partition.
         keys: KeyList,
+    },
+    /// Shard to replica: a [`Self::ReadRequest`] for the first keys of an earlier
+    /// [`Message::StoreKeys`](crate::Message::StoreKeys). Unless it is refused, the slice's output
+    /// may refer to all of those keys by index.
+    StoredReadRequest {
+        /// Identifies the request within the attempt.
+        id: ReadId,
+        /// The version to read.
+        version: StateVersion,
+        /// Digest of the stored keys.
+        digest: Hash,
+        /// The number of keys to read, which may be 0.
+        read_count: u32,
     },
     /// Replica to shard: the values at the requested version, in request order.
     ReadReply {
@@ -110,6 +123,11 @@ pub struct ReadId {
     pub retry: u8,
 }
 
+impl ReadId {
+    /// The `retry` of a request that reads nothing, and only asks a replica to retain stored keys.
+    pub const RETENTION: u8 = u8::MAX;
+}
+
 /// The reason that a replica does not answer a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ReadRefusal {
@@ -125,6 +143,9 @@ pub enum ReadRefusal {
     /// A key belongs to another partition.
     #[error("a key belongs to another partition")]
     ForeignKey,
+    /// The replica never got the stored keys, or has evicted them.
+    #[error("the stored keys are unknown")]
+    UnknownKeys,
 }
 
 /// One slice's output for one partition.
@@ -154,7 +175,9 @@ impl Body {
             Self::Summary { slice, .. } => ("summary", [*slice, 0, 0]),
             Self::Program { slice, .. } => ("program", [*slice, 0, 0]),
             Self::Failed { slice, .. } => ("failed", [*slice, 0, 0]),
-            Self::ReadRequest { id, .. } => ("read_request", [id.slice, 0, id.retry.into()]),
+            Self::ReadRequest { id, .. } | Self::StoredReadRequest { id, .. } => {
+                ("read_request", [id.slice, 0, id.retry.into()])
+            }
             Self::ReadReply { id, .. } => ("read_reply", [id.slice, 0, id.retry.into()]),
             Self::Dependency {
                 source,
@@ -175,7 +198,7 @@ impl Body {
             Self::Summary { summary: bytes, .. }
             | Self::Program { program: bytes, .. }
             | Self::Dependency { payload: bytes, .. } => bytes.len(),
-            Self::Failed { .. } | Self::Verified { .. } => 0,
+            Self::Failed { .. } | Self::Verified { .. } | Self::StoredReadRequest { .. } => 0,
             Self::ReadRequest { keys, .. } => keys.as_bytes().len(),
             Self::ReadReply { values, .. } => {
                 values.as_ref().map_or(0, |values| values.as_bytes().len())

@@ -18,8 +18,9 @@ use crate::{
     SliceContext, SliceExecutor,
     counters::Counters,
     exchange::{Exchange, Receipt},
-    outputs::{AnsweredRead, pack_outputs},
+    outputs::{RetainedKeys, pack_outputs},
     prefetch::{HedgePolicy, PartitionRead},
+    preparation::{Preparations, StoredKeys},
     shard::Completion,
     verification::Verification,
 };
@@ -84,6 +85,26 @@ impl Scope<'_> {
             self.send_body(peer, Body::ReadRequest { id, version, keys });
         }
     }
+
+    /// Sends the first request of `read` by the digest of its `stored` keys, and asks the other
+    /// replicas to retain those for the output.
+    fn send_stored_read(&mut self, slice: u16, read: &mut PartitionRead, stored: &StoredKeys) {
+        let (unreachable, backlogs) = (&self.environment.unreachable, self.outbox.backlogs());
+        let reader = read.start_request(self.now, unreachable, backlogs);
+        for peer in read.iter_nodes() {
+            let (retry, read_count) = match reader {
+                Some((reader, retry)) if reader == peer => (retry, read.keys.len() as u32),
+                _ => (ReadId::RETENTION, 0),
+            };
+            let request = Body::StoredReadRequest {
+                id: ReadId { slice, retry },
+                version: self.live.read_version,
+                digest: stored.digest,
+                read_count,
+            };
+            self.send_body(peer, request);
+        }
+    }
 }
 
 /// One slice that this shard executes.
@@ -100,8 +121,10 @@ pub(crate) struct SliceState {
     verification: Option<Arc<Verification>>,
     /// One for each partition, from the summary until all values are an input.
     reads: Vec<PartitionRead>,
-    /// One for each partition, from then on.
-    answered_reads: Arc<[AnsweredRead]>,
+    /// By partition, the keys that its replicas got ahead of ordering; empty if none did.
+    stored_keys: Vec<Option<StoredKeys>>,
+    /// The keys to which the output may refer.
+    retained_keys: Vec<RetainedKeys>,
     /// The completed jobs, without those of `verification`.
     job_count: u64,
 }
@@ -124,9 +147,6 @@ impl SliceState {
             scope.record_stage(Stage::Verified);
         }
         if !self.reads.is_empty() && self.reads.iter().all(|read| read.values.is_some()) {
-            self.answered_reads = (self.reads.iter())
-                .map(|read| Some((read.source?, read.keys.clone())))
-                .collect();
             let values = self.reads.drain(..).filter_map(|read| read.values);
             self.inputs.push(ExecutorInput::Values(values.collect()));
             scope.record_stage(Stage::Prefetched);
@@ -136,7 +156,7 @@ impl SliceState {
         }
         if let Some(mut executor) = self.executor.take_if(|executor| executor.is_runnable()) {
             let tag = scope.live.get_tag();
-            let reads = self.answered_reads.clone();
+            let retained_keys = self.retained_keys.clone();
             let partitions = scope.environment.partitions.clone();
             let height = tag.session.height;
             scope.outbox.run_job(JobClass::Slice { height }, move || {
@@ -144,7 +164,11 @@ impl SliceState {
                 let contributions = result
                     .as_mut()
                     .map(|progress| std::mem::take(&mut progress.contributions));
-                let outputs = pack_outputs(&contributions.unwrap_or_default(), &reads, &partitions);
+                let outputs = pack_outputs(
+                    &contributions.unwrap_or_default(),
+                    &retained_keys,
+                    &partitions,
+                );
                 ShardCompletion(Completion::Steps(Box::new(StepsCompletion {
                     tag,
                     slice,
@@ -277,6 +301,7 @@ impl Attempt {
         &mut self,
         digest: &Hash,
         run: &Arc<Verification>,
+        preparations: &mut Preparations,
         scope: &mut Scope<'_>,
     ) -> bool {
         let mut has_started = false;
@@ -289,7 +314,13 @@ impl Attempt {
                 continue;
             };
             scope.record_stage(Stage::Assigned);
-            let executor = SliceExecutor::new(context, slice as u8, run.transactions.clone());
+            let declaration = preparations.take_batch(digest).map(|batch| {
+                scope.environment.counters.prepared_slices += 1;
+                state.stored_keys = batch.stored_keys;
+                batch.declaration
+            });
+            let executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
+                .with_declaration(declaration);
             (state.executor, state.verification) = (Some(Box::new(executor)), Some(run.clone()));
             state.run_bytes = run.run_bytes;
             state.advance_slice(slice, scope);
@@ -372,6 +403,22 @@ impl Attempt {
         let Some(state) = self.slices.get_mut(&id.slice) else {
             return;
         };
+        let stored = (state
+            .stored_keys
+            .get(usize::from(partition))
+            .and_then(Option::as_ref))
+        .filter(|_| matches!(id.retry, 0 | ReadId::RETENTION));
+        let retain_keys = |keys| RetainedKeys {
+            partition,
+            replica,
+            keys,
+        };
+        if id.retry == ReadId::RETENTION {
+            let stored = stored.filter(|_| values.is_ok());
+            return state
+                .retained_keys
+                .extend(stored.map(|it| retain_keys(it.keys.clone())));
+        }
         let Some(read) = (state.reads.get_mut(usize::from(partition)))
             .filter(|read| read.values.is_none() && read.get_target(id.retry) == Some(from))
         else {
@@ -381,11 +428,19 @@ impl Attempt {
         match values {
             Ok(values) if values.len() == read.keys.len() => {
                 environment.counters.prefetched_keys += values.len() as u64;
+                environment.counters.stored_reads += u64::from(stored.is_some());
+                let keys = stored.map_or(&read.keys, |stored| &stored.keys);
+                state.retained_keys.push(retain_keys(keys.clone()));
                 read.complete_read(scope.now, id.retry, values, &mut environment.hedge_policy);
                 state.advance_slice(id.slice, scope);
                 self.mark_read_version_staged(scope.now);
             }
             Ok(_) => self.fail_slice(id.slice, scope),
+            // Every later request carries its keys.
+            Err(ReadRefusal::UnknownKeys) if stored.is_some() => {
+                environment.counters.stored_key_misses += 1;
+                scope.send_read(id.slice, read);
+            }
             Err(_) => {
                 if read.handle_failure(scope.now, from, &environment.unreachable) {
                     scope.send_read(id.slice, read);
@@ -440,7 +495,10 @@ impl Attempt {
             if self.is_read_version_staged {
                 read.start_timer(scope.now);
             }
-            scope.send_read(slice, &mut read);
+            match state.stored_keys.get(usize::from(partition)) {
+                Some(Some(stored)) => scope.send_stored_read(slice, &mut read, stored),
+                _ => scope.send_read(slice, &mut read),
+            }
             state.reads.push(read);
         }
         send_results(

@@ -7,11 +7,12 @@ use kiroa_protocol::{
     Assignment, BlockRun, JobClass, LiveAttempt, LiveAttempts, Metrics, Outbox, SERIAL_SLICE,
     SliceFailure,
 };
-use kiroa_types::{BlockError, Hash, ParsedRun, Runtime};
+use kiroa_types::{BlockError, Hash, ParsedRun, Partitioning, Runtime};
 
 use crate::{
     BatchTooLarge, Shard, ShardCompletion, ShardOptions, SliceContext,
     attempt::{Attempt, Scope},
+    preparation::Preparations,
     runs::{RunStore, UNORDERED_HEIGHT},
     shard::Completion,
     verification::{Verification, VerifiedChunk, estimate_retained_bytes},
@@ -40,6 +41,7 @@ pub(crate) struct Intake {
     runtime: Arc<dyn Runtime>,
     options: ShardOptions,
     store: RunStore,
+    pub(crate) preparations: Preparations,
     committed_height: u64,
     live_attempt_count: usize,
     unparsed_bytes: usize,
@@ -61,12 +63,18 @@ fn is_consistent(assignment: &Assignment, live: &LiveAttempt) -> bool {
 }
 
 impl Intake {
-    pub(crate) fn new(shard: u16, runtime: Arc<dyn Runtime>, options: ShardOptions) -> Self {
+    pub(crate) fn new(
+        shard: u16,
+        runtime: Arc<dyn Runtime>,
+        partitioning: Partitioning,
+        options: ShardOptions,
+    ) -> Self {
         Self {
             shard,
             runtime,
             options,
             store: RunStore::new(options.max_preloaded_bytes),
+            preparations: Preparations::new(partitioning, &options),
             committed_height: 0,
             live_attempt_count: 0,
             unparsed_bytes: 0,
@@ -168,7 +176,7 @@ impl Intake {
         attempt: &mut Attempt,
         scope: &mut Scope<'_>,
     ) {
-        if attempt.start_slices(digest, run, scope) {
+        if attempt.start_slices(digest, run, &mut self.preparations, scope) {
             self.start_verification(run, scope.live.session.height, scope.outbox);
         }
     }
@@ -231,12 +239,23 @@ impl Intake {
         let height_count = self.live_attempt_count + MAX_UNADMITTED_HEIGHTS;
         let max_height = self.committed_height.saturating_add(height_count as u64);
         while self.verification_job_count < MAX_VERIFICATION_JOBS
-            && let Some((height, run)) = self.store.take_unverified(max_height)
+            && let Some((height, digest, run)) = self.store.take_unverified(max_height)
         {
             // An unordered batch yields to every block that is live now, but not to all later ones.
             let depth = kiroa_types::limits::MAX_LIVE_SESSIONS as u64 + 1;
             let height = match height {
-                UNORDERED_HEIGHT => self.committed_height.saturating_add(depth),
+                UNORDERED_HEIGHT => {
+                    let height = self.committed_height.saturating_add(depth);
+                    // It comes first, so that the keys travel during the verification.
+                    self.preparations.start_preparation(
+                        &self.runtime,
+                        digest,
+                        &run,
+                        height,
+                        outbox,
+                    );
+                    height
+                }
                 height => height,
             };
             self.start_verification(&run, height, outbox);
@@ -280,6 +299,11 @@ impl Intake {
                 "preloaded_bytes",
                 "Memory of the preloaded batches that no final block has named.",
                 self.store.unordered_bytes(),
+            ),
+            (
+                "prepared_bytes",
+                "Memory of the access sets and keys of the preloaded batches.",
+                self.preparations.byte_count(),
             ),
         ] {
             metrics.add_gauge(name, help, value as u64);

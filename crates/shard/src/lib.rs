@@ -12,6 +12,7 @@ mod options;
 mod outputs;
 mod path_probes;
 mod prefetch;
+mod preparation;
 mod request;
 mod runs;
 mod serial_host;
@@ -20,7 +21,7 @@ mod verification;
 
 pub use execution::{
     DependencyMessage, ExecutionError, ExecutorInput, Progress, SERIAL_SLICE, SerialExecutor,
-    SliceContext, SliceExecutor,
+    SliceContext, SliceExecutor, UnorderedDeclaration,
 };
 pub use options::ShardOptions;
 pub use request::{BatchTooLarge, ShardRequest, ShardResponse};

@@ -13,6 +13,9 @@ pub struct ShardOptions {
     pub max_hedge_delay: Duration,
     /// Bound on the bytes of preloaded batches. The oldest batch is evicted first.
     pub max_preloaded_bytes: usize,
+    /// A preloaded batch's keys go to a partition's replicas ahead of ordering if it has this many
+    /// there. Fewer keys take less time in a request than the further messages do.
+    pub min_stored_key_count: usize,
 }
 
 impl Default for ShardOptions {
@@ -22,6 +25,7 @@ impl Default for ShardOptions {
             min_hedge_delay: Duration::from_millis(10),
             max_hedge_delay: Duration::from_secs(1),
             max_preloaded_bytes: 128 << 20,
+            min_stored_key_count: 1024,
         }
     }
 }

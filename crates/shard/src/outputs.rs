@@ -1,29 +1,35 @@
 //! A slice's contributions, packed for each replica.
 
+use std::collections::BTreeMap;
+
 use kiroa_protocol::{Contribution, PackedContribution, PartitionReplicas};
 use kiroa_types::{KeyList, NodeId};
 
-/// The keys that a slice read from one partition, and the replica that answered.
-pub(crate) type AnsweredRead = Option<(u16, KeyList)>;
+/// A list of a slice's keys that a replica retains for the attempt, because it answered a request
+/// with them. Of two lists for one partition, the shorter is a prefix of the longer.
+#[derive(Clone)]
+pub(crate) struct RetainedKeys {
+    pub(crate) partition: u16,
+    pub(crate) replica: u16,
+    pub(crate) keys: KeyList,
+}
 
-/// Returns the message for every replica. The one that answered the slice's read holds its keys, so
-/// it gets indexes in their place. Each argument has one element for each partition.
+/// Returns the message for every replica. One that retains keys gets indexes in their place.
+/// `contributions` and `partitions` have one element for each partition.
 pub(crate) fn pack_outputs(
     contributions: &[Contribution],
-    reads: &[AnsweredRead],
+    retained_keys: &[RetainedKeys],
     partitions: &[PartitionReplicas],
 ) -> Vec<(NodeId, PackedContribution)> {
     let mut outputs = Vec::new();
     for (partition, contribution) in (0..).zip(contributions) {
-        let read = reads.get(usize::from(partition)).and_then(Option::as_ref);
-        let mut unindexed = None;
+        let mut by_key_count = BTreeMap::new();
         for replica in partitions[usize::from(partition)].iter_replicas() {
-            let output = match read.filter(|(source, _)| *source == replica) {
-                Some((_, keys)) => contribution.pack(Some(keys)),
-                None => unindexed
-                    .get_or_insert_with(|| contribution.pack(None))
-                    .clone(),
-            };
+            let keys = (retained_keys.iter())
+                .rfind(|it| (it.partition, it.replica) == (partition, replica))
+                .map(|it| &it.keys);
+            let output = by_key_count.entry(keys.map(KeyList::len));
+            let output = output.or_insert_with(|| contribution.pack(keys)).clone();
             outputs.push((NodeId::State { partition, replica }, output));
         }
     }

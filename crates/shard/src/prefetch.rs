@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kiroa_protocol::{Backlogs, PartitionReplicas, Timestamp};
+use kiroa_protocol::{Backlogs, PartitionReplicas, ReadId, Timestamp};
 use kiroa_types::{KeyList, NodeId, ValueList};
 
 use crate::ShardOptions;
@@ -60,8 +60,6 @@ pub(crate) struct PartitionRead {
     slow_multiple: Option<u32>,
     /// Present once the read is complete.
     pub(crate) values: Option<ValueList>,
-    /// The replica that answered.
-    pub(crate) source: Option<u16>,
 }
 
 impl PartitionRead {
@@ -87,7 +85,6 @@ impl PartitionRead {
             requests: Vec::new(),
             waiting_since: None,
             slow_multiple: None,
-            source: None,
         }
     }
 
@@ -98,15 +95,20 @@ impl PartitionRead {
         }
     }
 
+    /// Lists the partition's replicas, in order of preference.
+    pub(crate) fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.replicas.len()).map(|position| self.get_node(position))
+    }
+
     /// Returns the replica of request `retry`.
     pub(crate) fn get_target(&self, retry: u8) -> Option<NodeId> {
         let &(position, _) = self.requests.get(usize::from(retry))?;
         Some(self.get_node(position))
     }
 
-    /// Returns whether another request may be sent. After 256, the coordinator's retry takes over.
+    /// Returns whether another request may be sent. After 255, the coordinator's retry takes over.
     fn is_retryable(&self) -> bool {
-        self.values.is_none() && self.requests.len() <= usize::from(u8::MAX)
+        self.values.is_none() && self.requests.len() < usize::from(ReadId::RETENTION)
     }
 
     /// Returns the position of the first reachable replica after the latest one asked, or of that
@@ -195,7 +197,6 @@ impl PartitionRead {
             policy.record_latency(now.saturating_sub(start));
         }
         self.values = Some(values);
-        self.source = Some(self.replicas[self.requests[usize::from(retry)].0]);
     }
 
     /// Returns when the next hedge is due. The delay doubles with each request.

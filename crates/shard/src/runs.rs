@@ -119,13 +119,17 @@ impl RunStore {
         }
     }
 
-    /// Returns the lowest run whose verification may not have started, with its height. That height
-    /// is at most `max_height`, or [`UNORDERED_HEIGHT`].
-    pub(crate) fn take_unverified(&mut self, max_height: u64) -> Option<(u64, Arc<Verification>)> {
+    /// Returns the lowest run whose verification may not have started, with its height and digest.
+    /// That height is at most `max_height`, or [`UNORDERED_HEIGHT`].
+    pub(crate) fn take_unverified(
+        &mut self,
+        max_height: u64,
+    ) -> Option<(u64, Hash, Arc<Verification>)> {
         let ordered = self.unverified.first().filter(|rank| rank.0 <= max_height);
         let rank = *ordered.or_else(|| self.unverified.range((UNORDERED_HEIGHT, 0)..).next())?;
         self.unverified.remove(&rank);
-        Some((rank.0, self.find_run(&self.digests[&rank])?))
+        let digest = self.digests[&rank];
+        Some((rank.0, digest, self.find_run(&digest)?))
     }
 
     /// Returns the memory of the runs that have a height.

@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
-    Admitted, Backlogs, Body, Build, Envelope, Fence, Input, JobClass, LiveAttempts, Machine,
-    Message, Metrics, Outbox, PartitionReplicas, Probe, SERIAL_SLICE, ShardStatus, SliceFailure,
-    SliceReport, Timestamp, get_epoch_owner,
+    Admitted, Backlogs, Body, Build, Envelope, Fence, Input, JobClass, LiveAttempt, LiveAttempts,
+    Machine, Message, Metrics, Outbox, PartitionReplicas, Probe, SERIAL_SLICE, ShardStatus,
+    SliceFailure, SliceProgress, SliceReport, Timestamp, get_epoch_owner,
 };
 use kiroa_types::{
     BuildId, ClusterMembers, Hash, NodeId, ParsedRun, Runtime, StateVersion, Topology,
@@ -18,6 +18,7 @@ use crate::{
     intake::{Intake, RunCompletion},
     path_probes::PathProbes,
     prefetch::HedgePolicy,
+    preparation::PreparationCompletion,
     serial_host::{SerialCompletion, SerialHost},
     verification::VerifiedChunk,
 };
@@ -49,6 +50,7 @@ pub(crate) enum Completion {
     Serial(SerialCompletion),
     Verdicts(VerifiedChunk),
     Run(RunCompletion),
+    Prepared(PreparationCompletion),
     Probe(NodeId, Probe),
 }
 
@@ -72,7 +74,7 @@ impl Shard {
                 hedge_policy: HedgePolicy::new(&options),
                 counters: Counters::default(),
             },
-            intake: Intake::new(index, runtime, options),
+            intake: Intake::new(index, runtime, topology.partitioning, options),
             serial_host: SerialHost::default(),
             members: ClusterMembers::new(topology),
             is_probe_running: false,
@@ -278,11 +280,28 @@ impl Shard {
                 self.intake.handle_verdicts(chunk, outbox);
                 self.visit_attempts(now, outbox, Attempt::advance_slices);
             }
+            Completion::Prepared(completion) => {
+                self.intake.preparations.handle_completion(completion)
+            }
             Completion::Run(completion) => {
                 let response = (self.intake.finish_parsing(completion))
                     .map(|(height, run)| self.handle_run(now, Some(height), &run, outbox));
                 self.environment.counters.unexpected_messages += u64::from(response.is_none());
             }
+        }
+    }
+
+    /// Sends the keys of preloaded batches, unless a final block's messages could queue behind them.
+    fn send_prepared_keys(&mut self, outbox: &mut Outbox<Self>) {
+        let is_executing = |(live, attempt): (&LiveAttempt, &Attempt)| {
+            live.is_final
+                && attempt
+                    .iter_progress()
+                    .any(|(_, it)| it != SliceProgress::Finished)
+        };
+        let preparations = &mut self.intake.preparations;
+        if preparations.has_unsent_keys() && !self.fence.iter_states().any(is_executing) {
+            preparations.send_keys(&self.environment, outbox);
         }
     }
 
@@ -451,6 +470,7 @@ impl Machine for Shard {
             }
             Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
         }
+        self.send_prepared_keys(outbox);
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {

@@ -75,6 +75,8 @@ pub(crate) struct Checker {
     streams: Vec<BTreeMap<u64, ReceivedStream>>,
     /// The proposals that the client has not declared final, by block hash.
     speculative_versions: BTreeMap<Hash, StateVersion>,
+    /// The keys that shards have sent ahead, by digest.
+    stored_keys: HashMap<Hash, KeyList>,
     /// The keys of every read request, by shard and replica.
     read_keys: HashMap<ReadIdentity, Vec<KeyList>>,
     pub(crate) replicas: BTreeMap<NodeId, ObservedReplica>,
@@ -164,6 +166,7 @@ impl Checker {
             closed_streams: BTreeSet::new(),
             streams: Vec::from_iter((0..topology.coordinator_count).map(|_| BTreeMap::new())),
             speculative_versions: BTreeMap::new(),
+            stored_keys: HashMap::default(),
             read_keys: HashMap::default(),
             replicas: nodes.iter().filter_map(create_replica).collect(),
             led_epochs: vec![0; topology.coordinator_count.into()],

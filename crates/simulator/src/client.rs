@@ -245,7 +245,8 @@ impl<'a> Client<'a> {
             }
             // Without the delay, the block races with its batches.
             if self.random.draw_bool(0.8) {
-                self.resume_at = self.resume_at.max(now + self.scenario.latency);
+                let delay = self.scenario.latency + self.scenario.client.preload_lead;
+                self.resume_at = self.resume_at.max(now + delay);
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use std::{
 use foldhash::{HashMap, quality::FixedState};
 use kiroa_ledger::{Ledger, Transaction};
 use kiroa_types::{
-    AccessMode, AccessSets, BlockContext, CompactRuntime, Hash, Runtime, SlotState,
+    AccessMode, AccessSets, BlockContext, CompactRuntime, Hash, Key, Runtime, SlotState,
     TransactionState, append_varint, take_varint,
 };
 use parking_lot::Mutex;
@@ -162,6 +162,18 @@ impl Runtime for ObservedLedger {
         sets: &mut AccessSets,
     ) {
         Ledger.declare_accesses(context, transactions, sets);
+    }
+
+    fn declare_unordered_accesses(
+        &self,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    ) -> Option<Vec<Key>> {
+        Ledger.declare_unordered_accesses(transactions, sets)
+    }
+
+    fn resolve_placeholder(&self, context: &BlockContext, placeholder: &Key) -> Key {
+        Ledger.resolve_placeholder(context, placeholder)
     }
 
     fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {

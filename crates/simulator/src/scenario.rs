@@ -188,6 +188,8 @@ pub struct ClientProfile {
     pub reproposal_probability: f64,
     /// The probability that a block's batches go to shards ahead of the block.
     pub preload_probability: f64,
+    /// The time that shards usually get for a preloaded batch before its block is submitted.
+    pub preload_lead: Duration,
     /// Probability that the runs of a whole block are forwarded ahead of its request.
     pub forwarding_probability: f64,
     /// Probability that the client uploads a block's runs to the shards and submits a manifest.
@@ -226,6 +228,7 @@ impl Scenario {
                 abandonment_probability: 0.2,
                 reproposal_probability: 0.3,
                 preload_probability: 0.0,
+                preload_lead: Duration::ZERO,
                 forwarding_probability: 0.0,
                 upload_probability: 0.0,
                 unplaced_run_probability: 0.05,

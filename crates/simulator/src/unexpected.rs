@@ -82,6 +82,7 @@ fn corrupt_content(mut body: Body) -> Body {
         Body::ReadRequest { keys, .. } => {
             *keys = KeyList::from_keys(&keys.as_keys().iter().rev().copied().collect::<Vec<_>>());
         }
+        Body::StoredReadRequest { digest, .. } => digest.0[0] ^= 1,
         Body::ReadReply { .. } | Body::Failed { .. } | Body::Verified { .. } => {}
     }
     body
@@ -102,6 +103,7 @@ fn break_shape(mut body: Body) -> Body {
         | Body::Dependency { payload: bytes, .. } => {
             *bytes = UNDECODABLE_BYTES;
         }
+        Body::StoredReadRequest { read_count, .. } => *read_count = u32::MAX,
         Body::ReadRequest { .. } | Body::Failed { .. } | Body::Verified { .. } => {}
     }
     body
@@ -117,7 +119,9 @@ fn set_slice(mut body: Body, index: u16) -> Body {
         | Body::Failed { slice, .. }
         | Body::Verified { slice }
         | Body::Dependency { source: slice, .. } => *slice = index,
-        Body::ReadRequest { id, .. } | Body::ReadReply { id, .. } => id.slice = index,
+        Body::ReadRequest { id, .. }
+        | Body::StoredReadRequest { id, .. }
+        | Body::ReadReply { id, .. } => id.slice = index,
         Body::Output(output) => output.slice = index,
     }
     body

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kiroa_protocol::{Contribution, LiveAttempt, PackedContribution, RECEIPT_PARTITION, Tag};
 use kiroa_trie::GroupedUpdates;
-use kiroa_types::{BuildId, KeyList, Partitioning, limits::MAX_OUTPUT_BYTES};
+use kiroa_types::{BuildId, Hash, KeyList, Partitioning, limits::MAX_OUTPUT_BYTES};
 
 use crate::error::{ReplicaError, Result};
 
@@ -59,7 +59,9 @@ struct AttemptContributions {
     updates: BTreeMap<u16, GroupedUpdates>,
     /// The keys that each slice has read here, to which its updates may refer.
     read_keys: BTreeMap<u16, KeyList>,
-    /// The size of `by_slice` and `read_keys`.
+    /// Likewise the keys that a slice had stored ahead, with their digest.
+    stored_keys: BTreeMap<u16, (Hash, KeyList)>,
+    /// The size of `by_slice` and the keys.
     byte_count: usize,
     is_complete: bool,
 }
@@ -132,10 +134,15 @@ impl Contributions {
     pub(crate) fn reset_attempt(&mut self, tag: &Tag) {
         if let Some(attempt) = self.by_tag.get_mut(tag) {
             let read_keys = std::mem::take(&mut attempt.read_keys);
-            let byte_count = read_keys.values().map(|keys| keys.as_bytes().len()).sum();
+            let stored_keys = std::mem::take(&mut attempt.stored_keys);
+            let lists = read_keys
+                .values()
+                .chain(stored_keys.values().map(|(_, keys)| keys));
+            let byte_count = lists.map(|keys| keys.as_bytes().len()).sum();
             self.byte_count -= attempt.byte_count - byte_count;
             *attempt = AttemptContributions {
                 read_keys,
+                stored_keys,
                 byte_count,
                 ..Default::default()
             };
@@ -172,6 +179,27 @@ impl Contributions {
         }
     }
 
+    /// Keeps the first stored `keys` of `slice`, which have `digest`. Returns whether it has those.
+    pub(crate) fn insert_stored_keys(
+        &mut self,
+        tag: Tag,
+        slice: u16,
+        digest: Hash,
+        keys: &KeyList,
+    ) -> bool {
+        if let Some((first, _)) = self
+            .by_tag
+            .get(&tag)
+            .and_then(|it| it.stored_keys.get(&slice))
+        {
+            return *first == digest;
+        }
+        let attempt = self.reserve_bytes(tag, keys.as_bytes().len());
+        attempt
+            .map(|it| it.stored_keys.insert(slice, (digest, keys.clone())))
+            .is_some()
+    }
+
     /// Adds `packed`, whose slice is below the slice count of `live`. Fails if it differs from
     /// another shard's copy.
     pub(crate) fn insert_contribution(
@@ -181,7 +209,10 @@ impl Contributions {
     ) -> Result<Insertion> {
         let tag = live.get_tag();
         let known = self.by_tag.get(&tag);
-        let read_keys = known.and_then(|attempt| attempt.read_keys.get(&packed.slice));
+        let read_keys = known.and_then(|attempt| match attempt.stored_keys.get(&packed.slice) {
+            Some((digest, keys)) if packed.keys_digest == Some(*digest) => Some(keys),
+            _ => attempt.read_keys.get(&packed.slice),
+        });
         if packed.keys_digest.is_some() && read_keys.is_none() {
             return Ok(Insertion::UnknownKeys);
         }
@@ -232,7 +263,7 @@ impl Contributions {
 
 #[cfg(test)]
 mod tests {
-    use kiroa_types::{Hash, UpdateListBuilder};
+    use kiroa_types::UpdateListBuilder;
 
     use super::*;
     use crate::testing::create_live_attempt;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use kiroa_protocol::{
-    Body, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
-    PackedContribution, Timestamp,
+    Body, DigestCache, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
+    PackedContribution, ReadRefusal, Timestamp,
 };
-use kiroa_types::{NodeId, Partitioning, StateVersion};
+use kiroa_types::{Hash, KeyList, NodeId, Partitioning, StateVersion, ValueList};
 
 use crate::{
     attempts::{Attempt, Attempts},
@@ -17,6 +17,9 @@ use crate::{
     slot::StateSlot,
     state::LoadedState,
 };
+
+/// Bound on the stored keys that no read has named: those of the largest block of transfers.
+const MAX_STORED_KEY_BYTES: usize = 64 << 20;
 
 /// What the [`Intake`] asks of the replica, or tells it.
 #[expect(
@@ -36,6 +39,8 @@ pub(crate) enum IntakeAction {
 pub(crate) struct Intake {
     attempts: Attempts,
     contributions: Contributions,
+    /// The keys of preloaded batches, until an attempt takes them. They are a function of no state.
+    stored_keys: DigestCache<KeyList>,
     reads: Reads,
     actions: Vec<IntakeAction>,
 }
@@ -45,6 +50,7 @@ impl Intake {
         Self {
             attempts: Attempts::default(),
             contributions: Contributions::new(partitioning, partition),
+            stored_keys: DigestCache::new(MAX_STORED_KEY_BYTES),
             reads: Reads::default(),
             actions: Vec::new(),
         }
@@ -57,11 +63,17 @@ impl Intake {
     /// Returns the approximate memory of the uncommitted blocks. Each is held as received, and also
     /// grouped or staged, which takes up to twice as much.
     pub(crate) fn estimate_pending_bytes(&self) -> u64 {
-        3 * self.contributions.byte_count() as u64
+        (3 * self.contributions.byte_count() + self.stored_keys.byte_count()) as u64
     }
 
     pub(crate) fn drain_actions(&mut self) -> impl Iterator<Item = IntakeAction> {
         (self.reads.drain_actions().map(IntakeAction::Read)).chain(self.actions.drain(..))
+    }
+
+    /// Keeps `keys` for a later request that names their digest.
+    pub(crate) fn store_keys(&mut self, keys: KeyList) {
+        let (digest, byte_count) = (Hash::digest(keys.as_bytes()), keys.as_bytes().len());
+        self.stored_keys.insert_value(digest, keys, byte_count);
     }
 
     /// Handles a shard's message, whose body only the fence can expose. Fails if it differs from
@@ -79,6 +91,46 @@ impl Intake {
                 self.contributions.insert_read_keys(tag, id.slice, &keys);
                 let (chain, read) = (slot.get_readable_chain(), Read::new(shard, id, keys));
                 (self.reads).handle_request(chain, (version, tag), live.read_version, read);
+            }
+            Some((
+                live,
+                Body::StoredReadRequest {
+                    id,
+                    version,
+                    digest,
+                    read_count,
+                },
+            )) => {
+                let tag = live.get_tag();
+                let keys = (self.stored_keys.take_value(&digest))
+                    .filter(|keys| {
+                        self.contributions
+                            .insert_stored_keys(tag, id.slice, digest, keys)
+                    })
+                    .and_then(|keys| keys.get_prefix(read_count as usize));
+                match keys {
+                    Some(keys) if !keys.is_empty() => {
+                        let (chain, read) = (slot.get_readable_chain(), Read::new(shard, id, keys));
+                        self.reads
+                            .handle_request(chain, (version, tag), live.read_version, read);
+                    }
+                    // No value is read, so no version is needed.
+                    _ => {
+                        let values = keys
+                            .map(|_| ValueList::default())
+                            .ok_or(ReadRefusal::UnknownKeys);
+                        let reply = Envelope::new(
+                            tag,
+                            Body::ReadReply {
+                                id,
+                                version,
+                                values,
+                            },
+                        );
+                        self.actions
+                            .push(IntakeAction::Read(ReadAction::Reply(shard, reply)));
+                    }
+                }
             }
             Some((live, Body::Output(contribution))) => {
                 self.handle_contribution(now, &live, &contribution, slot.get_loaded_mut())?

@@ -219,6 +219,7 @@ impl Replica {
                 self.intake
                     .handle_envelope(now, from, envelope, &mut self.slot)?
             }
+            (NodeId::Shard(_), Message::StoreKeys(keys)) => self.intake.store_keys(keys),
             (NodeId::Coordinator(_), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, from, heartbeat)?
             }

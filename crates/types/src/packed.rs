@@ -95,6 +95,14 @@ impl KeyList {
         }
     }
 
+    /// Returns the first `count` keys without copying them, if there are as many.
+    pub fn get_prefix(&self, count: usize) -> Option<Self> {
+        (count <= self.count).then(|| Self {
+            bytes: self.bytes.slice(..count * size_of::<Key>()),
+            count,
+        })
+    }
+
     /// Returns the keys.
     pub fn as_keys(&self) -> &[Key] {
         <[Key]>::ref_from_bytes(&self.bytes).expect("construction validates the length")

@@ -33,6 +33,23 @@ pub trait Runtime: Send + Sync + 'static {
         sets: &mut AccessSets,
     );
 
+    /// As [`Self::declare_accesses`], for a preloaded batch whose block is unknown. A credit to a
+    /// key that depends on the block, such as the fee recipient's, names a *placeholder*: a key that
+    /// no transaction can name otherwise. Returns the placeholders, or `None` if the sets depend on
+    /// the block in any other way, including by its height. Shards then declare after ordering.
+    fn declare_unordered_accesses(
+        &self,
+        _transactions: &[&[u8]],
+        _sets: &mut AccessSets,
+    ) -> Option<Vec<Key>> {
+        None
+    }
+
+    /// Returns the key that [`Self::declare_accesses`] declares in place of `placeholder`.
+    fn resolve_placeholder(&self, _context: &BlockContext, placeholder: &Key) -> Key {
+        *placeholder
+    }
+
     /// Returns the verdict of the stateless checks for each of `transactions`. A verdict must
     /// not depend on the other transactions.
     fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool>;

@@ -29,7 +29,7 @@ fn convert_refusal(refusal: ReadRefusal) -> Status {
         ReadRefusal::NotCaughtUp | ReadRefusal::Overloaded => {
             Status::unavailable(refusal.to_string())
         }
-        ReadRefusal::VersionUnavailable | ReadRefusal::ForeignKey => {
+        ReadRefusal::VersionUnavailable | ReadRefusal::ForeignKey | ReadRefusal::UnknownKeys => {
             Status::out_of_range(refusal.to_string())
         }
     }

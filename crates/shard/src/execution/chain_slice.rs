@@ -78,13 +78,13 @@ impl ChainSlice {
         context: &SliceContext,
         declared: &DeclaredTransactions,
         layout: &ReadLayout,
-        program: &[u8],
+        program: ChainProgram,
     ) -> Result<Self, ExecutionError> {
         let (sets, keys) = (&declared.sets, &layout.keys);
         let ChainProgram {
             key_marks,
             is_reply_required,
-        } = ChainProgram::parse(program, &layout.classes)?;
+        } = program;
         let (is_dependent, key_uses) = find_dependent_transactions(sets, layout, &key_marks);
         // Only the serial executor has the base value of a stale key (P2).
         let is_inconsistent = |(marks, key_use): (&AccessMarks, &KeyUse)| {

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiroa_planner::{ProgramError, TaskId, encode_oversized_summary, encode_summary};
+use kiroa_planner::{
+    ChainProgram, ProgramError, SliceClasses, TaskId, encode_oversized_summary, encode_summary,
+};
 use kiroa_protocol::{Contribution, SliceProgress};
 use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
-    SERIAL_SLICE, SliceContext,
+    SERIAL_SLICE, SliceContext, UnorderedDeclaration,
     chain_slice::ChainSlice,
     component_slice::{ComponentSlice, ComponentStep, Payloads},
+    declaration::Declaration,
     output::build_contributions,
     prefetched::PrefetchedValues,
     slice::{DeclaredTransactions, ReadLayout},
@@ -49,7 +52,7 @@ pub struct DependencyMessage {
 }
 
 /// What one call of [`SliceExecutor::run_steps`] produced.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// The summary for the planner, once.
     pub summary: Option<Bytes>,
@@ -107,9 +110,9 @@ pub enum ExecutionError {
 
 /// How far a slice has come.
 enum Phase {
-    Created,
-    /// The summary is sent.
-    Declared,
+    Created(Option<Box<UnorderedDeclaration>>),
+    /// The summary is sent. Only a slice of a chain has classes.
+    Declared(Option<SliceClasses>),
     Components(ComponentSlice),
     /// Linked to a chain program.
     ChainLinked(ChainSlice),
@@ -155,7 +158,17 @@ impl SliceExecutor {
             verdicts: None,
             payloads: Payloads::new(),
             serial_reply: None,
-            phase: Phase::Created,
+            phase: Phase::Created(None),
+        }
+    }
+
+    /// Lets a new executor start from the `declaration` of its transactions. That changes no result.
+    #[must_use]
+    pub fn with_declaration(self, declaration: Option<UnorderedDeclaration>) -> Self {
+        assert!(matches!(self.phase, Phase::Created(_)));
+        Self {
+            phase: Phase::Created(declaration.map(Box::new)),
+            ..self
         }
     }
 
@@ -177,8 +190,8 @@ impl SliceExecutor {
     /// Returns whether [`Self::run_steps`] has work.
     pub fn is_runnable(&self) -> bool {
         match &self.phase {
-            Phase::Created => true,
-            Phase::Declared => self.program.is_some(),
+            Phase::Created(_) => true,
+            Phase::Declared(_) => self.program.is_some(),
             Phase::Components(slice) => slice
                 .find_step(self.is_loadable(), &self.payloads)
                 .is_some(),
@@ -194,7 +207,7 @@ impl SliceExecutor {
     pub(crate) fn describe_progress(&self) -> SliceProgress {
         match &self.phase {
             Phase::Finished => SliceProgress::Finished,
-            Phase::Created | Phase::Declared => SliceProgress::AwaitingProgram,
+            Phase::Created(_) | Phase::Declared(_) => SliceProgress::AwaitingProgram,
             Phase::ChainLinked(_) => SliceProgress::AwaitingValues,
             Phase::Components(_) if self.values.is_none() => SliceProgress::AwaitingValues,
             Phase::Components(slice) => {
@@ -209,8 +222,8 @@ impl SliceExecutor {
         let mut progress = Progress::default();
         while progress.summary.is_none() && progress.messages.is_empty() && self.is_runnable() {
             self.phase = match std::mem::replace(&mut self.phase, Phase::Finished) {
-                Phase::Created => self.declare_accesses(&mut progress),
-                Phase::Declared => self.link_program(&mut progress)?,
+                Phase::Created(unordered) => self.summarize_accesses(unordered, &mut progress),
+                Phase::Declared(classes) => self.link_program(classes, &mut progress)?,
                 Phase::Components(slice) => self.run_component_step(slice, &mut progress)?,
                 Phase::ChainLinked(chain) => self.send_request(chain, &mut progress)?,
                 Phase::ChainRequested {
@@ -235,26 +248,52 @@ impl SliceExecutor {
         self.values.is_some() && self.verdicts.is_some()
     }
 
-    fn declare_accesses(&mut self, progress: &mut Progress) -> Phase {
+    /// Returns `None` if the slice alone exceeds the accesses of a block.
+    fn declare_accesses(&self) -> Option<Declaration> {
         let declared = DeclaredTransactions::new(&self.context, self.transactions.clone());
         if declared.sets.accesses.len() > MAX_BLOCK_ACCESSES {
-            progress.summary = Some(encode_oversized_summary());
-            return Phase::Finished;
+            return None;
         }
-        let layout;
-        (layout, progress.reads) = ReadLayout::new(&declared, self.context.partitioning);
-        progress.summary = Some(match self.context.is_chained {
-            true => layout.classes.encode_summary(),
-            false => encode_summary(&declared.sets, &declared.fingerprints),
-        });
-        self.declared = Some((Arc::new(declared), layout));
-        Phase::Declared
+        let (layout, reads) = ReadLayout::new(
+            &declared.sets,
+            &declared.fingerprints,
+            self.context.partitioning,
+        );
+        Some((declared, layout, reads))
     }
 
-    fn link_program(&self, progress: &mut Progress) -> Result<Phase, ExecutionError> {
+    fn summarize_accesses(
+        &mut self,
+        unordered: Option<Box<UnorderedDeclaration>>,
+        progress: &mut Progress,
+    ) -> Phase {
+        let context = &self.context;
+        let bound = unordered.and_then(|it| it.bind_to_block(context, self.transactions.clone()));
+        let Some((declared, layout, reads)) = bound.or_else(|| self.declare_accesses()) else {
+            progress.summary = Some(encode_oversized_summary());
+            return Phase::Finished;
+        };
+        let classes = context
+            .is_chained
+            .then(|| layout.classify_keys(&context.fingerprinter));
+        progress.reads = reads;
+        progress.summary = Some(match &classes {
+            Some(classes) => classes.encode_summary(),
+            None => encode_summary(&declared.sets, &declared.fingerprints),
+        });
+        self.declared = Some((Arc::new(declared), layout));
+        Phase::Declared(classes)
+    }
+
+    fn link_program(
+        &self,
+        classes: Option<SliceClasses>,
+        progress: &mut Progress,
+    ) -> Result<Phase, ExecutionError> {
         let (declared, layout) = self.declared.as_ref().expect(STEP_INVARIANT);
         let (context, program) = (&self.context, self.program.as_ref().expect(STEP_INVARIANT));
-        if context.is_chained {
+        if let Some(classes) = classes {
+            let program = ChainProgram::parse(program, &classes)?;
             return ChainSlice::new(context, declared, layout, program).map(Phase::ChainLinked);
         }
         if context.read_height.checked_add(1) != Some(context.block.height) {

@@ -4,6 +4,7 @@ mod chain_slice;
 mod change_window;
 mod component_slice;
 mod datum;
+mod declaration;
 mod executor;
 mod key_table;
 mod linking;
@@ -15,6 +16,7 @@ mod serial_message;
 mod slice;
 mod task;
 
+pub use declaration::UnorderedDeclaration;
 pub use executor::{DependencyMessage, ExecutionError, ExecutorInput, Progress, SliceExecutor};
 pub use kiroa_protocol::SERIAL_SLICE;
 pub use serial_executor::SerialExecutor;

@@ -33,8 +33,15 @@ pub struct SliceContext {
 pub(super) struct DeclaredTransactions {
     pub(super) transactions: Arc<[Bytes]>,
     pub(super) sets: AccessSets,
-    /// One for each access.
+    /// One for each access. A slice of a chain needs none.
     pub(super) fingerprints: Vec<u32>,
+}
+
+/// Returns the fingerprint of each access of `sets`.
+pub(super) fn compute_fingerprints(sets: &AccessSets, fingerprinter: &Fingerprinter) -> Vec<u32> {
+    let keys = sets.accesses.iter().map(|access| &access.key);
+    keys.map(|key| fingerprinter.compute_fingerprint(key))
+        .collect()
 }
 
 impl DeclaredTransactions {
@@ -44,11 +51,7 @@ impl DeclaredTransactions {
         context
             .runtime
             .declare_accesses(&context.block, &borrowed, &mut sets);
-        let fingerprints = sets
-            .accesses
-            .iter()
-            .map(|access| context.fingerprinter.compute_fingerprint(&access.key))
-            .collect();
+        let fingerprints = compute_fingerprints(&sets, &context.fingerprinter);
         Self {
             transactions,
             sets,
@@ -65,8 +68,8 @@ pub(super) struct ReadLayout {
     pub(super) keys: Vec<Key>,
     /// For each access, the index of its key.
     pub(super) key_indexes: Vec<u32>,
-    /// For each key, its class and modes.
-    pub(super) classes: SliceClasses,
+    /// For each key, the mode of all its accesses, or a write if they differ.
+    pub(super) key_modes: Vec<AccessMode>,
     /// For each key, the index of its base value, or [`NOT_READ`] if it is only credited.
     value_indexes: Vec<u32>,
     /// Number of keys read from each partition.
@@ -78,16 +81,23 @@ const NOT_READ: u32 = u32::MAX;
 impl ReadLayout {
     /// Returns the layout and the distinct keys to read from each partition.
     pub(super) fn new(
-        declared: &DeclaredTransactions,
+        sets: &AccessSets,
+        fingerprints: &[u32],
         partitioning: Partitioning,
     ) -> (Self, Vec<KeyList>) {
-        let accesses = &declared.sets.accesses;
+        let accesses = &sets.accesses;
         let mut table = KeyTable::with_capacity(accesses.len());
-        let key_indexes = table.intern_accesses(accesses, &declared.fingerprints);
+        let key_indexes = table.intern_accesses(accesses, fingerprints);
         let mut value_indexes = vec![NOT_READ; table.keys().len()];
         let mut key_counts = vec![0; partitioning.partition_count().into()];
+        let mut key_modes = Vec::with_capacity(value_indexes.len());
         // Each read key first gets its index within its partition.
         for (access, &key_index) in std::iter::zip(accesses, &key_indexes) {
+            match key_modes.get_mut(key_index as usize) {
+                None => key_modes.push(access.mode),
+                Some(mode) if *mode != access.mode => *mode = AccessMode::Write,
+                Some(_) => {}
+            }
             let value_index = &mut value_indexes[key_index as usize];
             if access.mode != AccessMode::Credit && *value_index == NOT_READ {
                 let count = &mut key_counts[usize::from(partitioning.find_partition(&access.key))];
@@ -112,15 +122,26 @@ impl ReadLayout {
             .iter()
             .map(|count| KeyList::try_from(rest.split_to(count * 32)).expect("keys are whole"))
             .collect();
-        let key_count = value_indexes.len();
         let layout = Self {
-            classes: SliceClasses::new(accesses, &declared.fingerprints, &key_indexes, key_count),
+            key_modes,
             keys: table.into_keys(),
             key_indexes,
             value_indexes,
             key_counts,
         };
         (layout, key_lists)
+    }
+
+    /// Returns the classes of the keys, for a chain's planner.
+    pub(super) fn classify_keys(&self, fingerprinter: &Fingerprinter) -> SliceClasses {
+        let fingerprints = self
+            .keys
+            .iter()
+            .map(|key| fingerprinter.compute_fingerprint(key));
+        SliceClasses::new(
+            fingerprints.zip(self.key_modes.iter().copied()),
+            self.key_indexes.len(),
+        )
     }
 
     /// Returns the index of the base value of `access`, which must not be a credit.

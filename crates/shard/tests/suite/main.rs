@@ -4,6 +4,7 @@ mod chains;
 mod equivalence;
 mod fuzzing;
 mod machine;
+mod preparation;
 mod reads;
 mod support;
 mod verification;

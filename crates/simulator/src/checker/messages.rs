@@ -22,6 +22,11 @@ impl Checker {
     ) -> CheckResult {
         match (from, message) {
             (_, Message::Session(envelope)) => self.check_envelope(from, to, envelope),
+            (_, Message::StoreKeys(keys)) => {
+                self.stored_keys
+                    .insert(Hash::digest(keys.as_bytes()), keys.clone());
+                Ok(())
+            }
             (_, Message::ShardHeartbeat { live_attempts, .. }) => {
                 self.check_live_attempts(live_attempts)
             }
@@ -37,14 +42,28 @@ impl Checker {
 
     /// Records the keys of a read request, including one that the simulator altered.
     pub(crate) fn record_read_request(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
-        if let (tag, Body::ReadRequest { id, version, keys }) = envelope.inspect_content() {
-            let requests = self
-                .read_keys
-                .entry(identify_read(from, to, tag, *id, *version))
-                .or_default();
-            if !requests.contains(keys) {
-                requests.push(keys.clone());
+        let (tag, body) = envelope.inspect_content();
+        let (id, version, keys) = match body {
+            Body::ReadRequest { id, version, keys } => (id, version, Some(keys.clone())),
+            Body::StoredReadRequest {
+                id,
+                version,
+                digest,
+                read_count,
+            } => {
+                let stored = self.stored_keys.get(digest);
+                (
+                    id,
+                    version,
+                    stored.and_then(|keys| keys.get_prefix(*read_count as usize)),
+                )
             }
+            _ => return,
+        };
+        let read = identify_read(from, to, tag, *id, *version);
+        let requests = self.read_keys.entry(read).or_default();
+        if let Some(keys) = keys.filter(|keys| !requests.contains(keys)) {
+            requests.push(keys);
         }
     }
 

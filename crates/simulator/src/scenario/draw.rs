@@ -204,6 +204,8 @@ fn draw_client(seed: u64, random: &mut Random, interval: std::time::Duration) ->
         abandonment_probability: 0.2,
         reproposal_probability: 0.3,
         preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
+        // About as long as a preparation and its keys take, so that the block races with both.
+        preload_lead: millis(2),
         forwarding_probability: Random::new(seed, 4).choose_item(&[0.0, 0.0, 0.5, 1.0]),
         upload_probability: Random::new(seed, 40).choose_item(&[0.0, 0.5, 1.0, 1.0]),
         unplaced_run_probability: 0.05,

@@ -30,7 +30,10 @@ impl Default for NodeOptions {
                 backup_burst_bytes: 80 << 10,
                 ..CoordinatorOptions::default()
             },
-            shard: ShardOptions::default(),
+            shard: ShardOptions {
+                min_stored_key_count: 8,
+                ..ShardOptions::default()
+            },
             replica: ReplicaOptions::for_tests(),
             link: LinkOptions::default(),
         }

@@ -93,6 +93,7 @@ fn describe_message(message: &Message) -> String {
                 Body::Output(output) => format!("slice {}", output.slice),
                 Body::Failed { slice, failure } => format!("slice {slice} {failure:?}"),
                 Body::ReadRequest { id, .. } => format!("{id:?}"),
+                Body::StoredReadRequest { id, digest, .. } => format!("{id:?} of keys {digest}"),
                 Body::ReadReply { id, values, .. } => {
                     format!("{id:?} {:?}", values.as_ref().map(|values| values.len()))
                 }
@@ -132,6 +133,7 @@ fn describe_message(message: &Message) -> String {
         },
         Message::ReplicaStatus(status) => describe_status(status),
         Message::CatchUp(bytes) => format!("catch-up of {} bytes", bytes.len()),
+        Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(
             "query reply {} {:?}",

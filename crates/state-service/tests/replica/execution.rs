@@ -1,7 +1,7 @@
 //! Reads, staging, logging and speculation.
 
-use kiroa_protocol::{Body, JobClass, ReadRefusal, Stage};
-use kiroa_types::{Hash, NodeId, UpdateListBuilder, Value, limits::MAX_LIVE_SESSIONS};
+use kiroa_protocol::{Body, JobClass, Message, ReadId, ReadRefusal, Stage};
+use kiroa_types::{Hash, KeyList, NodeId, UpdateListBuilder, Value, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
     cluster::Cluster,
@@ -403,4 +403,40 @@ fn p4_indexed_output_counts_only_at_a_replica_that_holds_its_key_list() {
     cluster.commit_block(&attempt);
     cluster.advance_time(100);
     (0..3).for_each(|index| cluster.assert_current(index));
+}
+
+#[test]
+fn p2_stored_keys_are_read_at_the_version_of_the_attempt_and_index_its_output() {
+    let mut cluster = Cluster::create_voting(3);
+    let keys = KeyList::from_keys(&list_keys());
+    for index in 0..2 {
+        cluster.send_message(NodeId::Shard(0), index, Message::StoreKeys(keys.clone()));
+    }
+    cluster.commit_blocks(2);
+    let attempt = cluster.announce_next_block();
+    cluster.send_read(0, &attempt, 1, &list_keys()[..5]);
+    let expected = [
+        cluster.take_read_replies(0, &attempt).remove(0),
+        Ok(Default::default()),
+        Err(ReadRefusal::UnknownKeys),
+    ];
+    let requests = [(0, 5), (ReadId::RETENTION, 0), (ReadId::RETENTION, 0)];
+    for (index, (retry, read_count)) in requests.into_iter().enumerate() {
+        let request = attempt.create_message(Body::StoredReadRequest {
+            id: ReadId { slice: 0, retry },
+            version: attempt.live.read_version,
+            digest: Hash::digest(keys.as_bytes()),
+            read_count,
+        });
+        cluster.send_message(NodeId::Shard(0), index, request);
+        assert_eq!(
+            cluster.take_read_replies(index, &attempt),
+            expected[index..=index]
+        );
+        let output = Body::Output(attempt.contributions[0].pack(Some(&keys)));
+        cluster.send_message(NodeId::Shard(0), index, attempt.create_message(output));
+        cluster.send_contribution(index, &attempt, 1);
+        let missing_slices = Vec::from_iter((index == 2).then(|| (2, vec![0])));
+        assert_eq!(cluster.probe_status(index).missing_slices, missing_slices);
+    }
 }

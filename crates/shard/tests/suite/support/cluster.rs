@@ -10,12 +10,14 @@ use bytes::Bytes;
 use kiroa_planner::{ChainPlanner, plan_block};
 use kiroa_protocol::{
     Assignment, Backup, BlockRun, Body, ChainAssignment, Contribution, Effect, Endpoint, Envelope,
-    Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message, SliceFailure, Stage,
-    Tag,
+    Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message, ReadRefusal,
+    SliceFailure, Stage, Tag,
 };
 use kiroa_reference::Reference;
 use kiroa_shard::{Shard, ShardOptions, ShardRequest, ShardResponse};
-use kiroa_types::{AttemptId, Block, Hash, NodeId, Partitioning, Run, SessionId, Topology};
+use kiroa_types::{
+    AttemptId, Block, Hash, KeyList, NodeId, Partitioning, Run, SessionId, Topology,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -71,8 +73,11 @@ pub(crate) struct Cluster {
     pub(crate) responses: Vec<ShardResponse>,
     reference: Reference,
     summaries: BTreeMap<u16, Bytes>,
-    read_keys: BTreeMap<(NodeId, u16), kiroa_types::KeyList>,
+    read_keys: BTreeMap<(NodeId, u16), KeyList>,
+    stored_keys: BTreeMap<(NodeId, Hash), KeyList>,
     outputs: BTreeMap<(NodeId, u16), Contribution>,
+    /// The number of outputs with indexes in place of keys.
+    pub(crate) indexed_output_count: usize,
 }
 
 impl Cluster {
@@ -124,7 +129,9 @@ impl Cluster {
             },
             summaries: BTreeMap::new(),
             read_keys: BTreeMap::new(),
+            stored_keys: BTreeMap::new(),
             outputs: BTreeMap::new(),
+            indexed_output_count: 0,
         }
     }
 
@@ -289,6 +296,10 @@ impl Cluster {
             self.deliver_frame(shard, packet.from, Vec::new(), Some(packet.message));
             return self.drain_effects(shard);
         }
+        if let Message::StoreKeys(keys) = &packet.message {
+            self.stored_keys
+                .insert((packet.to, Hash::digest(keys.as_bytes())), keys.clone());
+        }
         let live = self
             .live_attempts
             .attempts
@@ -322,9 +333,36 @@ impl Cluster {
                     },
                 );
             }
+            (
+                Body::StoredReadRequest {
+                    id,
+                    version,
+                    digest,
+                    read_count,
+                },
+                NodeId::State { .. },
+            ) => {
+                let keys = self.stored_keys.get(&(packet.to, digest)).cloned();
+                let values = keys.ok_or(ReadRefusal::UnknownKeys).map(|keys| {
+                    let read_keys = keys.get_prefix(read_count as usize).unwrap();
+                    read_values(&self.reference, &read_keys)
+                });
+                self.queue_body(
+                    packet.to,
+                    packet.from,
+                    Body::ReadReply {
+                        id,
+                        version,
+                        values,
+                    },
+                );
+            }
             (Body::Output(output), NodeId::State { .. }) => {
+                self.indexed_output_count += usize::from(output.keys_digest.is_some());
+                let stored =
+                    (output.keys_digest).and_then(|it| self.stored_keys.get(&(packet.to, it)));
                 let output = output
-                    .unpack(self.read_keys.get(&(packet.to, output.slice)))
+                    .unpack(stored.or(self.read_keys.get(&(packet.to, output.slice))))
                     .unwrap();
                 let first = self
                     .outputs
@@ -385,7 +423,7 @@ impl Cluster {
         }
     }
 
-    fn run_job(&mut self, index: usize) {
+    pub(crate) fn run_job(&mut self, index: usize) {
         let (shard, _, job) = self.jobs.remove(index);
         self.shards[usize::from(shard)].handle_completion(self.now, job());
         self.drain_effects(shard);

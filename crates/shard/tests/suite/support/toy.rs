@@ -43,6 +43,15 @@ impl Runtime for Toy {
         }
     }
 
+    fn declare_unordered_accesses(
+        &self,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    ) -> Option<Vec<Key>> {
+        self.declare_accesses(build_block(0, &[]).context(), transactions, sets);
+        Some(Vec::new())
+    }
+
     fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {
         let is_valid = |transaction: &&[u8]| Hash::digest(transaction).0[0] > 20;
         transactions.iter().map(is_valid).collect()

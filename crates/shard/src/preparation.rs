@@ -1,0 +1,183 @@
+//! The work on a preloaded batch that needs neither its block nor any state: its access sets, and
+//! the transfer of its keys to the replicas. See `journal/preparation.md`.
+
+use std::{
+    collections::BTreeSet,
+    hash::BuildHasher,
+    sync::{Arc, Weak},
+};
+
+use kiroa_planner::Fingerprinter;
+use kiroa_protocol::{DigestCache, JobClass, Message, Outbox};
+use kiroa_types::{Hash, KeyList, NodeId, Partitioning, Runtime};
+
+use crate::{
+    Shard, ShardCompletion, ShardOptions, UnorderedDeclaration, attempt::Environment,
+    shard::Completion, verification::Verification,
+};
+
+/// A slice's keys in one partition, as its replicas got them in a [`Message::StoreKeys`].
+#[derive(Clone)]
+pub(crate) struct StoredKeys {
+    pub(crate) digest: Hash,
+    pub(crate) keys: KeyList,
+}
+
+/// The result of preparing a batch.
+pub(crate) struct PreparedBatch {
+    pub(crate) declaration: UnorderedDeclaration,
+    /// By partition; `None` if the keys are too few to be worth a message.
+    pub(crate) stored_keys: Vec<Option<StoredKeys>>,
+}
+
+enum Preparation {
+    /// The job is skipped once this token is dropped.
+    Queued {
+        _token: Arc<()>,
+    },
+    Finished(Box<PreparedBatch>),
+}
+
+/// The result of a preparation's job.
+pub(crate) struct PreparationCompletion {
+    digest: Hash,
+    batch: Option<Box<PreparedBatch>>,
+}
+
+/// The preparations by the digest of their batch. Each is a function of that batch alone, and serves
+/// the first slice that names it.
+pub(crate) struct Preparations {
+    cache: DigestCache<Preparation>,
+    /// The finished preparations whose keys the replicas lack.
+    unsent: BTreeSet<Hash>,
+    partitioning: Partitioning,
+    min_stored_key_count: usize,
+}
+
+/// The most preparations whose keys wait for an idle moment.
+const MAX_UNSENT_COUNT: usize = 1 << 10;
+
+fn prepare_batch(
+    runtime: &dyn Runtime,
+    run: &Verification,
+    partitioning: Partitioning,
+    min_stored_key_count: usize,
+) -> Option<PreparedBatch> {
+    // Senders must not know the seed of a hash table. It affects no result.
+    let seed = foldhash::quality::RandomState::default().hash_one(());
+    let fingerprinter = Fingerprinter::new(&Hash::digest(&seed.to_le_bytes()));
+    let declaration =
+        UnorderedDeclaration::new(runtime, &run.transactions, &fingerprinter, partitioning)?;
+    let describe_keys = |keys: KeyList| {
+        (keys.len() >= min_stored_key_count).then(|| StoredKeys {
+            digest: Hash::digest(keys.as_bytes()),
+            keys,
+        })
+    };
+    let lists = declaration.list_keys(partitioning).into_iter();
+    Some(PreparedBatch {
+        stored_keys: lists.map(describe_keys).collect(),
+        declaration,
+    })
+}
+
+impl Preparations {
+    pub(crate) fn new(partitioning: Partitioning, options: &ShardOptions) -> Self {
+        Self {
+            // Access sets and keys take about twice the bytes of their transactions.
+            cache: DigestCache::new(options.max_preloaded_bytes.saturating_mul(2)),
+            unsent: BTreeSet::new(),
+            partitioning,
+            min_stored_key_count: options.min_stored_key_count,
+        }
+    }
+
+    pub(crate) fn byte_count(&self) -> usize {
+        self.cache.byte_count()
+    }
+
+    /// Starts to prepare `run`, which has `digest`, with the priority of `height`.
+    pub(crate) fn start_preparation(
+        &mut self,
+        runtime: &Arc<dyn Runtime>,
+        digest: Hash,
+        run: &Arc<Verification>,
+        height: u64,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        if self.cache.get_mut(&digest).is_some() {
+            return;
+        }
+        let token = Arc::new(());
+        let (weak_token, run) = (Arc::downgrade(&token), Arc::downgrade(run));
+        self.cache
+            .insert_value(digest, Preparation::Queued { _token: token }, 0);
+        let (runtime, partitioning) = (runtime.clone(), self.partitioning);
+        let min_key_count = self.min_stored_key_count;
+        outbox.run_job(JobClass::Bulk { height }, move || {
+            let batch = (run
+                .upgrade()
+                .filter(|_| Weak::strong_count(&weak_token) > 0))
+            .and_then(|run| prepare_batch(&*runtime, &run, partitioning, min_key_count))
+            .map(Box::new);
+            ShardCompletion(Completion::Prepared(PreparationCompletion {
+                digest,
+                batch,
+            }))
+        });
+    }
+
+    /// Keeps the result of a job, unless a slice has started without it.
+    pub(crate) fn handle_completion(&mut self, completion: PreparationCompletion) {
+        let PreparationCompletion { digest, batch } = completion;
+        let Some(batch) = self.cache.take_value(&digest).and(batch) else {
+            return;
+        };
+        let lists = batch.stored_keys.iter().flatten();
+        let key_bytes: usize = lists.map(|it| it.keys.as_bytes().len()).sum();
+        let byte_count = batch.declaration.count_bytes() + key_bytes;
+        self.cache
+            .insert_value(digest, Preparation::Finished(batch), byte_count);
+        self.unsent.insert(digest);
+        if self.unsent.len() > MAX_UNSENT_COUNT
+            && let Some(dropped) = self.unsent.pop_first()
+        {
+            self.cache.take_value(&dropped);
+        }
+    }
+
+    pub(crate) fn has_unsent_keys(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Sends the keys of the finished preparations to every reachable replica.
+    pub(crate) fn send_keys(&mut self, environment: &Environment, outbox: &mut Outbox<Shard>) {
+        for digest in std::mem::take(&mut self.unsent) {
+            let Some(Preparation::Finished(batch)) = self.cache.get_mut(&digest) else {
+                continue;
+            };
+            let partitions = (0..).zip(environment.partitions.iter());
+            for ((partition, members), stored) in partitions.zip(&batch.stored_keys) {
+                let Some(stored) = stored else { continue };
+                let replicas = members.iter_replicas();
+                for node in replicas.map(|replica| NodeId::State { partition, replica }) {
+                    if !environment.unreachable.contains(&node) {
+                        outbox.send_message(node, Message::StoreKeys(stored.keys.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Removes the preparation of the batch with `digest`, and returns it if it is finished.
+    pub(crate) fn take_batch(&mut self, digest: &Hash) -> Option<Box<PreparedBatch>> {
+        let is_unsent = self.unsent.remove(digest);
+        let Preparation::Finished(mut batch) = self.cache.take_value(digest)? else {
+            return None;
+        };
+        if is_unsent {
+            batch.stored_keys.clear();
+        }
+        Some(batch)
+    }
+}
