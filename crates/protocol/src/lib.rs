@@ -7,6 +7,7 @@ pub mod api;
 mod assignment;
 mod backlog;
 mod control;
+mod digest_cache;
 mod endpoint;
 mod epoch;
 mod fence;
@@ -22,6 +23,7 @@ mod scheduler;
 mod session;
 mod shard_status;
 mod timing;
+mod trace;
 
 pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
 pub use backlog::Backlogs;
@@ -31,6 +33,7 @@ pub use control::{
     RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, SLOW_LEADER_LATENCY, VersionReport,
     VotingStatus,
 };
+pub use digest_cache::DigestCache;
 pub use endpoint::{Effect, Endpoint};
 pub use epoch::{
     CLOCK_EPOCH_ORIGIN, RECOVERY_EPOCH_STEP, compute_clock_epoch, compute_next_epoch,
@@ -50,3 +53,4 @@ pub use shard_status::{
     Build, PartitionReplicas, PathProbe, Probe, ShardStatus, SliceProgress, SliceReport,
 };
 pub use timing::{Backoff, LatencyEstimator, TimerLag};
+pub use trace::{CriticalPath, StageSpan, Step, TraceMessage};

@@ -30,7 +30,10 @@ impl Default for NodeOptions {
                 backup_burst_bytes: 80 << 10,
                 ..CoordinatorOptions::default()
             },
-            shard: ShardOptions::default(),
+            shard: ShardOptions {
+                min_stored_key_count: 8,
+                ..ShardOptions::default()
+            },
             replica: ReplicaOptions::for_tests(),
             link: LinkOptions::default(),
         }
@@ -66,6 +69,7 @@ impl NodeOptions {
         storage.checkpoint_sync_bytes = random.choose_item(&[512, 512 << 10]);
         storage.segment_count = random.choose_item(&[None, Some(2), Some(4)]);
         storage.max_segment_bytes = random.choose_item(&[2 << 10, 8 << 20]);
+        options.coordinator.max_run_bytes = random.choose_item(&[600, 1 << 20, 1 << 20]);
         options
     }
 }
