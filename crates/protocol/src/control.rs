@@ -104,7 +104,7 @@ pub enum Message {
     /// Shard to a subscribed replica: keys that a block may change. It only fills a cache, so it
     /// belongs to no attempt and has no reply.
     OpenKeys {
-        /// Height of the block; the maximum before the block is ordered.
+        /// Height of the block.
         height: u64,
         /// Keys of the replica's partition.
         keys: KeyList,
@@ -127,8 +127,7 @@ impl Message {
                 Self::Probe(probe) => probe.padding.len(),
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) => bytes.len(),
-                Self::OpenKeys { keys, .. } => keys.as_bytes().len(),
-                Self::StoreKeys(keys) => keys.as_bytes().len(),
+                Self::StoreKeys(keys) | Self::OpenKeys { keys, .. } => keys.as_bytes().len(),
                 Self::Run(block_run) => block_run.run.count_bytes(),
                 Self::ReplicaStatus(status) => status
                     .versions

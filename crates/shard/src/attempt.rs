@@ -8,8 +8,9 @@ use std::{
 use bytes::Bytes;
 use kiroa_planner::TaskId;
 use kiroa_protocol::{
-    Body, Envelope, JobClass, LiveAttempt, Outbox, PackedContribution, PartitionReplicas, ReadId,
-    ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag, Timestamp, get_epoch_owner,
+    Body, Envelope, JobClass, LiveAttempt, Message, Outbox, PackedContribution, PartitionReplicas,
+    ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag, Timestamp,
+    get_epoch_owner,
 };
 use kiroa_types::{Hash, NodeId, Topology, ValueList};
 
@@ -18,6 +19,7 @@ use crate::{
     SliceContext, SliceExecutor,
     counters::Counters,
     exchange::{Exchange, Receipt},
+    execution::ChangedKeys,
     outputs::{RetainedKeys, pack_outputs},
     prefetch::{HedgePolicy, PartitionRead},
     preparation::{Preparations, StoredKeys},
@@ -31,6 +33,8 @@ pub(crate) struct Environment {
     /// From the heartbeat with the current live attempts; empty before the first.
     pub(crate) partitions: Arc<[PartitionReplicas]>,
     pub(crate) unreachable: BTreeSet<NodeId>,
+    /// The replicas whose records are on disk.
+    pub(crate) key_subscribers: BTreeSet<NodeId>,
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) counters: Counters,
 }
@@ -83,6 +87,21 @@ impl Scope<'_> {
             let (id, keys) = (ReadId { slice, retry }, read.keys.clone());
             let version = self.live.read_version;
             self.send_body(peer, Body::ReadRequest { id, version, keys });
+        }
+    }
+
+    /// Lets the subscribed replicas of `read` open `changed` while the slice executes, so that a
+    /// quorum does not wait for its disks again after the output.
+    fn send_changed_keys(&mut self, read: &PartitionRead, changed: &ChangedKeys) {
+        let (environment, height) = (&self.environment, self.live.session.height);
+        for peer in read.iter_nodes() {
+            if environment.key_subscribers.contains(&peer)
+                && !environment.unreachable.contains(&peer)
+                && let Some(keys) = changed.select_keys(read.get_target(0) == Some(peer))
+            {
+                self.outbox
+                    .send_message(peer, Message::OpenKeys { height, keys });
+            }
         }
     }
 
@@ -159,8 +178,15 @@ impl SliceState {
             let retained_keys = self.retained_keys.clone();
             let partitions = scope.environment.partitions.clone();
             let height = tag.session.height;
+            let has_subscribers = !scope.environment.key_subscribers.is_empty();
             scope.outbox.run_job(JobClass::Slice { height }, move || {
                 let mut result = executor.run_steps();
+                let changed_keys = match &result {
+                    Ok(progress) if has_subscribers && !progress.reads.is_empty() => {
+                        executor.list_changed_keys()
+                    }
+                    _ => Vec::new(),
+                };
                 let contributions = result
                     .as_mut()
                     .map(|progress| std::mem::take(&mut progress.contributions));
@@ -174,6 +200,7 @@ impl SliceState {
                     slice,
                     executor,
                     result,
+                    changed_keys,
                     outputs,
                 })))
             });
@@ -187,6 +214,8 @@ pub(crate) struct StepsCompletion {
     slice: u16,
     executor: Box<SliceExecutor>,
     result: Result<Progress, ExecutionError>,
+    /// By partition, together with the reads; empty unless a replica has subscribed.
+    changed_keys: Vec<ChangedKeys>,
     outputs: Vec<(NodeId, PackedContribution)>,
 }
 
@@ -497,7 +526,12 @@ impl Attempt {
             }
             match state.stored_keys.get(usize::from(partition)) {
                 Some(Some(stored)) => scope.send_stored_read(slice, &mut read, stored),
-                _ => scope.send_read(slice, &mut read),
+                _ => {
+                    scope.send_read(slice, &mut read);
+                    if let Some(changed) = completion.changed_keys.get(usize::from(partition)) {
+                        scope.send_changed_keys(&read, changed);
+                    }
+                }
             }
             state.reads.push(read);
         }

@@ -71,6 +71,7 @@ impl Shard {
                 partitions: Arc::default(),
                 topology,
                 unreachable: BTreeSet::new(),
+                key_subscribers: BTreeSet::new(),
                 hedge_policy: HedgePolicy::new(&options),
                 counters: Counters::default(),
             },
@@ -118,6 +119,12 @@ impl Shard {
             Message::PathProbe(probe) => {
                 self.path_probes
                     .handle_probe(from, probe, &self.environment, outbox)
+            }
+            Message::KeySubscription { is_subscribed } if matches!(from, NodeId::State { .. }) => {
+                match is_subscribed {
+                    true => self.environment.key_subscribers.insert(from),
+                    false => self.environment.key_subscribers.remove(&from),
+                };
             }
             Message::HeightRequest(id) if matches!(from, NodeId::Coordinator(_)) => {
                 let live_attempts = self.fence.live_attempts();

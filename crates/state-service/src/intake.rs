@@ -75,8 +75,12 @@ impl Intake {
         (self.reads.drain_actions().map(IntakeAction::Read)).chain(self.actions.drain(..))
     }
 
-    /// Keeps `keys` for a later request that names their digest.
-    pub(crate) fn store_keys(&mut self, keys: KeyList) {
+    /// Keeps `keys` for a later request that names their digest, and opens them.
+    pub(crate) fn store_keys(&mut self, keys: KeyList, slot: &mut StateSlot) {
+        if let Some(state) = slot.get_loaded_mut() {
+            // The batch has no height yet, so it yields to every block and delays none.
+            state.open_keys(u64::MAX, keys.clone());
+        }
         let (digest, byte_count) = (Hash::digest(keys.as_bytes()), keys.as_bytes().len());
         self.stored_keys.insert_value(digest, keys, byte_count);
     }

@@ -224,7 +224,9 @@ impl Replica {
                 self.intake
                     .handle_keys(now, from, height, keys, &mut self.slot)
             }
-            (NodeId::Shard(_), Message::StoreKeys(keys)) => self.intake.store_keys(keys),
+            (NodeId::Shard(_), Message::StoreKeys(keys)) => {
+                self.intake.store_keys(keys, &mut self.slot)
+            }
             (NodeId::Coordinator(_), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, from, heartbeat)?
             }

@@ -10,7 +10,7 @@ use kiroa_protocol::{Contribution, SliceProgress};
 use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
-    SERIAL_SLICE, SliceContext, UnorderedDeclaration,
+    ChangedKeys, SERIAL_SLICE, SliceContext, UnorderedDeclaration,
     chain_slice::ChainSlice,
     component_slice::{ComponentSlice, ComponentStep, Payloads},
     declaration::Declaration,
@@ -242,6 +242,13 @@ impl SliceExecutor {
             (self.declared, self.values, self.serial_reply) = (None, None, None);
         }
         Ok(progress)
+    }
+
+    /// Returns the keys that the slice may change in each partition, once it has sent its summary.
+    pub(crate) fn list_changed_keys(&self) -> Vec<ChangedKeys> {
+        self.declared.as_ref().map_or_else(Vec::new, |(_, layout)| {
+            ChangedKeys::list_partitions(layout, self.context.partitioning)
+        })
     }
 
     fn is_loadable(&self) -> bool {

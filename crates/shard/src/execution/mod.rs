@@ -2,6 +2,7 @@
 
 mod chain_slice;
 mod change_window;
+mod changed_keys;
 mod component_slice;
 mod datum;
 mod declaration;
@@ -16,6 +17,7 @@ mod serial_message;
 mod slice;
 mod task;
 
+pub(crate) use changed_keys::ChangedKeys;
 pub use declaration::UnorderedDeclaration;
 pub use executor::{DependencyMessage, ExecutionError, ExecutorInput, Progress, SliceExecutor};
 pub use kiroa_protocol::SERIAL_SLICE;

@@ -4,7 +4,10 @@ use kiroa_protocol::{Body, Message, ReadId, ReadRefusal, ShardStatus, SliceProgr
 use kiroa_shard::ShardOptions;
 use kiroa_types::NodeId;
 
-use crate::support::{cluster::Cluster, toy};
+use crate::support::{
+    cluster::{Cluster, Packet},
+    toy,
+};
 
 /// Starts one slice that reads from both partitions.
 fn start_reading(committed_height: u64, silent_nodes: &[NodeId]) -> Cluster {
@@ -154,4 +157,39 @@ fn requested_status_names_what_each_slice_lacks() {
         assert_eq!(request_status(&mut cluster).slices[0].progress, expected);
         cluster.finish_attempt("status");
     }
+}
+
+#[test]
+fn only_subscribed_replicas_get_the_changed_keys_that_no_read_brings_them() {
+    let mut cluster = Cluster::new(0, 1, ShardOptions::default());
+    let list_transactions =
+        |operation, keys: std::ops::Range<u8>| keys.map(move |key| vec![operation, key]);
+    let transactions = list_transactions(toy::UPDATE, 0..20)
+        .chain(list_transactions(toy::CREDIT, 20..40))
+        .chain(list_transactions(toy::READ, 40..60));
+    cluster.block = toy::build_block(2, &Vec::from_iter(transactions));
+    for (replica, is_subscribed) in [(0, true), (1, true), (2, true), (2, false)] {
+        cluster.deliver_packet(Packet {
+            from: get_replica(replica),
+            to: NodeId::Shard(0),
+            message: Message::KeySubscription { is_subscribed },
+        });
+    }
+    cluster.start_attempt(1);
+    cluster.run_shards();
+    let sent = (cluster.packets.iter()).filter_map(|packet| match &packet.message {
+        Message::OpenKeys { height: 2, keys } => Some((packet.to, keys.as_keys().to_vec())),
+        _ => None,
+    });
+    let sent = Vec::from_iter(sent);
+    let list_keys = |indexes: &mut dyn Iterator<Item = u8>| {
+        let keys = indexes.map(toy::derive_key);
+        Vec::from_iter(keys.filter(|key| cluster.topology.partitioning.find_partition(key) == 0))
+    };
+    let expected = [
+        (get_replica(0), list_keys(&mut (20..40))),
+        (get_replica(1), list_keys(&mut (20..40).chain(0..20))),
+    ];
+    assert_eq!(sent, expected);
+    assert_eq!(take_requests(&mut cluster)[0].0, 0);
 }

@@ -20,7 +20,7 @@ const BLIND_WRITE: u8 = 3;
 /// Declares a credit, but reads the key if the values read so far have a certain digest.
 const UNDECLARED_READ: u8 = 4;
 
-fn derive_key(index: u8) -> Key {
+pub(crate) fn derive_key(index: u8) -> Key {
     Hash::digest(&[index])
 }
 
