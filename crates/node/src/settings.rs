@@ -144,6 +144,7 @@ define_settings! {
     storage.retained_duration: parse_retention(),
     storage.is_feed_enabled: parse_boolean(),
     storage.max_retained_bytes: parse_number(0..=1 << 50),
+    storage.max_held_log_bytes: parse_number(0..=1 << 50),
     storage.min_checkpoint_log_bytes: parse_number(1..=1 << 50),
     storage.checkpoint_log_percent: parse_number(0..=10_000),
     storage.step_bytes: parse_number(1..=MAX_STEP_BYTES),

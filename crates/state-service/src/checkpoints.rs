@@ -78,13 +78,16 @@ impl CheckpointPacer {
             .filter(|checkpoint| checkpoint.is_stepping);
         let checkpoint = checkpoint.expect("a checkpoint step is running");
         checkpoint.is_stepping = false;
-        checkpoint.is_awaiting_header = progress == CheckpointProgress::AwaitingHeader;
+        checkpoint.is_awaiting_header = matches!(
+            progress,
+            CheckpointProgress::AwaitingHeader | CheckpointProgress::AwaitingSegment
+        );
         checkpoint.next_idle_step_at = now + self.step_interval;
         match progress {
             CheckpointProgress::Advanced { written_bytes } => {
                 checkpoint.written_bytes += written_bytes
             }
-            CheckpointProgress::AwaitingHeader => {}
+            CheckpointProgress::AwaitingHeader | CheckpointProgress::AwaitingSegment => {}
             CheckpointProgress::Completed => {
                 tracing::info!(
                     version = %watermark,

@@ -131,8 +131,8 @@ impl Maintenance {
             .push(MaintenanceAction::Run(class, Box::new(job)));
     }
 
-    /// Starts the due jobs that use the store: pruning and a checkpoint step. It also frees
-    /// the pieces of interrupted transfers.
+    /// Starts the due jobs that use the store: pruning and a checkpoint step. It also ends
+    /// the log holds of interrupted transfers.
     pub(crate) fn start_store_jobs(
         &mut self,
         deadlines: &mut Deadlines,
@@ -140,7 +140,7 @@ impl Maintenance {
         attempts: &Attempts,
         pending_bytes: u64,
     ) {
-        if let Some(expiry_time) = storage.expire_pieces(deadlines.now()) {
+        if let Some(expiry_time) = storage.expire_holds(deadlines.now()) {
             deadlines.poll_deadline(expiry_time);
         }
         let pinned_height = storage.get_pinned_height().unwrap_or(u64::MAX);

@@ -194,6 +194,7 @@ impl Scrubber {
         Some(TransferRequest::Blocks {
             first_height,
             last_height,
+            should_hold_log: false,
         })
     }
 

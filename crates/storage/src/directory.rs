@@ -17,7 +17,11 @@ pub(crate) struct NamedFile {
 }
 
 /// A file or a range that should exist and does not is damage; other errors are the system's.
-fn convert_error(operation: &'static str, path: String, cause: io::Error) -> StorageError {
+pub(crate) fn convert_error(
+    operation: &'static str,
+    path: String,
+    cause: io::Error,
+) -> StorageError {
     match (operation, cause.kind()) {
         ("open", io::ErrorKind::NotFound) => report_damage(path, "the file is missing"),
         ("read", io::ErrorKind::UnexpectedEof) => report_damage(path, "the file is truncated"),
@@ -29,7 +33,7 @@ fn convert_error(operation: &'static str, path: String, cause: io::Error) -> Sto
     }
 }
 
-fn report_damage(path: String, reason: impl Display) -> StorageError {
+pub(crate) fn report_damage(path: String, reason: impl Display) -> StorageError {
     StorageError::Damaged {
         path,
         reason: reason.to_string(),
@@ -56,7 +60,7 @@ impl Directory {
         self.disk.describe_location()
     }
 
-    fn format_path(&self, name: &str) -> String {
+    pub(crate) fn format_path(&self, name: &str) -> String {
         format!("{}/{}", self.get_path(), self.qualify_name(name))
     }
 
@@ -106,6 +110,16 @@ impl Directory {
             name,
             self.disk.open_read_only(&self.qualify_name(name)),
         )
+    }
+
+    pub(crate) fn open_immutable(&self, name: &str) -> Result<Box<dyn crate::ImmutableFile>> {
+        let result = self.disk.open_immutable(&self.qualify_name(name));
+        result.map_err(|cause| convert_error("open", self.format_path(name), cause))
+    }
+
+    pub(crate) fn get_free_bytes(&self) -> Result<u64> {
+        let result = self.disk.get_free_bytes();
+        result.map_err(|cause| convert_error("inspect", self.get_path(), cause))
     }
 
     fn open_or_create(&self, name: &str, should_create: bool) -> Result<NamedFile> {

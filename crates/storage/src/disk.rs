@@ -1,9 +1,11 @@
 //! The file operations that a replica needs, on a real or a simulated disk.
 
+mod direct;
 mod file_system;
 mod memory;
+mod ring;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{any::Any, io, sync::Arc, time::Duration};
 
 pub use file_system::FileDisk;
 pub use memory::MemoryDisk;
@@ -26,6 +28,16 @@ pub trait Disk: Send + Sync + 'static {
     /// Opens the file `name`, for which the process may have no write permission.
     fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.open_file(name, false)
+    }
+
+    /// Opens the synced file `name`, which nothing writes again, for reads that bypass any cache.
+    fn open_immutable(&self, name: &str) -> io::Result<Box<dyn ImmutableFile>> {
+        Ok(Box::new(self.open_read_only(name)?))
+    }
+
+    /// Returns the number of bytes by which the files can grow.
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
     }
 
     /// Renames `from` to `to` atomically, replacing any file `to`.
@@ -81,5 +93,48 @@ pub trait DiskFile: Send + Sync {
     /// Returns the time since the last write; zero on a disk without a clock.
     fn get_age(&self) -> io::Result<Duration> {
         Ok(Duration::ZERO)
+    }
+}
+
+/// One range of bytes in a file.
+#[derive(Clone, Copy)]
+pub struct FileRead<'a> {
+    /// The file.
+    pub file: &'a dyn ImmutableFile,
+    /// Offset of the first byte.
+    pub offset: u64,
+    /// Number of bytes.
+    pub length: usize,
+}
+
+/// Receives the index of a read, and its bytes.
+pub type ReadVisitor<'a> = dyn FnMut(usize, io::Result<&[u8]>) + 'a;
+
+/// The result of [`Disk::open_immutable`].
+pub trait ImmutableFile: Any + Send + Sync {
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Calls `visit` once for each of `reads`, in any order. Their files are on this file's disk.
+    fn read_many(&self, reads: &[FileRead<'_>], visit: &mut ReadVisitor<'_>) {
+        let mut buffer = Vec::new();
+        for (index, read) in reads.iter().enumerate() {
+            buffer.resize(read.length, 0);
+            let result = read.file.read_at(read.offset, &mut buffer);
+            visit(index, result.map(|()| &buffer[..]));
+        }
+    }
+}
+
+impl ImmutableFile for Arc<dyn DiskFile> {
+    fn get_length(&self) -> io::Result<u64> {
+        DiskFile::get_length(&**self)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        DiskFile::read_at(&**self, offset, buffer)
     }
 }

@@ -111,7 +111,7 @@ pub enum StorageError {
         /// The first failure, or the other reason.
         cause: String,
     },
-    /// The in-memory store refused an operation.
+    /// The store refused an operation.
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -125,6 +125,9 @@ impl StorageError {
     /// Returns whether stored data is damaged, or the device failed to read it. The replica can
     /// then continue by quarantining its files and copying a peer's state.
     pub fn is_unreadable(&self) -> bool {
+        if let Self::Store(StoreError::Unreadable { .. }) = self {
+            return true;
+        }
         let Self::Io {
             operation, cause, ..
         } = self

@@ -1,15 +1,17 @@
-//! Everything that a state replica keeps on disk: its log, headers and checkpoints.
+//! Everything that a state replica keeps on disk: its segment files, log and headers.
 //!
-//! [`open`] turns a [`Disk`] into either a recovered [`Storage`] with its in-memory store, or a
+//! [`open`] turns a [`Disk`] into either a recovered [`Storage`] with its store, or a
 //! [`TransferReceiver`] that fetches the state from a peer. Calls block unless documented
-//! otherwise. The crate has no clock and no thread of its own; recovery uses the ambient rayon
+//! otherwise. The crate has no clock, and threads only to read without io_uring; recovery uses the ambient rayon
 //! pool. `docs/storage.md` describes the formats.
 
+mod base_state;
 mod checkpoint;
 mod config;
 mod directory;
 mod disk;
 mod error;
+mod genesis;
 mod headers;
 mod identity;
 mod log;
@@ -20,14 +22,15 @@ mod ownership;
 mod recovery;
 mod replacement;
 mod sealed;
+mod segment_file;
 mod snapshot;
 mod startup;
 mod storage;
 mod transfer;
 
-pub use checkpoint::{CheckpointProgress, SegmentData};
+pub use checkpoint::CheckpointProgress;
 pub use config::ReplicaConfig;
-pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
+pub use disk::{Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor};
 pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
 pub use identity::{DIRECTORY_VERSION, Identity};
@@ -44,6 +47,5 @@ pub use startup::{
 };
 pub use storage::{ScrubCursor, Storage};
 pub use transfer::{
-    AcceptOutcome, Assembly, Fragment, PieceAssembler, TransferCursor, TransferPiece,
-    TransferReceiver, TransferRequest,
+    AcceptOutcome, TransferCursor, TransferPiece, TransferReceiver, TransferRequest,
 };

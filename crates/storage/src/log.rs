@@ -21,7 +21,13 @@ pub(crate) use writer::{LogWriter, Spare};
 
 use std::time::Duration;
 
-use crate::{directory::Directory, error::Result};
+use bytes::Bytes;
+use index::EntryLocation;
+
+use crate::{
+    directory::{Directory, report_damage},
+    error::Result,
+};
 
 const SEGMENT_PREFIX: &str = "log-";
 
@@ -64,26 +70,47 @@ pub(crate) fn find_first_recent_segment(
     Ok(u64::MAX)
 }
 
-/// Reads the block record at `location`.
-pub(crate) fn read_block(directory: &Directory, location: &BlockLocation) -> Result<BlockRecord> {
+/// Reads the entry at `location`; `None` if it is damaged.
+fn read_entry(directory: &Directory, location: &EntryLocation) -> Result<Option<LogEntry>> {
     let file = directory.open_file(&format_segment_name(location.segment))?;
     let (sectors, skipped_bytes) = frame::find_sectors(location.frame, &location.range);
     let bytes = file.read_range(
         sectors.start - location.segment,
         sectors.end - sectors.start,
     )?;
-    let entry = frame::extract_contents(&bytes, sectors.start).and_then(|contents| {
-        let bytes = contents.get(skipped_bytes..)?;
-        Some(LogEntry::decode(bytes, location.format_version).ok()?.0)
-    });
-    match entry {
+    Ok(
+        frame::extract_contents(&bytes, sectors.start).and_then(|contents| {
+            let bytes = contents.get(skipped_bytes..)?;
+            Some(LogEntry::decode(bytes, location.format_version).ok()?.0)
+        }),
+    )
+}
+
+/// Reads the block record at `location`.
+pub(crate) fn read_block(directory: &Directory, location: &BlockLocation) -> Result<BlockRecord> {
+    let entry_location = EntryLocation {
+        format_version: location.format_version,
+        segment: location.segment,
+        frame: location.frame,
+        range: location.range.clone(),
+    };
+    match read_entry(directory, &entry_location)? {
         Some(LogEntry::Block(mut record)) if record.version == location.version => {
             record.builds.extend(&location.added_builds);
             Ok(record)
         }
-        _ => Err(file.report_damage(format!(
-            "the record of version {} is invalid",
-            location.version
-        ))),
+        _ => Err(report_damage(
+            directory.format_path(&format_segment_name(location.segment)),
+            format!("the record of version {} is invalid", location.version),
+        )),
     }
+}
+
+/// Reads the bucket hashes of the block at `location`; empty if the log has none.
+pub(crate) fn read_bucket_hashes(directory: &Directory, location: &BlockLocation) -> Result<Bytes> {
+    let entry = (location.bucket_hashes.as_ref()).map(|location| read_entry(directory, location));
+    Ok(match entry.transpose()?.flatten() {
+        Some(LogEntry::BucketHashes(version, hashes)) if version == location.version => hashes,
+        _ => Bytes::new(),
+    })
 }

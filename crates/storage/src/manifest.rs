@@ -1,9 +1,14 @@
-//! The file whose replacement completes a checkpoint or records the progress of a transfer.
+//! The file whose replacement adopts new segment files, or records the progress of a transfer.
 
 use kiroa_types::{HistoryId, MembershipRecord, Rules};
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, checkpoint::Checkpoint, migration, sealed::SealedFile};
+use crate::{
+    Identity,
+    checkpoint::Checkpoint,
+    migration::{self, LegacyCheckpoint},
+    sealed::SealedFile,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -27,6 +32,9 @@ pub(crate) struct Manifest {
     pub(crate) owner: Option<Identity>,
     /// The rules of every block in the directory. Versions 1 and 2 have none.
     pub(crate) rules: Option<Rules>,
+    /// What versions 1 and 2 have in place of `checkpoint`, until recovery converts it.
+    #[serde(skip)]
+    pub(crate) legacy_checkpoint: Option<LegacyCheckpoint>,
 }
 
 impl SealedFile for Manifest {

@@ -1,25 +1,85 @@
 //! Reading directory formats 1 to 3.
 //!
 //! They have a log epoch in place of a membership record. It is decoded as a record without voters,
-//! which [`complete_record`] replaces. See `journal/history-and-record-on-disk.md`.
+//! which [`complete_record`] replaces. See `journal/history-and-record-on-disk.md`. Their records are
+//! in one of two checkpoint files, which [`LegacyCheckpoint::convert_segments`] divides.
 
 use bytes::Bytes;
 use kiroa_types::{BuildId, Hash, MembershipRecord, StateVersion, VoterSet};
 use serde::Deserialize;
 
 use crate::{
-    BlockRecord, LogEntry, checkpoint::Checkpoint, directory::Directory, error::Result,
-    log::LogIndex, manifest::Manifest, storage::Context,
+    BlockRecord, LogEntry, StorageError,
+    base_state::{RangeRecords, write_checkpoint},
+    checkpoint::Checkpoint,
+    directory::Directory,
+    error::Result,
+    log::LogIndex,
+    manifest::Manifest,
+    storage::Context,
 };
 
 /// Format 3 gave a log segment a second name, which continues with the position of a synced block.
 const LINK_PREFIX: &str = "link-";
 
+pub(crate) const CHECKPOINT_FILE_NAMES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
+
+/// The table of contents of a checkpoint file, which is its segments' records concatenated.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub(crate) struct LegacyCheckpoint {
+    is_second_file: bool,
+    log_position: u64,
+    segment_count: usize,
+    segments: Vec<LegacySegment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+struct LegacySegment {
+    height: u64,
+    end_offset: u64,
+    checksum: u32,
+}
+
+impl LegacyCheckpoint {
+    /// Durably writes each segment to a file of its own, at its own height, so that the log still
+    /// applies. Earlier releases ignore those files.
+    pub(crate) fn convert_segments(&self, context: &Context) -> Result<Checkpoint> {
+        let directory = &context.directory;
+        let layout = context.identity.create_layout(self.segment_count);
+        if layout.is_err() || self.segments.len() != self.segment_count {
+            return Err(directory.report_damage("the manifest lacks segments"));
+        }
+        let file = directory.open_file(CHECKPOINT_FILE_NAMES[usize::from(self.is_second_file)])?;
+        let (partition, mut offset) = (context.get_partition_range(), 0);
+        let ranges = self.segments.iter().enumerate().map(|(index, segment)| {
+            let records = file.read_range(offset, segment.end_offset.saturating_sub(offset))?;
+            if crc32fast::hash(&records) != segment.checksum {
+                return Err(file.report_damage(format!("segment {index} has a wrong checksum")));
+            }
+            offset = segment.end_offset;
+            Ok(RangeRecords {
+                range: partition.select_part(self.segment_count.ilog2(), index),
+                height: segment.height,
+                records,
+            })
+        });
+        let mut checkpoint = match write_checkpoint(directory, &context.options, ranges, false) {
+            Err(StorageError::Store(error)) => return Err(file.report_damage(error)),
+            result => result?,
+        };
+        for entry in &mut checkpoint.segments {
+            entry.log_position = self.log_position;
+        }
+        directory.sync_entries()?;
+        Ok(checkpoint)
+    }
+}
+
 /// A [`Manifest`] of version 1. In version 2 its owner follows.
 #[derive(Deserialize)]
 struct ManifestV1 {
     is_complete: bool,
-    checkpoint: Checkpoint,
+    checkpoint: LegacyCheckpoint,
     completed_count: u64,
     header_count: u64,
     log_start: u64,
@@ -49,7 +109,7 @@ pub(crate) fn decode_manifest(version: u32, body: &[u8]) -> postcard::Result<Man
     let (manifest, rest) = postcard::take_from_bytes::<ManifestV1>(body)?;
     Ok(Manifest {
         is_complete: manifest.is_complete,
-        checkpoint: manifest.checkpoint,
+        legacy_checkpoint: Some(manifest.checkpoint),
         completed_count: manifest.completed_count,
         header_count: manifest.header_count,
         log_start: manifest.log_start,
@@ -106,9 +166,10 @@ pub(crate) fn complete_record(index: &mut LogIndex, context: &Context) {
     });
 }
 
-/// Returns whether only the moves and clean restarts of earlier formats used the file `name`.
+/// Returns whether only earlier formats used the file `name`.
 pub(crate) fn is_obsolete_file(name: &str) -> bool {
     matches!(name, "inventory" | "move_count" | "shutdown" | "verified")
+        || CHECKPOINT_FILE_NAMES.contains(&name)
         || name.starts_with("released-")
         || name.starts_with(LINK_PREFIX)
 }

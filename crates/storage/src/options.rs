@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use kiroa_trie::SegmentLimits;
+
+/// A limit below the largest record would divide its segment without end.
+const MIN_SEGMENT_BYTES: usize = 128;
+
 /// Sizes and policies. None of them affects the formats, so they may change between runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
@@ -17,6 +22,8 @@ pub struct Options {
     /// Overrides `retained_block_count` and `retained_duration`: at most this much log is retained
     /// only for their sake.
     pub max_retained_bytes: u64,
+    /// Bound on the log that is retained for the receiver of a transfer, which starts over beyond it.
+    pub max_held_log_bytes: u64,
     /// Logs every changed key and value in full, which the change feed needs. It is off because a
     /// changed counter then takes 55 bytes of log instead of 8; turn it on for a cluster that feeds
     /// an indexer. See `journal/change-feed.md`.
@@ -27,18 +34,20 @@ pub struct Options {
     pub checkpoint_log_percent: u64,
     /// A checkpoint step or transfer piece ends with the segment or block that reaches this size.
     pub step_bytes: usize,
-    /// A transfer piece with more bytes of segments is sent in fragments of this size.
+    /// A transfer divides a segment with more bytes of records.
     pub max_piece_bytes: usize,
     /// A checkpoint step syncs after this many bytes, which bounds the delay of a log fsync.
     pub checkpoint_sync_bytes: usize,
     /// Number of segments of a partition that is loaded from genesis; `None` derives it from the
     /// number of records.
     pub segment_count: Option<usize>,
-    /// Recovery divides the segments of a state that has grown until their mean is at most this size.
+    /// A merge divides a segment with more bytes of records.
     pub max_segment_bytes: u64,
     /// Trades memory against hashing time: see [`kiroa_trie::Layout::with_records_per_bucket`]. Raise
     /// it where memory is short; the default takes about 67 bytes a key.
     pub records_per_bucket: usize,
+    /// Bound on the records, indexes and caches of the store, and on the buffers of a load.
+    pub memory_bytes: u64,
 }
 
 impl Default for Options {
@@ -48,7 +57,8 @@ impl Default for Options {
             log_fill_bytes: 256 << 10,
             retained_block_count: 1024,
             retained_duration: Duration::ZERO,
-            max_retained_bytes: 1 << 30,
+            max_retained_bytes: 6 << 30,
+            max_held_log_bytes: 8 << 30,
             is_feed_enabled: false,
             min_checkpoint_log_bytes: 64 << 20,
             checkpoint_log_percent: 100,
@@ -58,6 +68,7 @@ impl Default for Options {
             segment_count: None,
             max_segment_bytes: 8 << 20,
             records_per_bucket: kiroa_trie::DEFAULT_RECORDS_PER_BUCKET,
+            memory_bytes: u64::MAX,
         }
     }
 }
@@ -71,6 +82,20 @@ impl Options {
         }
     }
 
+    pub(crate) fn get_segment_limits(&self) -> SegmentLimits {
+        SegmentLimits {
+            max_segment_bytes: MIN_SEGMENT_BYTES.max(self.max_segment_bytes as usize),
+            ..SegmentLimits::default()
+        }
+    }
+
+    pub(crate) fn get_piece_limits(&self) -> SegmentLimits {
+        SegmentLimits {
+            max_segment_bytes: MIN_SEGMENT_BYTES.max(self.max_piece_bytes),
+            ..SegmentLimits::default()
+        }
+    }
+
     /// Returns sizes with which a few small blocks cause rotation, checkpoints and truncation.
     pub fn for_tests() -> Self {
         Self {
@@ -78,6 +103,7 @@ impl Options {
             log_fill_bytes: 0,
             retained_block_count: 4,
             max_retained_bytes: 64 << 10,
+            max_held_log_bytes: 0,
             min_checkpoint_log_bytes: 32 << 10,
             checkpoint_log_percent: 0,
             step_bytes: 256,

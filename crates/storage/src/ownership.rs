@@ -5,14 +5,16 @@
 
 use crate::{
     BASE_SNAPSHOT_NAME, Identity, StorageError,
-    checkpoint::CHECKPOINT_FILE_NAMES,
     directory::Directory,
     error::Result,
+    genesis::is_spool_file,
     headers::{HEADER_FILE_NAME, HeaderFile, SLOT_BYTES},
     log::{LogExtent, parse_segment_name},
     manifest::Manifest,
+    migration::CHECKPOINT_FILE_NAMES,
     replacement::{has_replacement, read_replacement_manifest},
     sealed::SealedFile,
+    segment_file,
     startup::{MARKER_NAME, is_data_file},
     storage::Context,
 };
@@ -96,6 +98,8 @@ fn is_unused(directory: &Directory, manifest: Option<&Manifest>) -> Result<bool>
     {
         let length = directory.open_file(name)?.get_length()?;
         let is_of_first_load = name == CHECKPOINT_FILE_NAMES[0]
+            || segment_file::parse_name(name).is_some()
+            || is_spool_file(name)
             || (name == LogExtent::NAME
                 && LogExtent::read_if_valid(directory)? == Some(LogExtent::default()))
             || (name == HEADER_FILE_NAME && length <= SLOT_BYTES as u64)

@@ -1,13 +1,13 @@
-//! Rebuilding the in-memory store from a checkpoint and the log.
+//! Opening the store from the segment files and the log.
 
 use std::sync::Arc;
 
-use kiroa_trie::{Store, StoreError};
+use kiroa_trie::{LoggedBlock, Store, StoreError, StoreLoader, StoredSegment};
 use kiroa_types::{Header, HistoryId, MembershipRecord, SubtreeRoot};
 use rayon::prelude::*;
 
 use crate::{
-    BlockRecord, CommittedHeader, Storage,
+    BlockRecord, CommittedHeader, Storage, StorageError,
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
@@ -16,6 +16,7 @@ use crate::{
     migration,
     replacement::has_replacement,
     sealed::SealedFile,
+    segment_file::HandleReader,
     storage::{Appender, Context},
 };
 
@@ -66,7 +67,7 @@ pub struct UncommittedBlock {
 /// The manifest is then stored in the current format.
 pub(crate) fn recover(
     context: &Context,
-    manifest: Manifest,
+    mut manifest: Manifest,
     loaded_store: Option<Store>,
 ) -> Result<Recovered> {
     let Context {
@@ -74,12 +75,14 @@ pub(crate) fn recover(
     } = context;
     let base_height = context.get_base_height();
     let header_end = base_height.checked_add(manifest.header_count);
+    let has_segments = manifest.legacy_checkpoint.is_some()
+        || (manifest.checkpoint).is_covering(context.get_partition_range());
     let header_end = header_end
-        .filter(|&end| end > base_height && manifest.checkpoint.has_all_segments())
+        .filter(|&end| end > base_height && has_segments)
         .ok_or_else(|| directory.report_damage("the manifest lacks headers or segments"))?;
     let header_file = HeaderFile::new(directory, base_height);
     let last_filed_header = header_file.read_headers(header_end - 1..header_end)?[0];
-    let (mut index, tail) = scan_log(directory, &manifest, last_filed_header)?;
+    let (mut index, tail) = scan_log(directory, options, &manifest, last_filed_header)?;
     migration::complete_record(&mut index, context);
     let first_history_id = context.identity.get_first_history_id();
     let history_id = *index.history_id.get_or_insert(first_history_id);
@@ -115,26 +118,26 @@ pub(crate) fn recover(
             .saturating_sub(RECOVERED_HEADER_COUNT as usize),
     );
 
-    let store = match loaded_store {
-        Some(store) => store,
-        None => load_store(context, &manifest.checkpoint, &index)?,
+    let legacy_checkpoint = manifest.legacy_checkpoint.take();
+    let load_state = || {
+        if let Some(legacy_checkpoint) = &legacy_checkpoint {
+            manifest.checkpoint = legacy_checkpoint.convert_segments(context)?;
+        }
+        let store = match loaded_store {
+            Some(store) => store,
+            None => load_store(context, &manifest.checkpoint, Some(&index))?,
+        };
+        let uncommitted = verify_store(context, &store, &index)?;
+        Ok((store, uncommitted))
     };
-    let root = store.compute_root(committed.header.version)?;
-    if root != committed.subtree_root {
-        return Err(directory.report_damage(format!(
-            "the recovered root at version {} is {root:?}, expected {:?}",
-            committed.header.version, committed.subtree_root
-        )));
-    }
-    let next_height = committed.get_height().saturating_add(1);
-    let uncommitted: Vec<_> = index
-        .select_blocks(next_height..u64::MAX, usize::MAX)
-        .iter()
-        .map(|location| stage_block(context, &store, log::read_block(directory, location)?))
-        .collect::<Result<_>>()?;
+    let (store, uncommitted) = load_state().inspect_err(|_: &StorageError| {
+        if legacy_checkpoint.is_some() {
+            // The next start removes what this fails to.
+            _ = Checkpoint::default().remove_unlisted_files(directory);
+        }
+    })?;
 
     let salvage = Salvage::load_from(directory)?;
-    directory.remove_files(migration::is_obsolete_file)?;
     let writer = tail.repair(directory, options, &salvage, is_sole_voter)?;
     let (promised_epoch, record) = (index.promised_epoch, index.record.clone());
     let manifest = Manifest {
@@ -145,6 +148,8 @@ pub(crate) fn recover(
         ..manifest
     };
     manifest.update_in(directory)?;
+    directory.remove_files(migration::is_obsolete_file)?;
+    manifest.checkpoint.remove_unlisted_files(directory)?;
     let storage = Storage::new(
         context.clone(),
         manifest,
@@ -167,44 +172,98 @@ pub(crate) fn recover(
     })
 }
 
-/// Loads `checkpoint` and advances each segment from its own height to the committed one.
-fn load_store(context: &Context, checkpoint: &Checkpoint, index: &LogIndex) -> Result<Store> {
-    let directory = &context.directory;
-    let convert_error = |error: StoreError| directory.report_damage(error);
-    let committed = index.get_committed().header.version;
-    let (lowest_height, _) = checkpoint.get_height_bounds();
-    let coverage = index.check_coverage(lowest_height);
+/// Checks the root of the committed version, and stages the uncommitted blocks.
+fn verify_store(
+    context: &Context,
+    store: &Store,
+    index: &LogIndex,
+) -> Result<Vec<UncommittedBlock>> {
+    let (directory, committed) = (&context.directory, index.get_committed());
+    let root = store.compute_root(committed.header.version)?;
+    if root != committed.subtree_root {
+        return Err(directory.report_damage(format!(
+            "the recovered root at version {} is {root:?}, expected {:?}",
+            committed.header.version, committed.subtree_root
+        )));
+    }
+    let next_height = committed.get_height().saturating_add(1);
+    index
+        .select_blocks(next_height..u64::MAX, usize::MAX)
+        .iter()
+        .map(|location| stage_block(context, store, log::read_block(directory, location)?))
+        .collect()
+}
+
+/// Opens the segments of `checkpoint`, and advances each from its own height to the committed one
+/// of `index`. Without an index, they are the base state.
+pub(crate) fn load_store(
+    context: &Context,
+    checkpoint: &Checkpoint,
+    index: Option<&LogIndex>,
+) -> Result<Store> {
+    let Context {
+        directory,
+        identity,
+        options,
+        ..
+    } = context;
+    let committed = index.map_or(identity.base, |index| index.get_committed().header);
+    let (lowest_height, highest_height) = checkpoint.get_height_bounds();
+    if highest_height > committed.version.height {
+        let reason = format!("a segment has height {highest_height}, above the log's");
+        return Err(directory.report_damage(reason));
+    }
+    let coverage = index.map_or(Ok(()), |index| index.check_coverage(lowest_height));
     coverage.map_err(|reason| directory.report_damage(reason))?;
 
-    context
-        .identity
-        .create_layout(checkpoint.segment_count)
-        .map_err(convert_error)?;
-    let segment_count = checkpoint.choose_segment_count(context.options.max_segment_bytes);
-    let split_count = segment_count / checkpoint.segment_count;
-    let layout = context.identity.create_layout(segment_count)?;
-    let layout = layout.with_records_per_bucket(context.options.records_per_bucket);
-    let builder = checkpoint.load_segments(directory, layout)?;
-    let mut heights = lowest_height.saturating_add(1)..committed.height.saturating_add(1);
-    while !heights.is_empty() {
+    let entries = checkpoint.segments.par_iter();
+    let handles: Vec<_> = entries.map(|entry| entry.open_handle(directory)).collect();
+    let handles = handles.into_iter().collect::<Result<Vec<_>>>()?;
+    let convert_error = |error: StoreError| match error {
+        StoreError::MemoryLimit { .. } => error.into(),
+        _ => (handles.iter().find_map(|handle| handle.take_read_error())).unwrap_or_else(|| {
+            match &error {
+                StoreError::Unreadable { range, .. } => {
+                    let later_count = checkpoint.list_from(range.first).len();
+                    handles[handles.len() - later_count].report_damage(error)
+                }
+                _ => directory.report_damage(error),
+            }
+        }),
+    };
+    let segments = checkpoint
+        .iter_ranges()
+        .zip(&handles)
+        .map(|(range, handle)| StoredSegment {
+            range,
+            file: handle.clone(),
+        });
+    let layout = checkpoint.create_layout(identity).map_err(convert_error)?;
+    let layout = layout.with_records_per_bucket(options.records_per_bucket);
+    let (reader, segments) = (Arc::new(HandleReader), segments.collect());
+    let mut loader =
+        StoreLoader::new(layout, reader, options.memory_bytes, segments).map_err(convert_error)?;
+    let mut heights = lowest_height.saturating_add(1)..committed.version.height.saturating_add(1);
+    while let Some(index) = index.filter(|_| !heights.is_empty()) {
         let locations = index.select_blocks(heights.clone(), REPLAY_BATCH_BYTES);
-        let records: Vec<_> = locations
-            .par_iter()
-            .map(|location| log::read_block(directory, location))
-            .collect();
-        let records = records.into_iter().collect::<Result<Vec<_>>>()?;
-        let write_sets: Vec<_> = records.iter().map(|record| &record.write_set[..]).collect();
-        let is_behind = |record_index: usize, segment_index: usize| {
-            checkpoint.segments[segment_index / split_count].height
-                < records[record_index].version.height
+        let read_block = |location| -> Result<_> {
+            let bucket_hashes = log::read_bucket_hashes(directory, location)?;
+            Ok((log::read_block(directory, location)?, bucket_hashes))
         };
-        let result = builder.apply_write_sets(&write_sets, is_behind);
-        result.map_err(|error| {
-            directory.report_damage(format!("blocks from height {}: {error}", heights.start))
+        let blocks: Vec<_> = locations.par_iter().map(read_block).collect();
+        let blocks = blocks.into_iter().collect::<Result<Vec<_>>>()?;
+        let blocks = Vec::from_iter(blocks.iter().map(|(record, bucket_hashes)| LoggedBlock {
+            height: record.version.height,
+            write_set: &record.write_set,
+            bucket_hashes,
+        }));
+        loader.apply_blocks(&blocks).map_err(|error| match error {
+            StoreError::Unreadable { .. } | StoreError::MemoryLimit { .. } => convert_error(error),
+            _ => directory.report_damage(format!("blocks from height {}: {error}", heights.start)),
         })?;
-        heights.start += records.len() as u64;
+        heights.start += blocks.len() as u64;
     }
-    builder.finish(committed).map_err(convert_error)
+    loader.finish(committed.version).map_err(convert_error)
 }
 
 fn stage_block(context: &Context, store: &Store, record: BlockRecord) -> Result<UncommittedBlock> {
@@ -213,7 +272,10 @@ fn stage_block(context: &Context, store: &Store, record: BlockRecord) -> Result<
         context.directory.report_damage(reason)
     };
     let write_set = store.decode_write_set(record.base_version, &record.write_set);
-    let write_set = write_set.map_err(|error| report_damage(&error))?;
+    let write_set = write_set.map_err(|error| match error {
+        StoreError::Unreadable { .. } => error.into(),
+        _ => report_damage(&error),
+    })?;
     if write_set.digest() != record.write_set_digest {
         return Err(report_damage(&"the write set does not match its digest"));
     }

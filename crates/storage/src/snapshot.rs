@@ -3,6 +3,7 @@
 mod download;
 mod export;
 mod file;
+mod ranges;
 mod writer;
 
 use std::{
@@ -12,7 +13,9 @@ use std::{
     sync::OnceLock,
 };
 
-use kiroa_trie::{Layout, Store, StoreBuilder, decode_records, fold_roots, fold_subtree_roots};
+use kiroa_trie::{
+    Layout, SegmentRange, decode_records, fold_roots, fold_subtree_roots, hash_records,
+};
 use kiroa_types::{
     Hash, Header, Key, Partitioning, Rules, StateVersion, SubtreeRoot, Value,
     limits::MAX_PARTITIONS,
@@ -22,6 +25,7 @@ use rayon::prelude::*;
 pub use download::{ExportTarget, PieceSource};
 pub use export::{Export, ExportLayout};
 use file::{Chunk, Metadata, SnapshotFile};
+use ranges::{RootFolder, divide_chunks};
 use writer::SnapshotWriter;
 pub use writer::write_base_snapshot;
 
@@ -31,8 +35,8 @@ use crate::{StorageError, directory::NamedFile, error::Result};
 /// removes. See [`Snapshot::write_partition`].
 pub const BASE_SNAPSHOT_NAME: &str = "base.snapshot";
 
-/// The number of 256ths of the state that a verification holds at a time.
-const VERIFIED_RANGE_COUNT: usize = 8;
+/// Number of records that one thread of a verification holds, unless their keys were ground.
+const HASHED_RECORD_COUNT: u64 = 1 << 16;
 
 /// Receives the name of a stage, and its completed and total number of steps.
 pub type Progress<'a> = dyn Fn(&'static str, u64, u64) + Sync + 'a;
@@ -259,66 +263,87 @@ impl Snapshot {
         })
     }
 
-    /// Loads and hashes the records of the partition that `layout` describes.
-    fn load_partition(&self, layout: Layout) -> Result<Store> {
-        let builder = StoreBuilder::new(layout);
-        let key_bytes = list_key_bytes(layout.partitioning(), layout.partition());
-        Vec::from_iter(self.iter_chunks(key_bytes))
-            .par_iter()
-            .try_for_each(|(file, chunk)| file.load_chunk(chunk, &builder))?;
-        let result = builder.finish(self.get_header().version);
-        result.map_err(|error| self.files[0].file.report_damage(error))
+    pub(crate) fn count_partition_records(&self, layout: Layout) -> u64 {
+        let chunks = self.iter_chunks(list_key_bytes(layout.partitioning(), layout.partition()));
+        chunks.map(|(_, chunk)| u64::from(chunk.record_count)).sum()
     }
 
-    /// As [`Self::load_partition`], for a file that an operator may have put in a data directory:
-    /// the file of one partition must be that of `layout`, and lead to the header's state root.
-    pub(crate) fn load_base_partition(&self, layout: Layout) -> Result<Store, SnapshotError> {
-        let (
-            Metadata {
-                header,
-                partition_roots,
-                ..
-            },
-            file,
-        ) = (self.get_metadata(), &self.files[0]);
-        if partition_roots.is_empty() {
-            return self.load_unlisted_partition(layout);
-        }
-        let (partition, count) = (file.index.partition, partition_roots.len());
-        if (file.partitioning, partition) != (layout.partitioning(), layout.partition()) {
+    /// Reads the records of each segment of `layout` in turn. Their order is not checked.
+    pub(crate) fn iter_ranges(
+        &self,
+        layout: Layout,
+    ) -> impl Iterator<Item = Result<(SegmentRange, Vec<u8>)>> {
+        let chunks = self.iter_chunks(list_key_bytes(layout.partitioning(), layout.partition()));
+        divide_chunks(
+            chunks.map(|(file, chunk)| file.read_chunk(chunk)),
+            layout.get_partition_range(),
+            layout.segment_count().ilog2(),
+        )
+    }
+
+    /// Checks a file that an operator may have put in a data directory: it must be that of the
+    /// partition of `layout`, or a whole snapshot.
+    pub(crate) fn check_base_partition(&self, layout: Layout) -> Result<(), SnapshotError> {
+        let (file, count) = (&self.files[0], self.get_metadata().partition_roots.len());
+        let partition = file.index.partition;
+        if count > 0
+            && (file.partitioning, partition) != (layout.partitioning(), layout.partition())
+        {
             return Err(SnapshotError::WrongPartition { partition, count });
         }
-        let (store, mut roots) = (self.load_partition(layout)?, partition_roots.clone());
-        roots[usize::from(partition)] =
-            (store.compute_root(header.version)).map_err(StorageError::from)?;
-        check_root(header, &roots).map(|()| store)
-    }
-
-    /// As [`Self::load_base_partition`], for a file that lists no roots: a whole snapshot, or one
-    /// partition's file from the import of an earlier release. Only the coordinator can check the
-    /// root of the latter.
-    fn load_unlisted_partition(&self, layout: Layout) -> Result<Store, SnapshotError> {
-        let header = self.get_header();
         let own_chunks =
             self.iter_chunks(list_key_bytes(layout.partitioning(), layout.partition()));
-        if own_chunks.count() < self.files[0].index.chunks.len() {
-            self.verify(&header, &|_, _, _| {})
-                .map_err(|error| match error {
-                    SnapshotError::WrongRoot { .. } => SnapshotError::ForeignRecords,
-                    error => error,
-                })?;
+        if own_chunks.count() == file.index.chunks.len() {
+            return Ok(());
         }
-        let store = self.load_partition(layout)?;
-        if layout.partitioning().partition_count() == 1 {
-            let root = store.compute_root(header.version);
-            check_root(&header, &[root.map_err(StorageError::from)?])?;
+        self.verify(&self.get_header(), &|_, _, _| {})
+            .map_err(|error| match error {
+                SnapshotError::WrongRoot { .. } => SnapshotError::ForeignRecords,
+                error => error,
+            })
+    }
+
+    /// Checks that the `root` of the partition of `layout` leads to the header's state root. Only the
+    /// coordinator can do so for one partition's file from the import of an earlier release, which
+    /// lists no roots.
+    pub(crate) fn check_base_root(
+        &self,
+        layout: Layout,
+        root: SubtreeRoot,
+    ) -> Result<(), SnapshotError> {
+        let mut roots = self.get_metadata().partition_roots.clone();
+        match (
+            roots.get_mut(usize::from(layout.partition())),
+            layout.partitioning().partition_count(),
+        ) {
+            (Some(own_root), _) => *own_root = root,
+            (None, 1) => roots.push(root),
+            (None, _) => return Ok(()),
         }
-        Ok(store)
+        check_root(&self.get_header(), &roots)
+    }
+
+    /// Returns the root of the records whose keys begin with `key_byte`.
+    fn hash_key_byte(&self, key_byte: u16) -> Result<SubtreeRoot> {
+        let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
+        let record_count = self.count_partition_records(Layout::new(partitioning, key_byte, 1)?);
+        let range_count = (record_count / HASHED_RECORD_COUNT).next_power_of_two();
+        let range_count = kiroa_trie::MAX_SEGMENTS.min(range_count as usize);
+        let mut folder = RootFolder::default();
+        for result in self.iter_ranges(Layout::new(partitioning, key_byte, range_count)?) {
+            let (range, records) = result?;
+            let root = hash_records(range, &records);
+            folder.push_root(
+                range,
+                root.map_err(|error| self.files[0].file.report_damage(error))?,
+            );
+        }
+        Ok(folder.finish())
     }
 
     /// Checks that the snapshot has the `trusted` header and that its records have that header's
     /// state root, together with the listed roots of [missing](Self::list_missing_partitions)
-    /// partitions. It holds a few 256ths of the state in memory at a time.
+    /// partitions. Each thread holds a few megabytes of records at a time.
     pub fn verify(
         &self,
         trusted: &Header,
@@ -344,22 +369,16 @@ impl Snapshot {
         if let Some(range_roots) = self.range_roots.get() {
             return Ok(range_roots);
         }
-        let header = self.get_header();
-        let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
-        let compute_root = |&partition: &u16| -> Result<_> {
-            let store = self.load_partition(Layout::new(partitioning, partition, 1)?)?;
-            Ok(store.compute_root(header.version)?)
-        };
         let list_ranges =
             |file: &SnapshotFile| list_key_bytes(file.partitioning, file.index.partition);
         let key_bytes = self.files.iter().flat_map(list_ranges);
         let key_bytes: Vec<_> = key_bytes.map(|key_byte| key_byte as u16).collect();
         let mut range_roots = Vec::new();
-        for group in key_bytes.chunks(VERIFIED_RANGE_COUNT) {
+        for group in key_bytes.chunks(rayon::current_num_threads()) {
             range_roots.extend(
                 group
                     .par_iter()
-                    .map(compute_root)
+                    .map(|&key_byte| self.hash_key_byte(key_byte))
                     .collect::<Result<Vec<_>>>()?,
             );
             report_progress(

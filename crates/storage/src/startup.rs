@@ -2,31 +2,30 @@
 
 use std::{path::Path, sync::Arc};
 
-use kiroa_trie::{Layout, Store, StoreBuilder};
 use kiroa_types::GenesisSource;
 
 use crate::{
-    BASE_SNAPSHOT_NAME, CommittedHeader, Disk, Identity, Options, Recovered, ReplicaConfig,
-    Snapshot, SnapshotError, StorageError, TransferReceiver,
-    checkpoint::{CHECKPOINT_FILE_NAMES, Checkpoint, export_segments},
+    BASE_SNAPSHOT_NAME, Disk, Identity, Options, Recovered, ReplicaConfig, StorageError,
+    TransferReceiver,
+    base_state::write_base_state,
     directory::Directory,
     error::Result,
-    headers::{HEADER_FILE_NAME, HeaderFile},
-    log::{LogExtent, LogWriter, Salvage, parse_restored_name, parse_segment_name},
+    genesis::is_spool_file,
+    headers::HEADER_FILE_NAME,
+    log::{LogExtent, Salvage, parse_restored_name, parse_segment_name},
     manifest::Manifest,
     migration::is_obsolete_file,
     ownership::{check_ownership, report_marker_conflict},
     recovery::recover,
     replacement::{REPLACEMENT_PREFIX, install_complete_replacement, remove_replacement},
     sealed::SealedFile,
+    segment_file,
     storage::Context,
 };
 
 /// An empty file that permits one load of the base state.
 pub(crate) const MARKER_NAME: &str = "bootstrap";
 const QUARANTINE_PREFIX: &str = "damaged.";
-/// No log shares the disk during a bootstrap, so its writes are large.
-const BOOTSTRAP_STEP_BYTES: usize = 64 << 20;
 
 /// The result of [`open`].
 #[derive(Debug)]
@@ -41,7 +40,8 @@ pub(crate) fn is_data_file(name: &str) -> bool {
     name == HEADER_FILE_NAME
         || name == Salvage::NAME
         || name == LogExtent::NAME
-        || CHECKPOINT_FILE_NAMES.contains(&name)
+        || segment_file::parse_name(name).is_some()
+        || is_spool_file(name)
         || parse_segment_name(name).is_some()
         || parse_restored_name(name).is_some()
         || is_obsolete_file(name)
@@ -51,21 +51,11 @@ fn is_state_file(name: &str) -> bool {
     name == Manifest::NAME || is_data_file(name)
 }
 
-fn report_bootstrap_error(directory: &Directory, reason: impl ToString) -> StorageError {
+pub(crate) fn report_bootstrap_error(directory: &Directory, reason: impl ToString) -> StorageError {
     StorageError::Bootstrap {
         path: directory.get_path(),
         reason: reason.to_string(),
         is_snapshot_invalid: false,
-    }
-}
-
-fn report_invalid_snapshot(directory: &Directory, cause: impl std::fmt::Display) -> StorageError {
-    StorageError::Bootstrap {
-        path: directory.get_path(),
-        reason: format!(
-            "{cause}; replace {BASE_SNAPSHOT_NAME} with this partition's file and start the node again"
-        ),
-        is_snapshot_invalid: true,
     }
 }
 
@@ -239,108 +229,6 @@ pub fn open_without_base(
     identity.update_in(&context.directory)?;
     let manifest = Manifest::read_from(&context.directory)?;
     TransferReceiver::resume(context, manifest.unwrap_or_default(), config.history_id)
-}
-
-/// Loads the directory's base snapshot if it has one, or else `genesis`.
-fn load_base_state(context: &Context, genesis: Option<&dyn GenesisSource>) -> Result<Store> {
-    let Context {
-        directory,
-        identity,
-        options,
-        ..
-    } = context;
-    let create_layout = |record_count| {
-        let default_segment_count = Layout::choose_segment_count(record_count);
-        let layout = identity.create_layout(options.segment_count.unwrap_or(default_segment_count));
-        layout.map(|layout| layout.with_records_per_bucket(options.records_per_bucket))
-    };
-    if directory.contains_file(BASE_SNAPSHOT_NAME)? {
-        // Damage must not lead to a quarantine: every replica may have the same bad copy.
-        let convert_error = |error| match error {
-            SnapshotError::Storage(error) if !error.is_damage() => error,
-            error => report_invalid_snapshot(directory, error),
-        };
-        let snapshot = (directory.open_read_only(BASE_SNAPSHOT_NAME))
-            .and_then(Snapshot::read_index)
-            .map_err(|error| convert_error(error.into()))?;
-        if snapshot.get_header() != identity.base {
-            let reason = format!(
-                "{BASE_SNAPSHOT_NAME} is not of version {}",
-                identity.base.version
-            );
-            return Err(report_invalid_snapshot(directory, reason));
-        }
-        context.check_rules(snapshot.get_rules(), context.get_base_height())?;
-        let result = snapshot.load_base_partition(create_layout(snapshot.count_records())?);
-        return result.map_err(convert_error);
-    }
-    let genesis =
-        genesis.ok_or_else(|| report_bootstrap_error(directory, "no genesis is given"))?;
-    let record_count = genesis.estimate_record_count() / u64::from(identity.partition_count);
-    let builder = StoreBuilder::new(create_layout(record_count)?);
-    let result = builder
-        .load_genesis(genesis)
-        .and_then(|()| builder.finish(identity.base.version));
-    result.map_err(|error| report_bootstrap_error(directory, error))
-}
-
-/// Loads the base state and saves it as the first checkpoint, replacing any interrupted attempt.
-fn write_base_state(
-    context: &Context,
-    genesis: Option<&dyn GenesisSource>,
-    promised_epoch: u64,
-) -> Result<(Manifest, Store)> {
-    let Context {
-        directory,
-        identity,
-        options,
-        rules,
-        ..
-    } = context;
-    // After a recovery, an unused directory is a copy from before it.
-    let history_id = identity.get_first_history_id();
-    context.check_history(history_id)?;
-    let store = load_base_state(context, genesis)?;
-    let base = CommittedHeader {
-        header: identity.base,
-        subtree_root: store.compute_root(identity.base.version)?,
-    };
-
-    directory.remove_files(is_data_file)?;
-    let mut checkpoint = Checkpoint {
-        segment_count: store.layout().segment_count(),
-        ..Checkpoint::default()
-    };
-    let file = directory.create_file(checkpoint.get_file_name())?;
-    while !checkpoint.has_all_segments() {
-        let first_index = checkpoint.segments.len();
-        let segments = export_segments(
-            &store,
-            identity.base.version,
-            store.layout(),
-            first_index,
-            BOOTSTRAP_STEP_BYTES,
-        )?;
-        checkpoint.append_segments(&file, &segments, usize::MAX)?;
-    }
-    HeaderFile::new(directory, base.get_height()).write_headers(&[base])?;
-    let mut writer = LogWriter::create(directory, options)?;
-    if context.is_sole_voter(&context.initial_record) {
-        writer.write_extent()?;
-    }
-    let manifest = Manifest {
-        is_complete: true,
-        checkpoint,
-        header_count: 1,
-        promised_epoch,
-        record: Some(context.initial_record.clone()),
-        history_id: Some(history_id),
-        owner: Some(*identity),
-        rules: Some(rules.clone()),
-        ..Manifest::default()
-    };
-    manifest.write_to(directory)?;
-    Ok((manifest, store))
 }
 
 /// Returns whether the replica may be the sole voter of its membership record, and so have the only

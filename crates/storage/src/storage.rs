@@ -2,6 +2,8 @@
 
 mod append;
 mod export;
+mod hold;
+mod merge;
 mod repair;
 mod salvage;
 mod scrub;
@@ -9,32 +11,28 @@ mod scrub;
 use std::{
     collections::BTreeSet,
     ops::Range,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::{Arc, OnceLock, atomic::AtomicU64},
 };
 
 use bytes::Bytes;
-use kiroa_trie::Store;
+use kiroa_trie::SegmentRange;
 use kiroa_types::{HistoryId, MembershipRecord, Rules};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use append::Appender;
+use hold::LogHolds;
 use scrub::KnownDamage;
 pub use scrub::ScrubCursor;
 
 use crate::{
-    BlockRecord, CheckpointProgress, CommittedHeader, Disk, Identity, MAX_HEADER_RANGE, Options,
-    REQUIRED_HEADER_COUNT, ReplicaConfig, StorageError, TransferPiece,
-    checkpoint::{Checkpoint, export_segments},
+    BlockRecord, CommittedHeader, Disk, Identity, MAX_HEADER_RANGE, Options, ReplicaConfig,
+    StorageError,
+    checkpoint::Checkpoint,
     directory::Directory,
     error::Result,
     headers::HeaderFile,
-    log::{self, LogIndex, Salvage, Spare, parse_segment_name},
+    log::{self, LogIndex, Salvage},
     manifest::Manifest,
-    sealed::SealedFile,
-    transfer::FragmentCache,
 };
 
 /// The file of [`Storage::probe_disk`]. Nothing reads it.
@@ -87,6 +85,13 @@ impl Context {
         })
     }
 
+    pub(crate) fn get_partition_range(&self) -> SegmentRange {
+        let layout = self.identity.create_layout(1);
+        layout
+            .expect("`open` checks the identity")
+            .get_partition_range()
+    }
+
     pub(crate) fn get_base_height(&self) -> u64 {
         self.identity.base.version.height
     }
@@ -109,12 +114,11 @@ impl Context {
     }
 }
 
-/// A replica's log, headers and checkpoints. Appends, checkpoint steps and reads may run
+/// A replica's segment files, log and headers. Appends, merges and reads may run
 /// concurrently; the caller orders its appends. After a failed write or fsync every later write
 /// fails with [`StorageError::Closed`].
 pub struct Storage {
     pub(crate) context: Context,
-    pub(crate) fragments: FragmentCache,
     header_file: HeaderFile,
     // Locks are taken in this order. `index` and `damage` are never held during I/O.
     checkpoints: Mutex<Checkpoints>,
@@ -122,6 +126,9 @@ pub struct Storage {
     index: RwLock<LogIndex>,
     damage: Mutex<KnownDamage>,
     salvage: Mutex<Arc<Salvage>>,
+    /// That of the manifest, for callers that must not wait for a merge.
+    checkpoint: Mutex<Arc<Checkpoint>>,
+    log_holds: Mutex<LogHolds>,
     /// The heights in `salvage` whose blocks were unreadable at their last check.
     lost_heights: Mutex<BTreeSet<u64>>,
     /// One entry for each export that needs its version retained.
@@ -129,12 +136,18 @@ pub struct Storage {
     /// Why the handle is closed. Another job may report its failure before the one that caused it.
     close_cause: OnceLock<String>,
     checkpoint_due_position: AtomicU64,
+    /// Beyond this log position, a paged state needs its next merge.
+    merge_due_position: AtomicU64,
     completed_checkpoint_count: AtomicU64,
+    merged_bytes: AtomicU64,
 }
 
 struct Checkpoints {
     manifest: Manifest,
-    unfinished: Option<Checkpoint>,
+    /// The first generation that was written since the unfinished checkpoint began.
+    first_generation: Option<u64>,
+    /// The first log segment of the repair that began that checkpoint.
+    repair_start: Option<u64>,
     /// The last headers of the header file, which include all that the next start needs.
     required_headers: Vec<CommittedHeader>,
 }
@@ -143,13 +156,6 @@ impl std::fmt::Debug for Storage {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Storage({})", self.context.directory.get_path())
     }
-}
-
-fn compute_due_position(checkpoint: &Checkpoint, options: &Options) -> u64 {
-    let percent = options.checkpoint_log_percent;
-    let proportional_bytes = checkpoint.count_bytes().saturating_mul(percent) / 100;
-    let log_bytes = proportional_bytes.max(options.min_checkpoint_log_bytes);
-    checkpoint.log_position.saturating_add(log_bytes.max(1))
 }
 
 impl Storage {
@@ -162,20 +168,24 @@ impl Storage {
         required_headers: Vec<CommittedHeader>,
         salvage: Salvage,
     ) -> Self {
-        let due_position = compute_due_position(&manifest.checkpoint, &context.options);
+        let due_position = merge::compute_due_position(&manifest.checkpoint, &context.options);
         Self {
             context,
             header_file,
             checkpoint_due_position: due_position.into(),
             completed_checkpoint_count: manifest.completed_count.into(),
+            merge_due_position: index.end.into(),
+            merged_bytes: 0.into(),
+            checkpoint: Mutex::new(manifest.checkpoint.clone().into()),
             checkpoints: Mutex::new(Checkpoints {
                 manifest,
-                unfinished: None,
+                first_generation: None,
+                repair_start: None,
                 required_headers,
             }),
             appender: appender.into(),
             index: index.into(),
-            fragments: FragmentCache::default(),
+            log_holds: Mutex::default(),
             damage: Mutex::default(),
             salvage: Mutex::new(salvage.into()),
             lost_heights: Mutex::default(),
@@ -295,38 +305,18 @@ impl Storage {
         }
     }
 
-    /// Reads a piece of the complete checkpoint; empty if that has a segment above `max_height`.
-    pub(crate) fn read_checkpoint_piece(
+    pub(crate) fn get_checkpoint(&self) -> Arc<Checkpoint> {
+        self.checkpoint.lock().clone()
+    }
+
+    /// Calls `visit` while no merge can remove the files of its argument.
+    pub(crate) fn view_stored_checkpoint<T>(
         &self,
-        first_index: usize,
-        max_height: u64,
-    ) -> Result<TransferPiece> {
-        let checkpoint = &self.checkpoints.lock().manifest.checkpoint;
-        let Context {
-            directory, options, ..
-        } = &self.context;
+        visit: impl FnOnce(&Checkpoint) -> Result<T>,
+    ) -> Result<T> {
+        let checkpoints = self.checkpoints.lock();
         self.check_open()?;
-        let segments = if checkpoint.get_height_bounds().1 <= max_height {
-            checkpoint.read_segments(directory, first_index, options.step_bytes)?
-        } else {
-            Vec::new()
-        };
-        Ok(TransferPiece::Segments {
-            first_index,
-            segment_count: checkpoint.segment_count,
-            segments,
-        })
-    }
-
-    /// Returns whether the caller should run [`Self::step_checkpoint`]. It stays true until the
-    /// checkpoint is complete. Does not block.
-    pub fn is_checkpoint_due(&self) -> bool {
-        self.is_repairing() || self.index.read().end >= self.checkpoint_due_position.load(SeqCst)
-    }
-
-    /// Returns the number of checkpoints completed since genesis or the last transfer. Does not block.
-    pub fn count_completed_checkpoints(&self) -> u64 {
-        self.completed_checkpoint_count.load(SeqCst)
+        visit(&checkpoints.manifest.checkpoint)
     }
 
     /// Returns the number of log bytes written since genesis or the last transfer. Does not block.
@@ -334,168 +324,14 @@ impl Storage {
         self.index.read().end
     }
 
-    /// Begins or continues a checkpoint, due or not, with about [`Options::step_bytes`] of work.
-    ///
-    /// `store` must hold the last appended committed version, or be pruned to a later committed
-    /// one. No version has to be retained between steps; during one, see
-    /// [`Self::get_pinned_height`].
-    pub fn step_checkpoint(&self, store: &Store) -> Result<CheckpointProgress> {
-        let checkpoints = &mut *self.checkpoints.lock();
-        self.guard_write(|| {
-            let repair_start = self.begin_repair(checkpoints)?;
-            let checkpoint = checkpoints.unfinished.get_or_insert_with(|| Checkpoint {
-                is_second_file: !checkpoints.manifest.checkpoint.is_second_file,
-                log_position: self.index.read().end,
-                segment_count: store.layout().segment_count(),
-                segments: Vec::new(),
-            });
-            if !checkpoint.has_all_segments() {
-                return self.write_segments(checkpoint, store);
-            }
-            if checkpoint.get_height_bounds().1 > self.get_committed().get_height() {
-                return Ok(CheckpointProgress::AwaitingHeader);
-            }
-            checkpoints.manifest = self.complete_checkpoint(
-                checkpoint.clone(),
-                checkpoints.manifest.log_start,
-                repair_start,
-                &mut checkpoints.required_headers,
-            )?;
-            checkpoints.unfinished = None;
-            if let Some(log_start) = repair_start {
-                self.end_repair(checkpoints, log_start)?;
-            }
-            Ok(CheckpointProgress::Completed)
-        })
+    /// Returns the size of the current segment files. Does not block.
+    pub fn count_segment_bytes(&self) -> u64 {
+        self.get_checkpoint().count_bytes()
     }
 
-    fn write_segments(
-        &self,
-        checkpoint: &mut Checkpoint,
-        store: &Store,
-    ) -> Result<CheckpointProgress> {
-        let Context {
-            directory, options, ..
-        } = &self.context;
-        let version = self.get_committed().header.version;
-        let first_index = checkpoint.segments.len();
-        let segments = self.run_export(store, version, |version| {
-            export_segments(
-                store,
-                version,
-                store.layout(),
-                first_index,
-                options.step_bytes,
-            )
-        })?;
-        let file = directory.create_file(checkpoint.get_file_name())?;
-        let initial_bytes = checkpoint.count_bytes();
-        if file.get_length()? < initial_bytes {
-            // The next write would hide the missing segments behind a hole.
-            self.request_repair(file.report_damage("the file was deleted or truncated"));
-            return Ok(CheckpointProgress::Advanced { written_bytes: 0 });
-        }
-        checkpoint.append_segments(&file, &segments, options.checkpoint_sync_bytes)?;
-        Ok(CheckpointProgress::Advanced {
-            written_bytes: checkpoint.count_bytes() - initial_bytes,
-        })
-    }
-
-    /// Syncs the log, and returns a manifest for `checkpoint` and the headers that it counts on.
-    fn prepare_manifest(
-        &self,
-        checkpoint: Checkpoint,
-        log_start: u64,
-        repair_start: Option<u64>,
-    ) -> Result<(Manifest, Vec<CommittedHeader>)> {
-        let Context {
-            directory, options, ..
-        } = &self.context;
-        let first_recent_segment =
-            log::find_first_recent_segment(directory, log_start, options.retained_duration)?;
-        let writer = &mut self.appender.lock().writer;
-        self.guard_write(|| writer.sync_frames())?;
-        let index = self.index.read();
-        let (lowest_height, _) = checkpoint.get_height_bounds();
-        let log_start = index.find_first_needed_segment(
-            lowest_height,
-            first_recent_segment,
-            repair_start.unwrap_or(0),
-            options,
-        );
-        let manifest = Manifest {
-            is_complete: true,
-            checkpoint,
-            completed_count: self.count_completed_checkpoints() + 1,
-            header_count: index.get_committed().get_height() - self.context.get_base_height() + 1,
-            log_start: log_start.unwrap_or(writer.get_current_segment()),
-            log_synced_end: writer.get_end(),
-            promised_epoch: index.promised_epoch,
-            record: index.record.clone(),
-            history_id: index.history_id,
-            owner: Some(self.context.identity),
-            rules: Some(self.context.rules.clone()),
-        };
-        Ok((
-            manifest,
-            index.get_headers().iter().skip(1).copied().collect(),
-        ))
-    }
-
-    fn complete_checkpoint(
-        &self,
-        checkpoint: Checkpoint,
-        log_start: u64,
-        repair_start: Option<u64>,
-        required_headers: &mut Vec<CommittedHeader>,
-    ) -> Result<Manifest> {
-        let Context {
-            directory, options, ..
-        } = &self.context;
-        let (manifest, headers) = self.prepare_manifest(checkpoint, log_start, repair_start)?;
-        self.header_file.write_headers(&headers)?;
-        self.update_salvage(&manifest, log_start, repair_start.is_some())?;
-        // The checkpoint file may be new, and must not be lost while the manifest survives.
-        directory.sync_entries()?;
-        manifest.write_to(directory)?;
-
-        let max_count = REQUIRED_HEADER_COUNT as usize;
-        required_headers.extend(&headers[headers.len().saturating_sub(max_count)..]);
-        required_headers.drain(..required_headers.len().saturating_sub(max_count));
-        let filed_height = self.context.get_base_height() + manifest.header_count - 1;
-        self.index
-            .write()
-            .remove_prefix(manifest.log_start, filed_height);
-        let due_position = compute_due_position(&manifest.checkpoint, options);
-        self.checkpoint_due_position.store(due_position, SeqCst);
-        self.completed_checkpoint_count
-            .store(manifest.completed_count, SeqCst);
-        if repair_start.is_some() {
-            // A damaged segment must not become a spare.
-            self.appender
-                .lock()
-                .writer
-                .abandon_segments(manifest.log_start);
-            let salvage = self.get_salvage();
-            directory.remove_files(|name| {
-                parse_segment_name(name).is_some_and(|position| {
-                    position < manifest.log_start && !salvage.contains_segment(position)
-                })
-            })?;
-        }
-        let released = self
-            .appender
-            .lock()
-            .writer
-            .release_segments(manifest.log_start);
-        let spares = (released.into_iter())
-            .filter_map(|positions| Spare::prepare_file(directory, options, positions).transpose())
-            .collect::<Result<_>>()?;
-        let excess_names = self.appender.lock().writer.add_spares(spares);
-        excess_names
-            .iter()
-            .try_for_each(|name| directory.remove_file(name))?;
-        Ok(manifest)
+    /// Returns the number of bytes by which the directory can grow.
+    pub fn get_free_bytes(&self) -> Result<u64> {
+        self.context.directory.get_free_bytes()
     }
 
     pub(crate) fn get_record(&self) -> Option<MembershipRecord> {

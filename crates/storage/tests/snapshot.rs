@@ -198,7 +198,14 @@ impl PieceSource for Cluster {
         let replica = &self.replicas[usize::from(partition)];
         let mut piece = replica.storage.serve(&replica.store, &request).unwrap();
         if let (TransferPiece::Segments { segments, .. }, true) = (&mut piece, self.is_corrupt) {
-            segments[0].records.clear();
+            let header = kiroa_trie::SegmentHeader::decode(&segments[0]).unwrap();
+            let empty = kiroa_trie::encode_segments(
+                header.range(),
+                header.height(),
+                &[],
+                Default::default(),
+            );
+            segments[0] = empty.unwrap().remove(0).bytes;
         }
         Some(piece)
             .filter(is_usable)
@@ -507,10 +514,9 @@ fn export_at_an_earlier_height_equals_the_export_at_that_time() {
     }
 }
 
-/// A source whose first piece of segments comes from a replica with `segment_count` segments.
+/// A source whose first piece of segments comes from a replica with smaller segments.
 struct DividedCluster {
     cluster: Cluster,
-    segment_count: usize,
 }
 
 impl PieceSource for DividedCluster {
@@ -521,34 +527,36 @@ impl PieceSource for DividedCluster {
     fn fetch_piece(
         &self,
         partition: u16,
-        mut request: TransferRequest,
+        request: TransferRequest,
         is_usable: &dyn Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, String> {
-        if request != (TransferRequest::Segments { first_index: 0 }) {
-            return self.cluster.fetch_piece(partition, request, is_usable);
-        }
-        request = TransferRequest::SegmentsOfCount {
-            first_index: 0,
-            segment_count: self.segment_count,
-        };
         let mut piece = self.cluster.fetch_piece(partition, request, is_usable)?;
-        if let TransferPiece::Segments { segments, .. } = &mut piece {
-            segments.truncate(1);
+        if let TransferPiece::Segments {
+            first_prefix: 0,
+            segments,
+            ..
+        } = &mut piece
+        {
+            let (header, records) = kiroa_trie::decode_segment(&segments[0]).unwrap();
+            let limits = kiroa_trie::SegmentLimits {
+                max_segment_bytes: records.len() / 3,
+                ..Default::default()
+            };
+            let parts =
+                kiroa_trie::encode_segments(header.range(), header.height(), records, limits);
+            *segments = vec![parts.unwrap().remove(0).bytes];
         }
         Ok(piece)
     }
 }
 
 #[test]
-fn export_continues_from_a_replica_with_another_segment_count() {
+fn export_continues_from_a_replica_with_other_segments() {
     let directory = tempfile::tempdir().unwrap();
     let [expected_path, path] = ["expected", "actual"].map(|name| directory.path().join(name));
     let cluster = Cluster::create(2, 300);
     cluster.export_to(&expected_path).unwrap();
-    let source = DividedCluster {
-        segment_count: 2 * cluster.replicas[0].store.layout().segment_count(),
-        cluster,
-    };
+    let source = DividedCluster { cluster };
     let export = Export {
         source: &source,
         partitioning: source.cluster.partitioning,

@@ -187,7 +187,7 @@ impl StoreBuilder {
     }
 
     /// Like [`Self::apply_write_sets`], but `is_selected` receives a key's first 40 bits, followed by zeros.
-    pub(crate) fn apply_to_prefixes(
+    pub fn apply_to_prefixes(
         &self,
         write_sets: &[&[u8]],
         is_selected: impl Fn(usize, u64) -> bool + Sync,
@@ -205,9 +205,18 @@ impl StoreBuilder {
         encoded: &[u8],
         is_selected: impl Fn(usize) -> bool,
     ) -> Result<(), StoreError> {
-        let groups = parse_inverse_entries(&self.layout, encoded, |prefix| {
+        self.undo_at_prefixes(encoded, |prefix| {
             is_selected(self.layout.find_prefix_segment(prefix))
-        })?;
+        })
+    }
+
+    /// Like [`Self::undo_write_set`], but `is_selected` receives a key's first 40 bits, followed by zeros.
+    pub fn undo_at_prefixes(
+        &self,
+        encoded: &[u8],
+        is_selected: impl Fn(u64) -> bool,
+    ) -> Result<(), StoreError> {
+        let groups = parse_inverse_entries(&self.layout, encoded, is_selected)?;
         let entry_count = groups.iter().map(Vec::len).sum();
         run_tasks(groups, entry_count, |index, entries| {
             let (keyed, ranked) = entries.into_iter().partition(Entry::has_key);

@@ -121,7 +121,8 @@ impl Layout {
         extract_bits(prefix, self.partitioning.prefix_bits(), self.segment_bits)
     }
 
-    pub(crate) fn get_partition_range(&self) -> PrefixRange {
+    /// Returns the keys of the partition.
+    pub fn get_partition_range(&self) -> PrefixRange {
         PrefixRange::ALL.select_part(self.partitioning.prefix_bits(), self.partition.into())
     }
 

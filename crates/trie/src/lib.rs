@@ -42,6 +42,7 @@ mod path;
 mod prefetch;
 mod proof;
 mod prove;
+mod range_root;
 mod read;
 mod reader;
 mod record;
@@ -73,6 +74,7 @@ pub use proof::{
     PartialProof, Proof, ProofError, ProofLeaf, assemble_proof, fold_roots, fold_subtree_roots,
     verify_proof,
 };
+pub use range_root::hash_records;
 pub use record::decode_records;
 pub use segment::{
     EncodedSegment, SegmentFile, SegmentHeader, SegmentLimits, SegmentRead, SegmentReader,

@@ -154,6 +154,11 @@ impl SegmentHeader {
         self.locate_records().end
     }
 
+    /// Returns the size of the packed records.
+    pub fn count_record_bytes(&self) -> usize {
+        self.locate_records().len()
+    }
+
     pub(crate) fn bucket_count(&self) -> usize {
         self.0.bucket_count.get() as usize
     }

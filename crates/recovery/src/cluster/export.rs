@@ -122,6 +122,17 @@ impl ExportSource {
             .is_ok_and(|it| !it.is_log_stalled)
     }
 
+    /// Makes the next request for `partition` go to another replica first.
+    fn skip_replica(&self, partition: u16) {
+        let preferred_replica = &self.preferred_replicas[usize::from(partition)];
+        let (indexes, previous) = (
+            self.list_indexes(partition),
+            preferred_replica.load(Relaxed),
+        );
+        let next = indexes.iter().find(|&&index| index > previous);
+        preferred_replica.store(*next.unwrap_or(&indexes[0]), Relaxed);
+    }
+
     async fn request_piece(
         &self,
         node: NodeId,
@@ -151,7 +162,8 @@ impl ExportSource {
                 node,
                 TransferRequest::Blocks {
                     first_height,
-                    last_height
+                    last_height,
+                    should_hold_log: false
                 }
             ),
         );
@@ -194,6 +206,7 @@ impl ExportSource {
             let request = TransferRequest::Blocks {
                 first_height: checked_height + 1,
                 last_height: range.lowest_height,
+                should_hold_log: false,
             };
             let Ok(TransferPiece::Blocks {
                 retained_height,
@@ -372,16 +385,6 @@ impl PieceSource for ExportSource {
             Some(height) => self.follow_leader(height),
             None => self.select_target(&survey),
         }
-    }
-
-    fn skip_replica(&self, partition: u16) {
-        let preferred_replica = &self.preferred_replicas[usize::from(partition)];
-        let (indexes, previous) = (
-            self.list_indexes(partition),
-            preferred_replica.load(Relaxed),
-        );
-        let next = indexes.iter().find(|&&index| index > previous);
-        preferred_replica.store(*next.unwrap_or(&indexes[0]), Relaxed);
     }
 
     fn fetch_piece(

@@ -8,8 +8,8 @@ use std::{
 };
 
 use kiroa_storage::{
-    AcceptOutcome, Assembly, PieceAssembler, Storage, StorageError, TransferCursor, TransferPiece,
-    TransferReceiver, TransferRequest,
+    AcceptOutcome, Storage, StorageError, TransferCursor, TransferPiece, TransferReceiver,
+    TransferRequest,
 };
 use kiroa_types::{HistoryId, NodeId, StateVersion};
 
@@ -83,7 +83,6 @@ impl RetentionPoll {
 pub(super) struct Transfer {
     retention_poll: RetentionPoll,
     receiver: Receiver,
-    assembler: PieceAssembler,
     pieces: VecDeque<TransferPiece>,
     /// The receiver's position after the received pieces, if those pieces determine it.
     predicted_cursor: Option<TransferCursor>,
@@ -125,20 +124,16 @@ impl Transfer {
         self.receiver = Receiver::Idle(receiver);
     }
 
-    /// Queues the `piece` of `peer`, one of `peer_count`, once it is whole. Returns false if no
+    /// Queues the `piece` of `peer`, one of `peer_count`. Returns false if no
     /// transfer can use it, or if the next peer must be asked first.
     pub(super) fn push_piece(
         &mut self,
         peer: NodeId,
         peer_count: usize,
-        piece: TransferPiece,
+        mut piece: TransferPiece,
     ) -> bool {
         let is_open = matches!(self.receiver, Receiver::Idle(_) | Receiver::Busy);
         if is_open {
-            let mut piece = match self.assembler.accept_piece(piece) {
-                Assembly::Complete(piece) => piece,
-                assembly => return assembly == Assembly::Incomplete,
-            };
             if let TransferPiece::Blocks {
                 first_height,
                 retained_height,
@@ -162,14 +157,13 @@ impl Transfer {
     }
 
     pub(super) fn find_next_request(&self) -> Option<TransferRequest> {
-        let request = match &self.receiver {
+        match &self.receiver {
             Receiver::Idle(receiver) => receiver.next_request(),
             Receiver::Busy if self.pieces.len() < MAX_QUEUED_PIECES => {
                 self.predicted_cursor?.next_request()
             }
             _ => None,
-        };
-        request.map(|request| self.assembler.adapt_request(request))
+        }
     }
 
     /// Returns the height that a source must have committed in order to continue the transfer.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiroa_protocol::{JobClass, VotingStatus};
 use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
-use kiroa_storage::{Assembly, Disk, PieceAssembler, TransferPiece, TransferRequest};
+use kiroa_storage::{Disk, TransferPiece, TransferRequest};
 
 use crate::cluster::Cluster;
 
@@ -234,6 +234,7 @@ fn get_retained_height(cluster: &mut Cluster, index: usize) -> u64 {
     let request = TransferRequest::Blocks {
         first_height: 1,
         last_height: 0,
+        should_hold_log: false,
     };
     match cluster.send_request(index, ReplicaRequest::Transfer(request)) {
         Ok(ReplicaResponse::Piece(TransferPiece::Blocks {
@@ -244,24 +245,28 @@ fn get_retained_height(cluster: &mut Cluster, index: usize) -> u64 {
 }
 
 #[test]
-fn piece_of_an_interrupted_transfer_is_freed() {
+fn log_of_an_interrupted_transfer_is_held_and_then_released() {
     let mut cluster = Cluster::create_stopped(1);
-    cluster.options.storage.max_piece_bytes = 16;
+    cluster.options.storage.max_held_log_bytes = 1 << 30;
     cluster.start_nodes();
-    let mut assembler = PieceAssembler::default();
-    for (idle_ms, expected) in [
-        (0, Assembly::Incomplete),
-        (9000, Assembly::Incomplete),
-        (11_000, Assembly::Failed),
-    ] {
+    let create_request = |should_hold_log| {
+        ReplicaRequest::Transfer(TransferRequest::Blocks {
+            first_height: 1,
+            last_height: 1,
+            should_hold_log,
+        })
+    };
+    cluster.send_request(0, create_request(true)).unwrap();
+    for (idle_ms, is_retained) in [(0, true), (61_000, false)] {
         cluster.run_heartbeats(idle_ms);
-        let request = assembler.adapt_request(TransferRequest::Segments { first_index: 0 });
-        let Ok(ReplicaResponse::Piece(piece)) =
-            cluster.send_request(0, ReplicaRequest::Transfer(request))
+        cluster.commit_blocks(40);
+        cluster.run_heartbeats(1000);
+        let Ok(ReplicaResponse::Piece(TransferPiece::Blocks { blocks, .. })) =
+            cluster.send_request(0, create_request(false))
         else {
             panic!("expected a piece");
         };
-        assert_eq!(assembler.accept_piece(piece), expected);
+        assert_eq!(!blocks.is_empty(), is_retained);
     }
 }
 

@@ -161,18 +161,18 @@ fn client_gets_roots_and_snapshot_pieces() {
             cluster.leader.compute_root(root.header.version)
         );
     }
-    let (mut first_index, mut record_count) = (0, 0);
-    while first_index < 4 {
-        let request = ReplicaRequest::Transfer(TransferRequest::Segments { first_index });
+    let (mut first_prefix, mut record_count) = (0, 0);
+    while first_prefix < 1 << 63 {
+        let request = ReplicaRequest::Transfer(TransferRequest::Segments { first_prefix });
         let response = cluster.send_request(0, request);
         let Ok(ReplicaResponse::Piece(TransferPiece::Segments { segments, .. })) = response else {
             panic!("expected segments, found {response:?}");
         };
-        first_index += segments.len();
-        record_count += segments
-            .iter()
-            .flat_map(|segment| decode_records(&segment.records))
-            .count();
+        for segment in segments {
+            let (header, records) = kiroa_trie::decode_segment(&segment).unwrap();
+            first_prefix = header.range().last() + 1;
+            record_count += decode_records(records).count();
+        }
     }
     assert_eq!(record_count as u64, cluster.get_metric(0, "record_count"));
 }

@@ -93,14 +93,16 @@ fn foreign_directory_stops_the_node_and_stays_unchanged() {
 #[test]
 fn damaged_sole_replica_stops_and_names_the_recovery() {
     let mut cluster = Cluster::create_voting(1);
-    cluster.nodes[0].disk.corrupt_bit("checkpoint-0", 100);
+    cluster.nodes[0]
+        .disk
+        .corrupt_bit("segment-0000000000000000", 100);
     cluster.restart_node(0);
     cluster.assert_stopped(0, "kiroa snapshot import");
 }
 
 #[test]
 fn p3_damaged_sole_voter_with_a_spare_keeps_its_files() {
-    for name in ["checkpoint-0", "manifest", "extent"] {
+    for name in ["segment-0000000000000000", "manifest", "extent"] {
         let mut cluster = Cluster::create_voting(1);
         cluster.commit_blocks(3);
         cluster.spares = [1].into();
@@ -124,11 +126,13 @@ fn p3_damaged_sole_voter_with_a_spare_keeps_its_files() {
 fn damaged_replica_with_peers_moves_its_files_aside_and_copies_a_snapshot() {
     let mut cluster = Cluster::create_voting(3);
     cluster.commit_blocks(3);
-    cluster.nodes[0].disk.corrupt_bit("checkpoint-0", 100);
+    cluster.nodes[0]
+        .disk
+        .corrupt_bit("segment-0000000000000000", 100);
     cluster.restart_node(0);
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
     let files = cluster.nodes[0].disk.export_files();
-    assert!(files.contains_key("damaged.checkpoint-0"));
+    assert!(files.contains_key("damaged.segment-0000000000000000"));
     cluster.run_heartbeats(300);
     cluster.assert_current(0);
 }
@@ -174,7 +178,7 @@ fn replica_with_an_unreadable_sector_moves_its_files_aside_and_copies_a_snapshot
     cluster.commit_blocks(3);
     cluster.nodes[0]
         .disk
-        .set_unreadable("checkpoint-0", 100, true);
+        .set_unreadable("segment-0000000000000000", 100, true);
     cluster.restart_node(0);
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
     cluster.run_heartbeats(300);

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, direct::DirectFile};
 use crate::StorageError;
 
 /// A directory that is locked against other processes until this value is dropped.
@@ -86,6 +86,15 @@ impl Disk for FileDisk {
 
     fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(File::open(self.verify_path()?.join(name))?))
+    }
+
+    fn open_immutable(&self, name: &str) -> io::Result<Box<dyn super::ImmutableFile>> {
+        Ok(Box::new(DirectFile::open(&self.verify_path()?.join(name))?))
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let status = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

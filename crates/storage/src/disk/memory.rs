@@ -342,6 +342,12 @@ impl Disk for MemoryDisk {
         }))
     }
 
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let state = self.state.lock();
+        let capacity_bytes = state.capacity_bytes.unwrap_or(u64::MAX);
+        Ok(capacity_bytes.saturating_sub(state.count_used_bytes()))
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.state.lock();
         state.start_operation()?;

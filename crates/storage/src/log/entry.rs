@@ -46,6 +46,9 @@ pub enum LogEntry {
     Build(StateVersion, BuildId),
     /// Moves the directory to another history, in which it has no membership record yet.
     History(HistoryId),
+    /// The result of [`Store::encode_bucket_hashes`](kiroa_trie::Store::encode_bucket_hashes) for a
+    /// logged version, with which a start reads no records. It has no other effect.
+    BucketHashes(StateVersion, Bytes),
 }
 
 impl LogEntry {

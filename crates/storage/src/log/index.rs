@@ -19,11 +19,24 @@ pub(crate) struct BlockLocation {
     pub(super) frame: u64,
     /// The entry's range in the frame's contents.
     pub(super) range: Range<usize>,
+    /// The block's [`LogEntry::BucketHashes`]. A salvaged block is never replayed.
+    #[serde(skip)]
+    pub(super) bucket_hashes: Option<EntryLocation>,
+}
+
+/// The position of an entry, as in a [`BlockLocation`].
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct EntryLocation {
+    pub(super) format_version: u32,
+    pub(super) segment: u64,
+    pub(super) frame: u64,
+    pub(super) range: Range<usize>,
 }
 
 /// A [`LogEntry`] with a block's location in place of its data.
 pub(crate) enum IndexEntry {
     Block(BlockLocation),
+    BucketHashes(StateVersion, EntryLocation),
     Other(LogEntry),
 }
 
@@ -44,7 +57,17 @@ impl IndexEntry {
                 segment,
                 frame,
                 range,
+                bucket_hashes: None,
             }),
+            LogEntry::BucketHashes(version, _) => {
+                let location = EntryLocation {
+                    format_version,
+                    segment,
+                    frame,
+                    range,
+                };
+                Self::BucketHashes(*version, location)
+            }
             _ => Self::Other(entry.clone()),
         }
     }
@@ -156,7 +179,8 @@ impl LogIndex {
                 LogEntry::PromisedEpoch(_)
                 | LogEntry::Record(_)
                 | LogEntry::History(_)
-                | LogEntry::Build(..) => {}
+                | LogEntry::Build(..)
+                | LogEntry::BucketHashes(..) => {}
             }
         }
         Ok(())
@@ -200,7 +224,15 @@ impl LogIndex {
                     block.added_builds.push(build);
                 }
             }
-            IndexEntry::Other(LogEntry::Block(_) | LogEntry::Commit(_)) => {}
+            IndexEntry::BucketHashes(version, location) => {
+                let mut blocks = self.blocks.iter_mut();
+                if let Some(block) = blocks.rfind(|block| block.version == version) {
+                    block.bucket_hashes = Some(location);
+                }
+            }
+            IndexEntry::Other(
+                LogEntry::Block(_) | LogEntry::Commit(_) | LogEntry::BucketHashes(..),
+            ) => {}
         }
         Ok(())
     }
@@ -243,6 +275,12 @@ impl LogIndex {
         };
         let first_needed = self.blocks.get(self.blocks.partition_point(is_obsolete));
         first_needed.map(|block| block.segment)
+    }
+
+    /// Returns the lowest height from which on the log has at most `max_bytes`.
+    pub(crate) fn find_first_height_within(&self, max_bytes: u64) -> u64 {
+        let is_beyond = |block: &BlockLocation| self.end - block.frame > max_bytes;
+        self.get_block_heights().start + self.blocks.partition_point(is_beyond) as u64
     }
 
     /// Forgets the blocks before position `log_start` and the headers below `filed_height`.

@@ -15,8 +15,8 @@ use crate::{
     manifest::Manifest,
 };
 
-/// Number of segments that are in memory at once.
-const PARALLEL_SEGMENT_COUNT: usize = 8;
+/// Bound on the segments that are in memory at once.
+const PARALLEL_SEGMENT_COUNT: u64 = 8;
 
 /// The end of a scanned log, which is not yet known to be durable.
 pub(crate) struct LogTail {
@@ -37,6 +37,7 @@ struct ScannedSegment {
 /// Reads and checks the whole retained log, without changing it.
 pub(crate) fn scan_log(
     directory: &Directory,
+    options: &Options,
     manifest: &Manifest,
     last_filed_header: CommittedHeader,
 ) -> Result<(LogIndex, LogTail)> {
@@ -52,7 +53,8 @@ pub(crate) fn scan_log(
     index.history_id = manifest.history_id;
     index.end = manifest.log_start;
     let mut synced_end = 0;
-    for chunk in segments.chunks(PARALLEL_SEGMENT_COUNT) {
+    let max_count = options.memory_bytes / 2 / options.log_segment_bytes.max(1);
+    for chunk in segments.chunks(max_count.clamp(1, PARALLEL_SEGMENT_COUNT) as usize) {
         let scan = |&segment: &u64| scan_segment(directory, segment);
         let results: Vec<_> = chunk.par_iter().map(scan).collect();
         for (&segment, result) in chunk.iter().zip(results) {

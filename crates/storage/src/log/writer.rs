@@ -399,7 +399,8 @@ mod tests {
                 header: kiroa_types::Header::from_genesis_root(kiroa_types::Hash::ZERO),
                 subtree_root: kiroa_types::SubtreeRoot::Empty,
             };
-            let (index, _) = scan_log(&directory, &manifest, header).unwrap();
+            let (index, _) =
+                scan_log(&directory, &Options::for_tests(), &manifest, header).unwrap();
             assert_eq!((index.promised_epoch, index.end), (3, writer.get_end()));
         }
     }

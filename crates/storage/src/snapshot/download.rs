@@ -5,21 +5,27 @@
 
 use std::{ops::Range, path::Path};
 
-use kiroa_trie::{Layout, Store, StoreBuilder};
-use kiroa_types::{Header, Partitioning, StateVersion};
+use kiroa_trie::{Layout, SegmentRange, StoreBuilder, decode_segment};
+use kiroa_types::{Header, StateVersion};
 use rayon::prelude::*;
 
 use super::{Progress, SnapshotError, wrap_io};
 use crate::{
-    Assembly, CommittedHeader, PieceAssembler, StorageError, TransferPiece, TransferRequest,
-    directory::NamedFile, error::Result,
+    CommittedHeader, StorageError, TransferPiece, TransferRequest,
+    checkpoint::{derive_layout, find_next_prefix},
+    directory::NamedFile,
+    error::Result,
+    transfer::decode_headers,
 };
 
 /// Bounds the block requests between two segment requests, so that segments always advance.
 const MAX_BLOCK_REQUESTS: usize = 16;
 
-/// Bound on the attempts to receive one piece in fragments.
-const MAX_ASSEMBLY_COUNT: usize = 16;
+/// Size of the segments that are rebuilt together, unless one stripe has more.
+const REBUILT_BYTES: u64 = 128 << 20;
+
+/// The progress of one partition is reported in this many steps.
+const PROGRESS_BITS: u32 = 10;
 
 /// The replicas of a cluster.
 pub trait PieceSource: Sync {
@@ -31,9 +37,6 @@ pub trait PieceSource: Sync {
         request: TransferRequest,
         is_usable: &dyn Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, String>;
-
-    /// Makes the next request for `partition` go to another replica first.
-    fn skip_replica(&self, _partition: u16) {}
 
     /// Returns what the snapshot must reach. It is called once, before any `fetch_piece`.
     fn find_target(&self) -> Result<ExportTarget, SnapshotError>;
@@ -77,17 +80,16 @@ struct SpoolEntry {
 pub(super) struct Spool<'a> {
     source: &'a dyn PieceSource,
     target: ExportTarget,
-    partition: u16,
+    /// The partition, as one segment.
+    layout: Layout,
     file: NamedFile,
     length: u64,
-    /// Unknown until the first piece arrives.
-    segment_count: Option<usize>,
-    /// Whether a replica had another segment count, so that requests must name this one. Nodes of
-    /// earlier releases do not know that request.
-    has_count_conflict: bool,
+    /// The first piece's bound on the heights of the segments.
+    lowest_segment_height: Option<u64>,
     /// The snapshot's height, if segments must come from a checkpoint, which has fewer blocks to undo.
     max_checkpoint_height: Option<u64>,
-    segments: Vec<SpoolEntry>,
+    /// The packed records of consecutive ranges.
+    segments: Vec<(SegmentRange, SpoolEntry)>,
     /// The blocks that follow [`Self::get_lowest_height`].
     blocks: Vec<SpoolEntry>,
 }
@@ -96,7 +98,7 @@ impl<'a> Spool<'a> {
     pub(super) fn create(
         source: &'a dyn PieceSource,
         target: ExportTarget,
-        partition: u16,
+        layout: Layout,
         directory: &Path,
     ) -> Result<Self> {
         let file =
@@ -104,11 +106,10 @@ impl<'a> Spool<'a> {
         Ok(Self {
             source,
             target,
-            partition,
+            layout,
             file: NamedFile::new(directory, file),
             length: 0,
-            segment_count: None,
-            has_count_conflict: false,
+            lowest_segment_height: None,
             max_checkpoint_height: None,
             segments: Vec::new(),
             blocks: Vec::new(),
@@ -117,7 +118,7 @@ impl<'a> Spool<'a> {
 
     pub(super) fn report_failure(&self, reason: impl ToString) -> SnapshotError {
         SnapshotError::Partition {
-            partition: self.partition,
+            partition: self.layout.partition(),
             reason: reason.to_string(),
         }
     }
@@ -127,28 +128,8 @@ impl<'a> Spool<'a> {
         request: TransferRequest,
         is_usable: impl Fn(&TransferPiece) -> bool,
     ) -> Result<TransferPiece, SnapshotError> {
-        let mut assembler = PieceAssembler::default();
-        let is_usable_part =
-            |piece: &TransferPiece| matches!(piece, TransferPiece::Fragment(_)) || is_usable(piece);
-        for _ in 0..MAX_ASSEMBLY_COUNT {
-            let mut assembly = Assembly::Incomplete;
-            while assembly == Assembly::Incomplete {
-                let request = assembler.adapt_request(request);
-                let result = self
-                    .source
-                    .fetch_piece(self.partition, request, &is_usable_part);
-                assembly =
-                    assembler.accept_piece(result.map_err(|reason| self.report_failure(reason))?);
-            }
-            match assembly {
-                Assembly::Complete(piece) if is_usable(&piece) => return Ok(piece),
-                Assembly::Complete(_) => self.source.skip_replica(self.partition),
-                _ => {}
-            }
-        }
-        Err(self.report_failure(format!(
-            "no replica sent all fragments of a usable answer to {request:?}"
-        )))
+        let result = (self.source).fetch_piece(self.layout.partition(), request, &is_usable);
+        result.map_err(|reason| self.report_failure(reason))
     }
 
     fn write_entry(&mut self, height: u64, bytes: &[u8]) -> Result<SpoolEntry> {
@@ -162,14 +143,21 @@ impl<'a> Spool<'a> {
         self.file.read_range(range.start, range.end - range.start)
     }
 
-    fn is_other_count(&self, segment_count: usize) -> bool {
-        self.segment_count
-            .is_some_and(|count| count != segment_count)
+    fn find_next_prefix(&self) -> Option<u64> {
+        let last_range = self.segments.last().map(|(range, _)| *range);
+        find_next_prefix(self.layout.get_partition_range(), last_range)
     }
 
     fn has_all_segments(&self) -> bool {
-        self.segment_count
-            .is_some_and(|count| self.segments.len() >= count)
+        self.find_next_prefix().is_none()
+    }
+
+    /// Returns the downloaded share of the partition's keys, in units of `2^-PROGRESS_BITS`.
+    fn measure_progress(&self) -> u64 {
+        let depth = self.layout.get_partition_range().depth;
+        (self.find_next_prefix()).map_or(1 << PROGRESS_BITS, |prefix| {
+            prefix << depth >> (u64::BITS - PROGRESS_BITS)
+        })
     }
 
     /// Returns the height up to which all blocks are spooled.
@@ -188,14 +176,12 @@ impl<'a> Spool<'a> {
 
     /// Returns the height below which no segment is accepted.
     fn get_lowest_height(&self) -> u64 {
-        match (self.target, self.segments.first()) {
+        match (self.target, self.lowest_segment_height) {
             (_, None) if self.max_checkpoint_height.is_some() => 0,
             (_, None) => self.get_start_height(),
-            (ExportTarget::Exact(height), Some(segment)) => segment.height.min(height),
-            (ExportTarget::Selected(header), Some(segment)) => {
-                segment.height.min(header.version.height)
-            }
-            (_, Some(segment)) => segment.height,
+            (ExportTarget::Exact(height), Some(lowest)) => lowest.min(height),
+            (ExportTarget::Selected(header), Some(lowest)) => lowest.min(header.version.height),
+            (_, Some(lowest)) => lowest,
         }
     }
 
@@ -229,7 +215,7 @@ impl<'a> Spool<'a> {
     }
 
     fn get_highest_segment_height(&self) -> u64 {
-        let heights = self.segments.iter().map(|segment| segment.height);
+        let heights = self.segments.iter().map(|(_, segment)| segment.height);
         heights.max().unwrap_or(0)
     }
 
@@ -240,47 +226,40 @@ impl<'a> Spool<'a> {
         Ok(())
     }
 
-    fn fetch_segments(&mut self) -> Result<(), SnapshotError> {
-        let first_index = self.segments.len();
-        let lowest_height = self.get_lowest_height();
-        let request = match (self.max_checkpoint_height, self.segment_count) {
-            (_, Some(segment_count)) if self.has_count_conflict => {
-                TransferRequest::SegmentsOfCount {
-                    first_index,
-                    segment_count,
-                }
-            }
-            (Some(max_height), _) => TransferRequest::SegmentsUpTo {
-                first_index,
+    fn fetch_segments(&mut self, first_prefix: u64) -> Result<(), SnapshotError> {
+        let request = match self.max_checkpoint_height {
+            Some(max_height) => TransferRequest::SegmentsUpTo {
+                first_prefix,
                 max_height,
             },
-            _ => TransferRequest::Segments { first_index },
+            None => TransferRequest::Segments { first_prefix },
         };
-        let piece = self.fetch_piece(request, |piece| match piece {
-            TransferPiece::Segments { segment_count, .. }
-                if self.is_other_count(*segment_count) =>
-            {
-                !self.has_count_conflict
-            }
-            TransferPiece::Segments { segments, .. } => {
-                (segments.first()).is_some_and(|segment| segment.height >= lowest_height)
+        let (partition, min_height) = (self.layout.get_partition_range(), self.get_lowest_height());
+        let is_usable = |piece: &TransferPiece| match piece {
+            TransferPiece::Segments {
+                segments,
+                lowest_height,
+                ..
+            } => {
+                let min_height = min_height.max(*lowest_height);
+                decode_headers(partition, first_prefix, segments)
+                    .is_some_and(|headers| headers.iter().all(|it| it.height() >= min_height))
             }
             _ => false,
-        })?;
+        };
         if let TransferPiece::Segments {
-            segment_count,
+            lowest_height,
             segments,
             ..
-        } = piece
+        } = self.fetch_piece(request, is_usable)?
         {
-            if self.is_other_count(segment_count) {
-                self.has_count_conflict = true;
-                return Ok(());
-            }
-            self.segment_count = Some(segment_count);
-            for segment in segments {
-                let entry = self.write_entry(segment.height, &segment.records)?;
-                self.segments.push(entry);
+            self.lowest_segment_height
+                .get_or_insert(lowest_height.max(min_height));
+            for bytes in segments {
+                let (header, records) =
+                    decode_segment(&bytes).map_err(|error| self.report_failure(error))?;
+                let entry = self.write_entry(header.height(), records)?;
+                self.segments.push((header.range(), entry));
             }
         }
         Ok(())
@@ -292,6 +271,7 @@ impl<'a> Spool<'a> {
         let request = TransferRequest::Blocks {
             first_height,
             last_height: u64::MAX,
+            should_hold_log: true,
         };
         let piece = self.fetch_piece(request, |piece| match piece {
             TransferPiece::Blocks {
@@ -335,8 +315,8 @@ impl<'a> Spool<'a> {
 
     /// Fetches one piece of segments, and the new blocks before the source's log drops them.
     fn advance_download(&mut self) -> Result<(), SnapshotError> {
-        if !self.has_all_segments() {
-            self.fetch_segments()?;
+        if let Some(first_prefix) = self.find_next_prefix() {
+            self.fetch_segments(first_prefix)?;
         }
         for _ in 0..MAX_BLOCK_REQUESTS {
             if !self.fetch_blocks(false)? {
@@ -347,20 +327,53 @@ impl<'a> Spool<'a> {
     }
 
     fn fetch_header(&self, first_height: u64) -> Result<Header, SnapshotError> {
-        Ok(fetch_header(self.source, self.partition, first_height)?.header)
+        Ok(fetch_header(self.source, self.layout.partition(), first_height)?.header)
     }
 
-    /// Returns the partition at `header`, the result of [`download_partitions`].
-    pub(super) fn build_store(&self, partitioning: Partitioning, header: &Header) -> Result<Store> {
-        let layout = Layout::new(partitioning, self.partition, self.segments.len())?;
+    /// Calls `visit` with the packed records of consecutive ranges at `header`, the result of
+    /// [`download_partitions`]. A few stripes are in memory at a time.
+    pub(super) fn visit_ranges(
+        &self,
+        header: &Header,
+        mut visit: impl FnMut(SegmentRange, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let layout = derive_layout(self.layout, self.segments.iter().map(|(range, _)| *range))?;
+        let (mut start, mut end) = (0, 0);
+        for stripe in layout.list_stripe_ranges() {
+            end += self.segments[end..].partition_point(|(range, _)| stripe.covers(*range));
+            let segments = &self.segments[start..end];
+            let sizes = segments.iter().map(|(_, it)| it.range.end - it.range.start);
+            if sizes.sum::<u64>() < REBUILT_BYTES && end < self.segments.len() {
+                continue;
+            }
+            let store = self
+                .rebuild_segments(layout, segments, header)?
+                .finish(header.version)?;
+            for &(range, _) in segments {
+                visit(range, &store.export_range(header.version, range)?)?;
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// Loads the consecutive `segments`, and advances or reverts each to `header`.
+    fn rebuild_segments(
+        &self,
+        layout: Layout,
+        segments: &[(SegmentRange, SpoolEntry)],
+        header: &Header,
+    ) -> Result<StoreBuilder> {
         let builder = StoreBuilder::new(layout);
-        self.segments
-            .par_iter()
-            .enumerate()
-            .try_for_each(|(index, segment)| {
-                let result = builder.load_segment(index, &self.read_entry(segment)?);
-                result.map_err(StorageError::from)
-            })?;
+        segments.par_iter().try_for_each(|(range, segment)| {
+            let result = builder.load_range(*range, &self.read_entry(segment)?);
+            result.map_err(StorageError::from)
+        })?;
+        let find_height = |prefix: u64| {
+            let index = segments.partition_point(|(range, _)| range.last() < prefix);
+            let (range, segment) = segments.get(index)?;
+            range.contains(prefix).then_some(segment.height)
+        };
         let count = (self.blocks).partition_point(|block| block.height <= header.version.height);
         let (earlier_blocks, later_blocks) = self.blocks.split_at(count);
         let highest_height = self.get_highest_segment_height();
@@ -369,19 +382,19 @@ impl<'a> Spool<'a> {
             .rev()
             .filter(|block| block.height <= highest_height)
         {
-            let is_ahead = |index: usize| self.segments[index].height >= block.height;
+            let is_ahead = |prefix| find_height(prefix).is_some_and(|it| it >= block.height);
             let write_set = self.read_entry(block)?;
-            let result = builder.undo_write_set(&write_set, is_ahead);
+            let result = builder.undo_at_prefixes(&write_set, is_ahead);
             result.map_err(|error| match kiroa_trie::is_reversible(&write_set) {
                 true => error.into(),
                 false => StorageError::IrreversibleBlock(block.height),
             })?;
         }
         for block in earlier_blocks {
-            let is_behind = |index: usize| self.segments[index].height < block.height;
-            builder.apply_write_set(&self.read_entry(block)?, is_behind)?;
+            let is_behind = |_, prefix| find_height(prefix).is_some_and(|it| it < block.height);
+            builder.apply_to_prefixes(&[&self.read_entry(block)?], is_behind)?;
         }
-        Ok(builder.finish(header.version)?)
+        Ok(builder)
     }
 }
 
@@ -406,9 +419,12 @@ pub(super) fn download_partitions(
             }
             spool.advance_download()
         })?;
-        let done_count: usize = spools.iter().map(|spool| spool.segments.len()).sum();
-        let total_count: usize = spools.iter().filter_map(|spool| spool.segment_count).sum();
-        report_progress("downloading", done_count as u64, total_count as u64);
+        let done_count = spools.iter().map(Spool::measure_progress).sum();
+        report_progress(
+            "downloading",
+            done_count,
+            (spools.len() as u64) << PROGRESS_BITS,
+        );
     }
     let height = get_highest_height(spools);
     let header = match target {

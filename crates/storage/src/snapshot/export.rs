@@ -8,7 +8,9 @@ use rayon::prelude::*;
 use super::{
     Metadata, PieceSource, Progress, SnapshotError, check_root,
     download::{Spool, download_partitions, fetch_header},
-    get_partition_path, wrap_io,
+    get_partition_path,
+    ranges::RootFolder,
+    wrap_io,
     writer::{SnapshotWriter, get_parent},
 };
 use crate::{TransferPiece, TransferRequest, error::Result};
@@ -16,14 +18,14 @@ use crate::{TransferPiece, TransferRequest, error::Result};
 /// The files of an export.
 #[derive(Clone, Debug)]
 pub enum ExportLayout {
-    /// One file. The export needs memory for one partition.
+    /// One file.
     SingleFile,
     /// A directory with the file `partition-N.snapshot` for each exported partition.
     Partitions {
         /// The distinct partitions to export; not empty. Other exports of the same height may
         /// add the rest.
         partitions: Vec<u16>,
-        /// The number of partitions that are in memory and are written at a time.
+        /// The number of partitions that are written at a time.
         job_count: NonZeroUsize,
     },
 }
@@ -115,8 +117,10 @@ impl Export<'_> {
         spool_directory: &Path,
     ) -> Result<(Header, Vec<Spool<'_>>), SnapshotError> {
         let target = self.source.find_target()?;
-        let create_spool =
-            |&partition: &u16| Spool::create(self.source, target, partition, spool_directory);
+        let create_spool = |&partition: &u16| {
+            let layout = kiroa_trie::Layout::new(self.partitioning, partition, 1)?;
+            Spool::create(self.source, target, layout, spool_directory)
+        };
         let mut spools: Vec<_> = partitions.iter().map(create_spool).collect::<Result<_>>()?;
         let header = download_partitions(&mut spools, target, self.report_progress)?;
         Ok((header, spools))
@@ -130,11 +134,12 @@ impl Export<'_> {
         writer: &mut SnapshotWriter,
     ) -> Result<SubtreeRoot, SnapshotError> {
         let mut write = || -> Result<_> {
-            let store = spool.build_store(self.partitioning, header)?;
-            for index in 0..store.layout().segment_count() {
-                writer.append_records(&store.export_segment(header.version, index)?)?;
-            }
-            Ok(store.compute_root(header.version)?)
+            let mut folder = RootFolder::default();
+            spool.visit_ranges(header, |range, records| {
+                folder.push_root(range, kiroa_trie::hash_records(range, records)?);
+                writer.append_records(records)
+            })?;
+            Ok(folder.finish())
         };
         write().map_err(|error| spool.report_failure(error))
     }

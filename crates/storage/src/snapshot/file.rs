@@ -2,8 +2,8 @@
 
 use std::{fs::File, ops::Range, path::Path};
 
-use kiroa_trie::{StoreBuilder, StoreError, decode_records};
-use kiroa_types::{Header, Partitioning, Rules, SubtreeRoot, Value};
+use kiroa_trie::decode_records;
+use kiroa_types::{Header, Partitioning, Rules, SubtreeRoot};
 use serde::{Deserialize, Serialize};
 
 use super::{list_key_bytes, wrap_io};
@@ -136,25 +136,15 @@ impl SnapshotFile {
             let reason = format!("the chunk at offset {} has a wrong checksum", chunk.offset);
             return Err(self.file.report_damage(reason));
         }
-        Ok(records)
-    }
-
-    /// Checks `chunk` and adds its records to `builder`.
-    pub(super) fn load_chunk(&self, chunk: &Chunk, builder: &StoreBuilder) -> Result<()> {
-        let convert_error = |error: StoreError| self.file.report_damage(error);
-        let bytes = self.read_chunk(chunk)?;
-        let mut records = Vec::new();
-        for record in decode_records(&bytes) {
-            let (key, value) = record.map_err(convert_error)?;
-            records.extend(Value::new(value).map(|value| (*key, value)));
-        }
-        if records.len() != chunk.record_count as usize {
+        let record_count =
+            decode_records(&records).try_fold(0, |count, record| record.map(|_| count + 1));
+        if record_count.map_err(|error| self.file.report_damage(error))? != chunk.record_count {
             let reason = format!(
                 "the chunk at offset {} has a wrong record count",
                 chunk.offset
             );
             return Err(self.file.report_damage(reason));
         }
-        builder.load_records(&records).map_err(convert_error)
+        Ok(records)
     }
 }

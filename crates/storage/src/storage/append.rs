@@ -39,7 +39,10 @@ impl Appender {
                     block.builds.push(*build);
                 }
             }
-            LogEntry::PromisedEpoch(_) | LogEntry::Record(_) | LogEntry::History(_) => {}
+            LogEntry::PromisedEpoch(_)
+            | LogEntry::Record(_)
+            | LogEntry::History(_)
+            | LogEntry::BucketHashes(..) => {}
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Replacing every file that a start needs. See `journal/one-repair-for-all-files.md`.
 //!
 //! Damage is seldom confined to the file in which it is found, so a repair trusts no stored file.
-//! It continues the log in a new segment, logs the uncommitted blocks again, and writes a new
-//! checkpoint, all from memory. The manifest of that checkpoint starts the log at the new segment.
+//! It continues the log in a new segment, logs the uncommitted blocks again, and merges every
+//! segment. The manifest of the last merge starts the log at the new log segment. Only a paged
+//! stripe needs its files for that; a peer supplies the records of those that are damaged.
 
 use kiroa_trie::Store;
 
@@ -29,13 +30,17 @@ impl Storage {
     pub fn finish_repair(&self, store: &Store) -> Result<()> {
         self.check_required_files(&self.checkpoints.lock())?;
         while self.is_repairing() {
-            if self.step_checkpoint(store)? == CheckpointProgress::AwaitingHeader {
-                let reason = format!(
+            let reason = match self.step_checkpoint(store)? {
+                CheckpointProgress::AwaitingHeader => format!(
                     "its repair needs the header of version {}, which is not logged",
                     store.get_oldest_version()
-                );
-                return Err(self.context.directory.report_damage(reason));
-            }
+                ),
+                CheckpointProgress::AwaitingSegment => {
+                    "its repair needs a peer's copy of a segment".to_owned()
+                }
+                CheckpointProgress::Advanced { .. } | CheckpointProgress::Completed => continue,
+            };
+            return Err(self.context.directory.report_damage(reason));
         }
         Ok(())
     }
@@ -49,15 +54,13 @@ impl Storage {
         self.damage.lock().request_repair(cause);
     }
 
-    /// Begins a requested repair. Returns the log start of the repair in progress, if there is one.
-    pub(super) fn begin_repair(&self, checkpoints: &mut Checkpoints) -> Result<Option<u64>> {
-        match &self.damage.lock().repair {
-            Some(Repair {
-                log_start: None, ..
-            }) => {}
-            repair => return Ok(repair.as_ref().and_then(|repair| repair.log_start)),
+    /// Begins a requested repair, with a new checkpoint.
+    pub(super) fn begin_repair(&self, checkpoints: &mut Checkpoints) -> Result<()> {
+        let is_requested = |repair: &Repair| repair.log_start.is_none();
+        if !self.damage.lock().repair.as_ref().is_some_and(is_requested) {
+            return Ok(());
         }
-        checkpoints.unfinished = None;
+        checkpoints.first_generation = None;
         let appender = &mut *self.appender.lock();
         appender.writer.rotate_to_new_file()?;
         let log_start = appender.writer.get_current_segment();
@@ -66,16 +69,17 @@ impl Storage {
         }
         let mut entries = vec![LogEntry::TruncateAbove(self.get_committed().get_height())];
         entries.extend(appender.uncommitted.iter().cloned().map(LogEntry::Block));
-        self.write_entries(appender, &entries, true)?;
-        Ok(Some(log_start))
+        checkpoints.repair_start = Some(log_start);
+        self.write_entries(appender, &entries, true)
     }
 
     /// Ends the repair with `log_start`, whose checkpoint is complete, unless there is new damage.
-    pub(super) fn end_repair(&self, checkpoints: &Checkpoints, log_start: u64) -> Result<()> {
+    pub(super) fn end_repair(&self, checkpoints: &mut Checkpoints, log_start: u64) -> Result<()> {
         assert!(
             checkpoints.manifest.log_start >= log_start,
             "a start needs no segment from before the repair"
         );
+        checkpoints.repair_start = None;
         self.restore_small_files(checkpoints)?;
         self.check_large_files(&checkpoints.manifest)?;
         let repair = &mut self.damage.lock().repair;
@@ -98,11 +102,13 @@ impl Storage {
         }
     }
 
-    /// Requests a repair unless the checkpoint and the log segments exist with their lengths.
+    /// Requests a repair unless the segment files and the log segments exist with their lengths.
     fn check_large_files(&self, manifest: &Manifest) -> Result<()> {
         let directory = &self.context.directory;
         let check_lengths = || {
-            manifest.checkpoint.open_file(directory)?;
+            for entry in &manifest.checkpoint.segments {
+                entry.open_file(directory)?;
+            }
             let ranges = self
                 .appender
                 .lock()

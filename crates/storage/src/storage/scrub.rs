@@ -3,14 +3,14 @@
 //! Any damage leads to a [repair](super::repair) of what a start reads. Older headers come
 //! from the log while it retains them, and must otherwise be supplied.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
+use kiroa_trie::SegmentRange;
 use kiroa_types::StateVersion;
 
-use super::{Context, Storage, repair::Repair};
+use super::{Checkpoints, Context, Storage, repair::Repair};
 use crate::{
     CommittedHeader, MAX_HEADER_RANGE, StorageError,
-    checkpoint::Checkpoint,
     error::Result,
     headers::SLOT_BYTES,
     log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name, read_logged_headers},
@@ -31,11 +31,8 @@ enum Stage {
     Headers {
         height: u64,
     },
-    Checkpoint {
-        index: usize,
-    },
-    UnfinishedCheckpoint {
-        index: usize,
+    Segments {
+        prefix: u64,
     },
     Log {
         position: u64,
@@ -58,10 +55,30 @@ pub(super) struct KnownDamage {
     /// The first intact header above the one of that height, if a read has reached it.
     next_intact_version: Option<StateVersion>,
     pub(super) repair: Option<Repair>,
+    /// The segments whose file is unreadable, each with whether a merge has failed for that reason.
+    ranges: BTreeMap<SegmentRange, bool>,
     found_count: u64,
 }
 
 impl KnownDamage {
+    /// Returns a damaged segment that a merge may be able to replace from memory.
+    pub(super) fn find_suspect_range(&self) -> Option<SegmentRange> {
+        (self.ranges.iter()).find_map(|(range, is_lost)| (!is_lost).then_some(*range))
+    }
+
+    pub(super) fn contains_range(&self, range: SegmentRange) -> bool {
+        self.ranges.contains_key(&range)
+    }
+
+    pub(super) fn is_range_lost(&self, range: SegmentRange) -> bool {
+        self.ranges.get(&range) == Some(&true)
+    }
+
+    /// Records that the file of `range` was replaced.
+    pub(super) fn forget_range(&mut self, range: SegmentRange) {
+        self.ranges.remove(&range);
+    }
+
     /// Makes the next checkpoint step begin a repair, in place of any that is in progress. Only this
     /// counts damage, so none is reported as repaired while a start would fail for other damage.
     pub(super) fn request_repair(&mut self, cause: impl ToString) {
@@ -91,6 +108,35 @@ impl Storage {
         self.damage.lock().found_count
     }
 
+    /// Records a [`StoreError::Unreadable`](kiroa_trie::StoreError::Unreadable), and requests the
+    /// repair of its segment. Does not block.
+    pub fn report_unreadable(&self, range: SegmentRange, reason: impl std::fmt::Display) {
+        // The lock orders this before or after the merge that replaces the segment.
+        let damage = &mut *self.damage.lock();
+        let checkpoint = self.get_checkpoint();
+        if let [entry, ..] = checkpoint.list_from(range.first)
+            && entry.range == range
+            && !damage.contains_range(range)
+        {
+            damage.ranges.insert(range, false);
+            let path = self.context.directory.format_path(&entry.format_name());
+            damage.request_repair(format!("{path} is damaged: {reason}"));
+        }
+    }
+
+    /// Records that a merge cannot read the segment of `range`. Returns false if that was known.
+    pub(super) fn record_lost_range(&self, range: SegmentRange, reason: &str) -> bool {
+        self.report_unreadable(range, reason);
+        let ranges = &mut self.damage.lock().ranges;
+        (ranges.get_mut(&range)).is_some_and(|is_lost| !std::mem::replace(is_lost, true))
+    }
+
+    /// Returns a segment for which [`Self::restore_range`] needs a peer's records. Does not block.
+    pub fn find_damaged_range(&self) -> Option<SegmentRange> {
+        let ranges = &self.damage.lock().ranges;
+        (ranges.iter()).find_map(|(range, is_lost)| is_lost.then_some(*range))
+    }
+
     /// Returns the height from which [`Self::repair_headers`] needs headers. Does not block.
     pub fn get_damaged_header_height(&self) -> Option<u64> {
         self.damage
@@ -110,7 +156,7 @@ impl Storage {
     /// the next cursor, or `None` at the end of the pass. Damage is no error: it is
     /// [listed](Self::list_damage) with a checkpoint due or headers needed.
     pub fn step_scrub(&self, cursor: ScrubCursor) -> Result<Option<ScrubCursor>> {
-        // The lock keeps the checkpoint file and the log segments from being reused.
+        // The lock keeps the segment files from being removed, and the log segments from being reused.
         let checkpoints = &*self.checkpoints.lock();
         self.check_open()?;
         let manifest = &checkpoints.manifest;
@@ -121,10 +167,7 @@ impl Storage {
             }
             Stage::Salvage { height } => Some(self.scrub_salvage(height)?),
             Stage::Headers { height } => Some(self.scrub_headers(manifest, height)?),
-            Stage::Checkpoint { index } => Some(self.scrub_checkpoint(manifest, index)?),
-            Stage::UnfinishedCheckpoint { index } => {
-                Some(self.scrub_unfinished(checkpoints.unfinished.as_ref(), index)?)
-            }
+            Stage::Segments { prefix } => Some(self.scrub_segments(checkpoints, prefix)?),
             Stage::Log { position, end } => self.scrub_log(manifest, position, end)?,
             Stage::Spare {
                 segment,
@@ -211,7 +254,7 @@ impl Storage {
         match self.read_filed_headers(height..end) {
             (_, Some(error)) if !error.is_unreadable() => Err(error),
             _ if end < filed_end => Ok(Stage::Headers { height: end }),
-            _ => Ok(Stage::Checkpoint { index: 0 }),
+            _ => Ok(Stage::Segments { prefix: 0 }),
         }
     }
 
@@ -285,40 +328,30 @@ impl Storage {
             && headers.windows(2).all(|pair| pair[1].is_child_of(&pair[0]))
     }
 
-    /// Checks segments of `checkpoint` from `index` on, and returns the index of the next, if any.
-    fn check_segments(&self, checkpoint: &Checkpoint, index: usize) -> Result<Option<usize>> {
-        let Context {
-            directory, options, ..
-        } = &self.context;
-        if index == 0 {
-            directory.evict_file(checkpoint.get_file_name())?;
-        }
-        let segments = checkpoint.read_segments(directory, index, options.step_bytes)?;
-        Ok(Some(index + segments.len()).filter(|&index| index < checkpoint.segments.len()))
-    }
-
-    fn scrub_checkpoint(&self, manifest: &Manifest, index: usize) -> Result<Stage> {
-        match self.check_segments(&manifest.checkpoint, index) {
-            Ok(Some(index)) => return Ok(Stage::Checkpoint { index }),
-            Ok(None) => {}
-            // A repair in progress replaces this checkpoint.
-            Err(error) if error.is_unreadable() && self.is_repairing() => {}
-            Err(error) if error.is_unreadable() => self.request_repair(error),
-            Err(error) => return Err(error),
-        }
-        Ok(Stage::UnfinishedCheckpoint { index: 0 })
-    }
-
-    /// Finds damage in a checkpoint before it replaces an intact one.
-    fn scrub_unfinished(&self, unfinished: Option<&Checkpoint>, index: usize) -> Result<Stage> {
-        let written = unfinished.filter(|checkpoint| !checkpoint.segments.is_empty());
-        match written.map_or(Ok(None), |checkpoint| {
-            self.check_segments(checkpoint, index)
-        }) {
-            Ok(Some(index)) => return Ok(Stage::UnfinishedCheckpoint { index }),
-            Ok(None) => {}
-            Err(error) if error.is_unreadable() => self.request_repair(error),
-            Err(error) => return Err(error),
+    /// Checks the segment files from the one with `prefix` on.
+    fn scrub_segments(&self, checkpoints: &Checkpoints, prefix: u64) -> Result<Stage> {
+        let mut byte_count = 0;
+        for entry in checkpoints.manifest.checkpoint.list_from(prefix) {
+            if byte_count >= self.context.options.step_bytes.max(1) as u64 {
+                let prefix = entry.range.first;
+                return Ok(Stage::Segments { prefix });
+            }
+            byte_count += entry.byte_count;
+            match entry.read_segment(&self.context.directory) {
+                Ok(_) => {}
+                Err(error) if error.is_unreadable() => {
+                    let damage = &mut *self.damage.lock();
+                    damage.ranges.entry(entry.range).or_insert(false);
+                    let is_being_replaced = damage.repair.as_ref().is_some_and(|repair| {
+                        repair.log_start.is_none()
+                            || Some(entry.generation) < checkpoints.first_generation
+                    });
+                    if !is_being_replaced {
+                        damage.request_repair(error);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(Stage::Log {
             position: 0,

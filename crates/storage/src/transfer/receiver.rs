@@ -1,11 +1,12 @@
 //! The receiving side of a transfer.
 
+use bytes::Bytes;
+use kiroa_trie::{EncodedSegment, decode_segment};
 use kiroa_types::{HistoryId, MembershipRecord, StateVersion};
 
 use super::{TransferCursor, TransferPiece, TransferRequest};
 use crate::{
-    BlockRecord, CommittedHeader, LogEntry, RECOVERED_HEADER_COUNT, Recovered, SegmentData,
-    StorageError,
+    BlockRecord, CommittedHeader, LogEntry, RECOVERED_HEADER_COUNT, Recovered, StorageError,
     checkpoint::Checkpoint,
     error::Result,
     headers::HeaderFile,
@@ -116,8 +117,10 @@ impl TransferReceiver {
         let Some(last_header) = self.last_header else {
             return Ok(());
         };
-        self.manifest.checkpoint.open_file(directory)?;
-        let (index, tail) = scan_log(directory, &self.manifest, last_header)?;
+        for entry in &self.manifest.checkpoint.segments {
+            entry.open_file(directory)?;
+        }
+        let (index, tail) = scan_log(directory, options, &self.manifest, last_header)?;
         let heights = index.get_block_heights();
         if !heights.is_empty() || !self.manifest.checkpoint.segments.is_empty() {
             let writer = tail.repair(directory, options, &Salvage::load_from(directory)?, false)?;
@@ -212,11 +215,9 @@ impl TransferReceiver {
             } if self.next_request() == Some(TransferRequest::Headers { first_height }) => {
                 self.accept_headers(committed_height, &headers)
             }
-            TransferPiece::Segments {
-                segment_count,
-                segments,
-                ..
-            } if next_cursor.is_some() => self.accept_segments(segment_count, &segments),
+            TransferPiece::Segments { segments, .. } if next_cursor.is_some() => {
+                self.accept_segments(segments)
+            }
             TransferPiece::Blocks {
                 first_height,
                 retained_height,
@@ -302,7 +303,6 @@ impl TransferReceiver {
             remove_bootstrap_files(directory)?;
         }
         HeaderFile::new(directory, self.context.get_base_height()).write_headers(headers)?;
-        directory.create_file(self.manifest.checkpoint.get_file_name())?;
         directory.sync_entries()?;
         self.manifest.header_count += headers.len() as u64;
         self.manifest.write_to(directory)?;
@@ -348,9 +348,8 @@ impl TransferReceiver {
         let checkpoint = &self.manifest.checkpoint;
         let (_, highest_height) = checkpoint.get_height_bounds();
         let cursor = TransferCursor {
-            next_index: checkpoint.segments.len(),
-            segment_count: Some(checkpoint.segment_count).filter(|&count| count > 0),
-            has_count_conflict: false,
+            partition: self.context.get_partition_range(),
+            last_range: checkpoint.iter_ranges().next_back(),
             next_height,
             last_height: highest_height.max(self.get_header_end() - 1),
         };
@@ -364,40 +363,31 @@ impl TransferReceiver {
         );
     }
 
-    fn accept_segments(
-        &mut self,
-        segment_count: usize,
-        segments: &[SegmentData],
-    ) -> Result<AcceptOutcome> {
+    /// Stores the segment `files`, whose ranges continue the stored ones.
+    fn accept_segments(&mut self, files: Vec<Bytes>) -> Result<AcceptOutcome> {
         let Context {
-            directory,
-            identity,
-            options,
-            ..
+            directory, options, ..
         } = &self.context;
         // The log may have no block up to the last stored header, so it cannot advance an older segment.
         let heights = self.get_header_end() - 1..u64::MAX;
-        let checkpoint = &mut self.manifest.checkpoint;
-        if identity.create_layout(segment_count).is_err()
-            || !segments
-                .iter()
-                .all(|segment| heights.contains(&segment.height))
-        {
-            return Ok(AcceptOutcome::Ignored);
-        }
-        if !checkpoint.segments.is_empty() && checkpoint.segment_count != segment_count {
-            // The cursor then requests these segments in the count of the stored ones.
-            return Ok(AcceptOutcome::Accepted);
-        }
-        if !(1..=segment_count - checkpoint.segments.len()).contains(&segments.len()) {
-            return Ok(AcceptOutcome::Ignored);
-        }
-        checkpoint.segment_count = segment_count;
-        let file = match checkpoint.open_file(directory) {
-            Err(error) if error.is_damage() => return self.restart_segments(),
-            file => file?,
+        let check_file = |bytes: Bytes| {
+            let (header, _) = decode_segment(&bytes).ok()?;
+            let is_valid =
+                heights.contains(&header.height()) && header.count_bytes() == bytes.len();
+            is_valid.then_some(EncodedSegment { header, bytes })
         };
-        checkpoint.append_segments(&file, segments, options.checkpoint_sync_bytes)?;
+        let segments: Option<Vec<_>> = files.into_iter().map(check_file).collect();
+        let (Some(segments), Phase::State(phase)) = (segments, &self.phase) else {
+            return Ok(AcceptOutcome::Ignored);
+        };
+        let (checkpoint, log_position) = (&mut self.manifest.checkpoint, phase.writer.get_end());
+        checkpoint.write_segments(
+            directory,
+            &segments,
+            log_position,
+            options.checkpoint_sync_bytes,
+        )?;
+        directory.sync_entries()?;
         self.manifest.write_to(directory)?;
         Ok(AcceptOutcome::Accepted)
     }
@@ -460,6 +450,7 @@ impl TransferReceiver {
     fn restart_segments(&mut self) -> Result<AcceptOutcome> {
         self.manifest.checkpoint = Checkpoint::default();
         self.manifest.write_to(&self.context.directory)?;
+        (self.manifest.checkpoint).remove_unlisted_files(&self.context.directory)?;
         self.phase = Phase::Headers;
         Ok(AcceptOutcome::Restarted)
     }
@@ -467,7 +458,9 @@ impl TransferReceiver {
 
 /// Moves the start of the log to its end, and lists the blocks before it as a repair does.
 fn salvage_log(
-    Context { directory, .. }: &Context,
+    Context {
+        directory, options, ..
+    }: &Context,
     manifest: &mut Manifest,
     writer: &mut LogWriter,
     last_header: CommittedHeader,
@@ -475,7 +468,7 @@ fn salvage_log(
     if writer.get_end() == manifest.log_start {
         return Ok(());
     }
-    let (index, _) = scan_log(directory, manifest, last_header)?;
+    let (index, _) = scan_log(directory, options, manifest, last_header)?;
     let salvage = Salvage::load_from(directory)?.add_blocks(&index, u64::MAX);
     salvage.write_to(directory)?;
     // A crash may have followed the rotation of an earlier call.

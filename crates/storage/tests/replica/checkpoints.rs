@@ -34,10 +34,8 @@ fn checkpoint_never_completes_beyond_the_last_logged_header() {
     storage
         .append(&[create_block_entry(2), create_commit_entry(2)], false)
         .unwrap();
-    assert_eq!(
-        storage.step_checkpoint(store).unwrap(),
-        CheckpointProgress::Completed
-    );
+    assert_eq!(storage.count_merged_bytes(), 0);
+    replica.complete_checkpoint();
 }
 
 #[test]
@@ -76,22 +74,19 @@ fn byte_limit_overrides_the_retained_block_count() {
 }
 
 #[test]
-fn recovery_divides_segments_that_have_grown() {
+fn merge_divides_segments_that_have_grown() {
     let (disk, _) = create_replica(30);
     let options = Options {
         max_segment_bytes: 150,
         ..Options::for_tests()
     };
     let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
-    assert_eq!(replica.0.store.layout().segment_count(), 32);
+    replica.complete_checkpoint();
+    let files = disk.export_files();
+    for name in list_segment_files(&disk) {
+        let (_, records) = kiroa_trie::decode_segment(&files[&name]).unwrap();
+        assert!(records.len() <= 150);
+    }
     replica.commit_through(60).unwrap();
-    assert_eq!(
-        Replica::open(&disk)
-            .unwrap()
-            .0
-            .store
-            .layout()
-            .segment_count(),
-        32
-    );
+    assert_eq!(Replica::open(&disk).unwrap().get_height(), 60);
 }

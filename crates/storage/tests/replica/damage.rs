@@ -66,7 +66,7 @@ fn zeroed_sector_is_damage_if_a_later_frame_proves_that_it_was_synced() {
 }
 
 #[test]
-fn missing_or_halved_file_is_damage_unless_it_is_unused() {
+fn missing_or_halved_file_is_damage() {
     let (disk, replica) = create_replica(20);
     replica.complete_checkpoint();
     // Recovery removes the spare segments.
@@ -84,11 +84,7 @@ fn missing_or_halved_file_is_damage_unless_it_is_unused() {
             }
         }
     }
-    unused_names.dedup();
-    assert!(
-        matches!(unused_names[..], [name] if name.starts_with("checkpoint-")),
-        "{unused_names:?}"
-    );
+    assert_eq!(unused_names, [""; 0]);
 }
 
 #[test]

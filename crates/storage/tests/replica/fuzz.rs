@@ -93,12 +93,12 @@ proptest! {
         let (_, source) = create_replica(3);
         for request in [
             TransferRequest::Headers { first_height },
-            TransferRequest::Segments { first_index: first_height as usize },
-            TransferRequest::Blocks { first_height, last_height },
+            TransferRequest::Segments { first_prefix: first_height.reverse_bits() },
+            TransferRequest::Blocks { first_height, last_height, should_hold_log: true },
             TransferRequest::LoggedBlock { height: first_height },
             TransferRequest::Rules { height: first_height },
-            TransferRequest::SegmentsOfCount { first_index: first_height as usize, segment_count: last_height as usize },
-            TransferRequest::SegmentsUpTo { first_index: first_height as usize, max_height: last_height },
+            TransferRequest::Range { range: kiroa_trie::SegmentRange { first: first_height.reverse_bits(), depth: last_height as u32 }, version: CHAIN.headers[last_height as usize % 20].header.version },
+            TransferRequest::SegmentsUpTo { first_prefix: first_height.reverse_bits(), max_height: last_height },
         ] {
             prop_assert!(source.0.storage.serve(&source.0.store, &request).is_ok());
         }

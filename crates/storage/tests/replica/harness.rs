@@ -317,3 +317,12 @@ pub(crate) fn find_last_segment(files: &BTreeMap<String, Vec<u8>>) -> String {
         .unwrap()
         .clone()
 }
+
+/// The first segment file of a genesis or a transfer.
+pub(crate) const FIRST_SEGMENT_NAME: &str = "segment-0000000000000000";
+
+pub(crate) fn list_segment_files(disk: &MemoryDisk) -> Vec<String> {
+    let mut names = disk.list_files().unwrap();
+    names.retain(|name| name.starts_with("segment-"));
+    names
+}

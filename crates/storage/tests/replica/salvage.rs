@@ -124,6 +124,7 @@ fn transfer_continues_at_the_next_salvaged_block_after_an_expired_or_damaged_one
         let request = TransferRequest::Blocks {
             first_height,
             last_height: 40,
+            should_hold_log: false,
         };
         match replica.0.storage.serve(&replica.0.store, &request).unwrap() {
             TransferPiece::Blocks {

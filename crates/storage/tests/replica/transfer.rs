@@ -9,6 +9,20 @@ fn serve_request(source: &Replica, request: &TransferRequest) -> TransferPiece {
     postcard::from_bytes(&postcard::to_stdvec(&piece).unwrap()).unwrap()
 }
 
+/// Returns the request for stripe `index` of the 4 in partition 1 of 2.
+fn request_stripe(index: u64) -> TransferRequest {
+    let first_prefix = (4 + index) << 61;
+    TransferRequest::Segments { first_prefix }
+}
+
+/// Returns a valid segment like `bytes`, but without records.
+fn clear_segment(bytes: &[u8]) -> bytes::Bytes {
+    let header = kiroa_trie::SegmentHeader::decode(bytes).unwrap();
+    let segments =
+        kiroa_trie::encode_segments(header.range(), header.height(), &[], Default::default());
+    segments.unwrap().remove(0).bytes
+}
+
 /// Runs `receiver` to the end while `source` commits one block for each piece of segments.
 fn receive_state(receiver: &mut TransferReceiver, source: &Replica) -> Result<()> {
     while let Some(request) = receiver.next_request() {
@@ -125,10 +139,7 @@ fn far_behind_replica_survives_two_power_losses_at_any_operations_and_keeps_a_st
 #[test]
 fn transfer_resumes_after_a_crash_and_restarts_if_the_source_dropped_its_log() {
     let (_, source) = create_replica(10);
-    let (disk, request) = (
-        MemoryDisk::new(),
-        TransferRequest::Segments { first_index: 2 },
-    );
+    let (disk, request) = (MemoryDisk::new(), request_stripe(2));
     accept_until(&mut open_receiver(&disk).unwrap(), &source, request);
     disk.lose_power(0);
     let mut receiver = open_receiver(&disk).unwrap();
@@ -149,22 +160,23 @@ fn transfer_resumes_after_a_crash_and_restarts_if_the_source_dropped_its_log() {
 }
 
 #[test]
-fn transfer_continues_between_sources_with_different_segment_counts() {
+fn transfer_continues_between_sources_with_different_segments() {
     let (disk, _) = create_replica(30);
-    let options = Options {
-        max_segment_bytes: 150,
-        ..Options::for_tests()
-    };
-    let sources = [Options::for_tests(), options]
-        .map(|options| Replica::open_with(share_disk(&disk.copy_contents()), &options).unwrap());
-    let counts = sources
-        .each_ref()
-        .map(|source| source.0.store.layout().segment_count());
-    assert_eq!(counts, [4, 32]);
-    for (first_source, expected_count) in counts.into_iter().enumerate() {
-        let mut receiver = open_receiver(&MemoryDisk::new()).unwrap();
-        let first_request = TransferRequest::Segments { first_index: 0 };
-        accept_until(&mut receiver, &sources[0], first_request);
+    let options = [(8 << 20, 16 << 20), (150, 16 << 20), (8 << 20, 200)];
+    let sources = options.map(|(max_segment_bytes, max_piece_bytes)| {
+        let options = Options {
+            max_segment_bytes,
+            max_piece_bytes,
+            ..Options::for_tests()
+        };
+        let source = Replica::open_with(share_disk(&disk.copy_contents()), &options).unwrap();
+        source.complete_checkpoint();
+        source
+    });
+    for first_source in 0..sources.len() {
+        let disk = MemoryDisk::new();
+        let mut receiver = open_receiver(&disk).unwrap();
+        accept_until(&mut receiver, &sources[0], request_stripe(0));
         for source in sources.iter().cycle().skip(first_source) {
             let Some(request) = receiver.next_request() else {
                 break;
@@ -172,8 +184,8 @@ fn transfer_continues_between_sources_with_different_segment_counts() {
             let outcome = receiver.accept(serve_request(source, &request)).unwrap();
             assert_eq!(outcome, AcceptOutcome::Accepted);
         }
-        let replica = Replica::verify(receiver.finish().unwrap()).unwrap();
-        assert_eq!(replica.0.store.layout().segment_count(), expected_count);
+        Replica::verify(receiver.finish().unwrap()).unwrap();
+        assert!(list_segment_files(&disk).len() > 8);
     }
 }
 
@@ -203,14 +215,14 @@ fn blocks_that_arrived_before_the_first_segment_survive_a_power_loss() {
 fn transfer_begins_again_if_one_of_its_files_is_missing_or_unreadable() {
     let (_, source) = create_replica(10);
     let faults: [fn(&MemoryDisk); 4] = [
-        |disk| disk.remove_file("checkpoint-0").unwrap(),
+        |disk| disk.remove_file(FIRST_SEGMENT_NAME).unwrap(),
         |disk| {
-            disk.open_file("checkpoint-0", false)
+            disk.open_file(FIRST_SEGMENT_NAME, false)
                 .unwrap()
                 .set_length(1)
                 .unwrap()
         },
-        |disk| disk.set_unreadable("checkpoint-0", 1, true),
+        |disk| disk.set_unreadable(FIRST_SEGMENT_NAME, 1, true),
         |disk| disk.set_unreadable("log-0000000000000000", 1, true),
     ];
     for (inject_fault, is_restarted) in faults
@@ -219,11 +231,7 @@ fn transfer_begins_again_if_one_of_its_files_is_missing_or_unreadable() {
     {
         let disk = MemoryDisk::new();
         let mut receiver = open_receiver(&disk).unwrap();
-        accept_until(
-            &mut receiver,
-            &source,
-            TransferRequest::Segments { first_index: 2 },
-        );
+        accept_until(&mut receiver, &source, request_stripe(2));
         inject_fault(&disk);
         if is_restarted {
             receiver = open_receiver(&disk).unwrap();
@@ -266,10 +274,7 @@ fn transfer_that_outlasts_the_sources_log_continues_through_power_losses() {
 #[test]
 fn damaged_log_of_an_interrupted_transfer_restarts_its_segments() {
     let (_, source) = create_replica(10);
-    let (disk, request) = (
-        MemoryDisk::new(),
-        TransferRequest::Segments { first_index: 2 },
-    );
+    let (disk, request) = (MemoryDisk::new(), request_stripe(2));
     accept_until(&mut open_receiver(&disk).unwrap(), &source, request);
     let mut files = disk.export_files();
     files.get_mut("log-0000000000000000").unwrap()[100] ^= 1;
@@ -286,10 +291,7 @@ fn promise_that_a_restart_reports_survives_a_power_loss() {
     let (_, source) = create_replica(3);
     let mut unconfirmed_count = 0;
     for (operation_count, seed) in (0..8).flat_map(|count| (0..20).map(move |seed| (count, seed))) {
-        let (disk, request) = (
-            MemoryDisk::new(),
-            TransferRequest::Segments { first_index: 0 },
-        );
+        let (disk, request) = (MemoryDisk::new(), request_stripe(0));
         let mut receiver = open_receiver(&disk).unwrap();
         accept_until(&mut receiver, &source, request);
         disk.fail_after(operation_count);
@@ -307,15 +309,12 @@ fn promise_that_a_restart_reports_survives_a_power_loss() {
 #[test]
 fn wrong_segment_fails_verification_and_the_transfer_begins_again() {
     let (_, source) = create_replica(10);
-    let (disk, request) = (
-        MemoryDisk::new(),
-        TransferRequest::Segments { first_index: 1 },
-    );
+    let (disk, request) = (MemoryDisk::new(), request_stripe(1));
     let mut receiver = open_receiver(&disk).unwrap();
     accept_until(&mut receiver, &source, request);
     let mut piece = serve_request(&source, &request);
     if let TransferPiece::Segments { segments, .. } = &mut piece {
-        segments[0].records.clear();
+        segments[0] = clear_segment(&segments[0]);
     }
     receiver.accept(piece).unwrap();
     accept_until(&mut receiver, &source, request);
@@ -345,14 +344,14 @@ fn old_state_stays_usable_during_a_replacement_and_survives_an_invalid_one() {
     let ((disk, replica), (_, source)) = (create_replica(3), create_replica(30));
     let (mut receiver, request) = (
         replica.0.storage.open_replacement().unwrap(),
-        TransferRequest::Segments { first_index: 1 },
+        request_stripe(1),
     );
     accept_until(&mut receiver, &source, request);
     replica.commit_through(5).unwrap();
     replica.complete_checkpoint();
     let mut piece = serve_request(&source, &request);
     if let TransferPiece::Segments { segments, .. } = &mut piece {
-        segments[0].records.clear();
+        segments[0] = clear_segment(&segments[0]);
     }
     receiver.accept(piece).unwrap();
     accept_until(&mut receiver, &source, request);

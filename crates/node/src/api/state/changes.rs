@@ -93,6 +93,7 @@ impl Service<Replica> {
         let query = ReplicaRequest::Transfer(TransferRequest::Blocks {
             first_height: request.start_height,
             last_height: u64::MAX,
+            should_hold_log: false,
         });
         // A usual response is about as large as that of the largest query.
         let permit = self.limits.admit_query(MAX_QUERY_KEYS)?;

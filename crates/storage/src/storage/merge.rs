@@ -1,0 +1,359 @@
+//! Merges, which replace segment files by ones at the committed height and so release the log.
+//! See `journal/segment-files.md`.
+//!
+//! New files have new names. Replacing the manifest adopts them, and only then are the old ones
+//! removed, so a crash leaves one complete set.
+
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+
+use kiroa_trie::{Merge, SegmentFile, SegmentRange, Store, StoreError};
+use kiroa_types::StateVersion;
+
+use super::{Checkpoints, Context, Storage};
+use crate::{
+    CheckpointProgress, CommittedHeader, Options, REQUIRED_HEADER_COUNT,
+    checkpoint::Checkpoint,
+    error::Result,
+    log::{self, Spare, parse_segment_name},
+    manifest::Manifest,
+    sealed::SealedFile,
+};
+
+/// A paged state is merged once while the log grows by this fraction of its size. A start replays
+/// that much log, and the merges write this multiple of it.
+const PAGED_CYCLE_DIVISOR: u64 = 5;
+
+/// Returns the log position at which a checkpoint after `checkpoint` is due.
+pub(super) fn compute_due_position(checkpoint: &Checkpoint, options: &Options) -> u64 {
+    let percent = options.checkpoint_log_percent;
+    let proportional_bytes = checkpoint.count_bytes().saturating_mul(percent) / 100;
+    let log_bytes = proportional_bytes.max(options.min_checkpoint_log_bytes);
+    let positions = checkpoint.segments.iter().map(|entry| entry.log_position);
+    (positions.min().unwrap_or(0)).saturating_add(log_bytes.max(1))
+}
+
+impl Storage {
+    /// Returns whether the caller should run [`Self::step_checkpoint`]. It stays true until the
+    /// checkpoint is complete. Does not block.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.is_repairing() || self.count_log_bytes() >= self.checkpoint_due_position.load(SeqCst)
+    }
+
+    /// Returns whether the caller should run [`Self::step_merge`] without pacing: for the memory
+    /// limit, for a segment that failed a read, or because `store` has paged stripes and the log has
+    /// grown. Does not block.
+    pub fn is_merge_urgent(&self, store: &Store) -> bool {
+        store.select_merge().is_some()
+            || self.damage.lock().find_suspect_range().is_some()
+            || (!store.is_resident()
+                && self.count_log_bytes() > self.merge_due_position.load(SeqCst))
+    }
+
+    /// Returns the number of checkpoints completed since genesis or the last transfer. Does not block.
+    pub fn count_completed_checkpoints(&self) -> u64 {
+        self.completed_checkpoint_count.load(SeqCst)
+    }
+
+    /// Returns the number of bytes that this handle has written to segment files. Does not block.
+    pub fn count_merged_bytes(&self) -> u64 {
+        self.merged_bytes.load(SeqCst)
+    }
+
+    /// Begins or continues a checkpoint, due or not, with about [`Options::step_bytes`] of work. A
+    /// checkpoint merges every segment, the oldest first.
+    ///
+    /// `store` must hold the last appended committed version, or be pruned to a later committed
+    /// one. No version has to be retained between steps; during one, see
+    /// [`Self::get_pinned_height`].
+    pub fn step_checkpoint(&self, store: &Store) -> Result<CheckpointProgress> {
+        let checkpoints = &mut *self.checkpoints.lock();
+        self.guard_write(|| {
+            self.begin_repair(checkpoints)?;
+            let next_generation = checkpoints.manifest.checkpoint.get_next_generation();
+            let end_generation = *checkpoints.first_generation.get_or_insert(next_generation);
+            let ranges = self.list_merge_candidates(&checkpoints.manifest, end_generation);
+            self.merge_ranges(checkpoints, store, &ranges, true)
+        })
+    }
+
+    /// Runs the most [urgent](Self::is_merge_urgent) merge. It neither begins nor completes a
+    /// checkpoint. `store` is as for [`Self::step_checkpoint`].
+    pub fn step_merge(&self, store: &Store) -> Result<CheckpointProgress> {
+        let checkpoints = &mut *self.checkpoints.lock();
+        self.guard_write(|| {
+            let suspect_range = self.damage.lock().find_suspect_range();
+            let ranges = match suspect_range.or_else(|| store.select_merge()) {
+                Some(range) => vec![range],
+                None => self.list_merge_candidates(&checkpoints.manifest, u64::MAX),
+            };
+            self.merge_ranges(checkpoints, store, &ranges, false)
+        })
+    }
+
+    /// Replaces the [damaged](Self::find_damaged_range) segment of `range` with a peer's `records` at
+    /// `version`. Returns false, and changes nothing, unless the version is committed, logged and in
+    /// `store`, and the records have its hashes.
+    pub fn restore_range(
+        &self,
+        store: &Store,
+        range: SegmentRange,
+        version: StateVersion,
+        records: &[u8],
+    ) -> Result<bool> {
+        let checkpoints = &mut *self.checkpoints.lock();
+        // The log may lack the blocks that lead from an earlier height to that of the segment.
+        let is_needed = matches!(
+            checkpoints.manifest.checkpoint.list_from(range.first),
+            [entry, ..] if entry.range == range && entry.height <= version.height
+        ) && self.damage.lock().contains_range(range)
+            && self
+                .read_header(version.height)
+                .is_ok_and(|own| own.is_some_and(|own| own.header.version == version));
+        let limits = self.context.options.get_segment_limits();
+        let merge = is_needed.then(|| store.prepare_repair(version, range, records, limits));
+        let Some(Ok(merge)) = merge else {
+            return Ok(false);
+        };
+        self.guard_write(|| self.commit_merges(checkpoints, store, vec![merge], false))?;
+        Ok(true)
+    }
+
+    /// Lists the segments below `end_generation`: the oldest first, and the damaged ones last.
+    fn list_merge_candidates(&self, manifest: &Manifest, end_generation: u64) -> Vec<SegmentRange> {
+        let mut entries = manifest.checkpoint.segments.clone();
+        entries.retain(|entry| entry.generation < end_generation);
+        let damage = self.damage.lock();
+        entries.sort_by_key(|entry| (damage.is_range_lost(entry.range), entry.generation));
+        entries.iter().map(|entry| entry.range).collect()
+    }
+
+    /// Merges the first `ranges`, up to the one that reaches the size of a step. With
+    /// `is_checkpoint`, merging all of them completes the checkpoint.
+    fn merge_ranges(
+        &self,
+        checkpoints: &mut Checkpoints,
+        store: &Store,
+        ranges: &[SegmentRange],
+        is_checkpoint: bool,
+    ) -> Result<CheckpointProgress> {
+        let options = &self.context.options;
+        let (mut merges, mut written_bytes) = (Vec::new(), 0);
+        for &range in ranges {
+            if written_bytes >= options.step_bytes.max(1) as u64 {
+                break;
+            }
+            let mut height = 0;
+            let result = self.run_export(store, self.get_committed().header.version, |version| {
+                height = version.height;
+                store.prepare_merge(version, range, options.get_segment_limits())
+            });
+            match result {
+                // A start could not bring the other segments to this height.
+                Ok(_) if height > self.get_committed().get_height() => {
+                    return Ok(CheckpointProgress::AwaitingHeader);
+                }
+                Ok(merge) => {
+                    let sizes = merge.segments().iter().map(|segment| segment.bytes.len());
+                    written_bytes += sizes.sum::<usize>() as u64;
+                    merges.push(merge);
+                }
+                Err(StoreError::Unreadable { range, reason }) => {
+                    let is_new = self.record_lost_range(range, &reason);
+                    match (merges.is_empty(), is_new) {
+                        (true, false) => return Ok(CheckpointProgress::AwaitingSegment),
+                        (true, true) => return Ok(CheckpointProgress::Advanced { written_bytes }),
+                        (false, _) => break,
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let is_last = is_checkpoint && merges.len() == ranges.len();
+        self.commit_merges(checkpoints, store, merges, is_last)?;
+        Ok(match is_last {
+            true => CheckpointProgress::Completed,
+            false => CheckpointProgress::Advanced { written_bytes },
+        })
+    }
+
+    /// Makes `merges` durable, installs them, and removes what they replace. `is_last` completes the
+    /// checkpoint, and the repair that has begun it.
+    fn commit_merges(
+        &self,
+        checkpoints: &mut Checkpoints,
+        store: &Store,
+        merges: Vec<Merge>,
+        is_last: bool,
+    ) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let mut checkpoint = checkpoints.manifest.checkpoint.clone();
+        let (log_position, sync_bytes) = (self.count_log_bytes(), options.checkpoint_sync_bytes);
+        let (mut replaced, mut installations, mut written_bytes) = (Vec::new(), Vec::new(), 0);
+        for merge in merges {
+            for segment in merge.segments() {
+                replaced.extend_from_slice(checkpoint.list_overlapping(segment.header.range()));
+                written_bytes += segment.bytes.len() as u64;
+            }
+            let entries =
+                checkpoint.write_segments(directory, merge.segments(), log_position, sync_bytes)?;
+            let handles = entries.iter().map(|entry| entry.open_handle(directory));
+            match handles.collect::<Result<Vec<_>>>() {
+                Ok(handles) => installations.push((merge, handles)),
+                // The old files stay valid, and the next step writes the new ones again.
+                Err(error) if error.is_damage() => {
+                    self.request_repair(error);
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        replaced.dedup();
+        let repair_start = checkpoints.repair_start.filter(|_| is_last);
+        self.replace_manifest(checkpoints, checkpoint, is_last)?;
+        for (merge, handles) in installations {
+            let files = handles.into_iter().map(|it| it as Arc<dyn SegmentFile>);
+            store.install_merge(merge, files.collect());
+        }
+        for entry in replaced {
+            self.damage.lock().forget_range(entry.range);
+            directory.remove_file(&entry.format_name())?;
+        }
+        self.merged_bytes.fetch_add(written_bytes, SeqCst);
+        self.postpone_merge(&checkpoints.manifest.checkpoint, written_bytes);
+        self.release_log(checkpoints.manifest.log_start, repair_start.is_some())?;
+        if is_last {
+            checkpoints.first_generation = None;
+        }
+        if checkpoints.first_generation.is_none() {
+            let due_position = compute_due_position(&checkpoints.manifest.checkpoint, options);
+            self.checkpoint_due_position.store(due_position, SeqCst);
+        }
+        repair_start.map_or(Ok(()), |log_start| self.end_repair(checkpoints, log_start))
+    }
+
+    /// Credits a merge of `written_bytes` with its share of a paged state's cycle. A steady rate
+    /// avoids the burst that segments of equal age would cause.
+    fn postpone_merge(&self, checkpoint: &Checkpoint, written_bytes: u64) {
+        let (total_bytes, log_end) = (checkpoint.count_bytes(), self.count_log_bytes());
+        let min_cycle_bytes = self.context.options.min_checkpoint_log_bytes;
+        let cycle_bytes = min_cycle_bytes.max(total_bytes / PAGED_CYCLE_DIVISOR);
+        let share = u128::from(cycle_bytes) * u128::from(written_bytes) / u128::from(total_bytes);
+        let position = self.merge_due_position.load(SeqCst);
+        let position = position.clamp(log_end.saturating_sub(cycle_bytes), log_end);
+        let position = position.saturating_add(share.clamp(1, u64::MAX.into()) as u64);
+        self.merge_due_position.store(position, SeqCst);
+    }
+
+    /// Syncs the log, and returns a manifest for `checkpoint` and the headers that it counts on.
+    fn prepare_manifest(
+        &self,
+        checkpoints: &Checkpoints,
+        checkpoint: Checkpoint,
+        is_last: bool,
+    ) -> Result<(Manifest, Vec<CommittedHeader>)> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        let stored_start = checkpoints.manifest.log_start;
+        let first_recent_segment =
+            log::find_first_recent_segment(directory, stored_start, options.retained_duration)?;
+        let held_height = self.find_held_height()?;
+        let writer = &mut self.appender.lock().writer;
+        self.guard_write(|| writer.sync_frames())?;
+        let index = self.index.read();
+        let (lowest_height, _) = checkpoint.get_height_bounds();
+        let find_start = |needed_height, min_segment| {
+            index
+                .find_first_needed_segment(
+                    needed_height,
+                    first_recent_segment,
+                    min_segment,
+                    options,
+                )
+                .unwrap_or(writer.get_current_segment())
+        };
+        let log_start = match checkpoints.repair_start {
+            Some(repair_start) if is_last => find_start(lowest_height, repair_start),
+            // A damaged log segment must not become a spare.
+            _ if self.is_repairing() => stored_start,
+            _ => find_start(lowest_height.min(held_height.saturating_sub(1)), 0),
+        };
+        let manifest = Manifest {
+            is_complete: true,
+            checkpoint,
+            completed_count: self.count_completed_checkpoints() + u64::from(is_last),
+            header_count: index.get_committed().get_height() - self.context.get_base_height() + 1,
+            log_start,
+            log_synced_end: writer.get_end(),
+            promised_epoch: index.promised_epoch,
+            record: index.record.clone(),
+            history_id: index.history_id,
+            owner: Some(self.context.identity),
+            rules: Some(self.context.rules.clone()),
+            legacy_checkpoint: None,
+        };
+        let headers = index.get_headers().iter().skip(1).copied().collect();
+        Ok((manifest, headers))
+    }
+
+    fn replace_manifest(
+        &self,
+        checkpoints: &mut Checkpoints,
+        checkpoint: Checkpoint,
+        is_last: bool,
+    ) -> Result<()> {
+        let directory = &self.context.directory;
+        let (manifest, headers) = self.prepare_manifest(checkpoints, checkpoint, is_last)?;
+        self.header_file.write_headers(&headers)?;
+        let is_repair = is_last && checkpoints.repair_start.is_some();
+        self.update_salvage(&manifest, checkpoints.manifest.log_start, is_repair)?;
+        // The new files must not be lost while the manifest survives.
+        directory.sync_entries()?;
+        manifest.write_to(directory)?;
+
+        let (required_headers, max_count) = (
+            &mut checkpoints.required_headers,
+            REQUIRED_HEADER_COUNT as usize,
+        );
+        required_headers.extend(&headers[headers.len().saturating_sub(max_count)..]);
+        required_headers.drain(..required_headers.len().saturating_sub(max_count));
+        let filed_height = self.context.get_base_height() + manifest.header_count - 1;
+        self.index
+            .write()
+            .remove_prefix(manifest.log_start, filed_height);
+        self.completed_checkpoint_count
+            .store(manifest.completed_count, SeqCst);
+        *self.checkpoint.lock() = manifest.checkpoint.clone().into();
+        checkpoints.manifest = manifest;
+        Ok(())
+    }
+
+    /// Reuses the log segments before `log_start`, or with `is_repair` removes those not salvaged.
+    fn release_log(&self, log_start: u64, is_repair: bool) -> Result<()> {
+        let Context {
+            directory, options, ..
+        } = &self.context;
+        if is_repair {
+            self.appender.lock().writer.abandon_segments(log_start);
+            let salvage = self.get_salvage();
+            return directory.remove_files(|name| {
+                parse_segment_name(name).is_some_and(|position| {
+                    position < log_start && !salvage.contains_segment(position)
+                })
+            });
+        }
+        let released = self.appender.lock().writer.release_segments(log_start);
+        if released.is_empty() {
+            return Ok(());
+        }
+        let spares = (released.into_iter())
+            .filter_map(|positions| Spare::prepare_file(directory, options, positions).transpose())
+            .collect::<Result<_>>()?;
+        let excess_names = self.appender.lock().writer.add_spares(spares);
+        excess_names
+            .iter()
+            .try_for_each(|name| directory.remove_file(name))
+    }
+}
