@@ -186,6 +186,10 @@ pub enum FaultKind {
     Stop,
     /// The nodes' disks return an error.
     DiskError(DiskError),
+    /// The reads of some bytes of the replicas' segment files fail, until the fault or the process ends.
+    FailSegmentReads,
+    /// One bit of a segment file is flipped under each running replica.
+    CorruptSegment,
     /// New jobs of the nodes wait until the fault ends; `None` selects every class.
     StallJobs(Option<JobClass>),
     /// Each node sends and receives at most this many bits a second, the client's traffic included.

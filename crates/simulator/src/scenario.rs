@@ -6,6 +6,7 @@ mod draw_elections;
 mod draw_faults;
 mod draw_lasting;
 mod draw_moves;
+mod draw_paging;
 mod options;
 
 use std::time::Duration;

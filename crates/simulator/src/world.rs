@@ -8,6 +8,7 @@ mod moves;
 mod phases;
 mod processors;
 mod recovery;
+mod segments;
 mod targets;
 mod trace;
 
@@ -144,6 +145,7 @@ struct Node {
     disk_copies: Vec<(HistoryId, MemoryDisk)>,
     /// The injected error, with the absolute operation count of a `Write`, and its end.
     disk_error: Option<(DiskError, Timestamp)>,
+    unreadable_bytes: Vec<segments::UnreadableByte>,
 }
 
 pub(crate) struct World<'a> {

@@ -39,6 +39,7 @@ impl Scenario {
             (scenario.phases).push(draw_degraded_phase(random, scenario.topology));
         }
         draw_changes(&mut scenario, &mut Random::new(seed, 95));
+        scenario.draw_paging(&mut Random::new(seed, 101));
         scenario
     }
 

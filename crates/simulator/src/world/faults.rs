@@ -145,6 +145,14 @@ impl World<'_> {
                 self.inject_disk_error(index, error, end);
                 return Ok(());
             }
+            FaultKind::FailSegmentReads => {
+                self.fail_segment_reads(index, end);
+                return Ok(());
+            }
+            FaultKind::CorruptSegment => {
+                self.corrupt_segment(index);
+                return Ok(());
+            }
             FaultKind::StallJobs(class) => {
                 self.nodes[index].job_stalls.push((class, end));
                 "fault.stalled_jobs"
@@ -321,6 +329,7 @@ impl World<'_> {
             node.processor.end_faults();
             (node.blocked_until, node.client_cut_until) = (self.now, self.now);
             self.queue.push_event(self.now, Event::EndFault(index));
+            self.end_read_failures(index, Duration::MAX);
             self.end_disk_error(index);
         }
     }

@@ -43,6 +43,7 @@ impl Node {
             last_request_at: Timestamp::ZERO,
             disk_copies: Vec::new(),
             disk_error: None,
+            unreadable_bytes: Vec::new(),
         }
     }
 }
@@ -168,6 +169,7 @@ impl World<'_> {
     }
 
     pub(super) fn end_due_faults(&mut self, index: usize) -> CheckResult {
+        self.end_read_failures(index, self.now);
         if matches!(self.nodes[index].disk_error, Some((DiskError::Full(_), end)) if end <= self.now)
         {
             self.get_disk(index).inspect(|disk| disk.set_capacity(None));
@@ -212,6 +214,7 @@ impl World<'_> {
 
     pub(super) fn crash_node(&mut self, index: usize, outcome: DiskOutcome, downtime: Duration) {
         self.collect_counters(index);
+        self.end_read_failures(index, Timestamp::MAX);
         let node = &mut self.nodes[index];
         (node.process, node.timer_at, node.pending_job_count) = (None, None, 0);
         node.boot_count += 1;

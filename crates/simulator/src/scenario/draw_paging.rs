@@ -1,0 +1,48 @@
+//! Memory limits that put the records on disk, and the faults of their reads.
+
+use kiroa_protocol::JobClass;
+use kiroa_types::NodeId;
+
+use super::{Phase, Scenario};
+use crate::{
+    Fault, FaultKind, NodeSet,
+    random::{Random, millis},
+};
+
+impl Scenario {
+    /// Gives half of the scenarios a memory limit at which some or all stripes are paged.
+    pub(super) fn draw_paging(&mut self, random: &mut Random) {
+        if random.draw_bool(0.5) {
+            return;
+        }
+        let storage = &mut self.options.replica.storage;
+        storage.memory_bytes = random.choose_item(&[1, 1]);
+        let replicas = Vec::from_iter(self.topology.list_state_nodes());
+        for phase in &mut self.phases {
+            // Only a phase that promises no progress may have a fault on any replica.
+            let is_arbitrary = phase.latency_limit.is_none() && phase.required_block_count == 0;
+            if is_arbitrary && !phase.faults.is_empty() {
+                for _ in 0..random.choose_item(&[0, 1, 3, 8]) {
+                    let fault = draw_read_fault(random, phase, &replicas);
+                    phase.faults.push(fault);
+                }
+            }
+        }
+    }
+}
+
+fn draw_read_fault(random: &mut Random, phase: &Phase, replicas: &[NodeId]) -> Fault {
+    let class = JobClass::Disk { height: 0 };
+    let kind = match random.draw_index(6) {
+        0 => FaultKind::StallJobs(Some(class)),
+        1 => FaultKind::DelayJobs(class, random.draw_log_uniform(millis(1), millis(300))),
+        2 | 3 => FaultKind::FailSegmentReads,
+        _ => FaultKind::CorruptSegment,
+    };
+    let nodes = match random.draw_bool(0.2) {
+        true => NodeSet::Replicas,
+        false => random.choose_item(replicas).into(),
+    };
+    let duration = random.draw_log_uniform(millis(5), millis(2500));
+    Fault::new(random.draw_delay(phase.duration), duration, nodes, kind)
+}
