@@ -144,6 +144,19 @@ groups:
         annotations:
           summary: "{{ $labels.node }} uses over 85% of its share of the host's memory."
 
+      - alert: KiroaIndexMemoryLow
+        expr: |
+          max by (cluster, node) (
+            kiroa_store_bytes{part="index"} > ignoring (part) 0.6 * kiroa_store_limit_bytes
+              or predict_linear(kiroa_store_bytes{part="index"}[1d], 7 * 86400)
+                  > ignoring (part) 0.6 * kiroa_store_limit_bytes
+                and ignoring (part) kiroa_store_bytes{part="resident"} offset 1d == 0
+          )
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The index of {{ $labels.node }} is near its memory limit, or will be within a week."
+
       - alert: KiroaConfigNotLoaded
         expr: |
           max by (cluster, node) (

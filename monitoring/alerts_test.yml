@@ -218,6 +218,38 @@ tests:
           - exp_labels: {severity: warning, cluster: a, node: state-0-0}
             exp_annotations: {summary: "state-0-0 uses over 85% of its share of the host's memory."}
 
+  - interval: 5m
+    input_series:
+      - series: kiroa_store_bytes{cluster="a", node="state-0-0", part="index"}
+        values: 700x300
+      - series: kiroa_store_bytes{cluster="a", node="state-0-1", part="index"}
+        values: 300+0.2x300
+      - series: kiroa_store_bytes{cluster="a", node="state-0-1", part="resident"}
+        values: 0x300
+      - series: kiroa_store_bytes{cluster="a", node="state-0-2", part="index"}
+        values: 300x300
+      - series: kiroa_store_bytes{cluster="a", node="state-0-2", part="resident"}
+        values: 0x300
+      - series: kiroa_store_limit_bytes{cluster="a", node="state-0-0"}
+        values: 1000x300
+      - series: kiroa_store_limit_bytes{cluster="a", node="state-0-1"}
+        values: 1000x300
+      - series: kiroa_store_limit_bytes{cluster="a", node="state-0-2"}
+        values: 1000x300
+    alert_rule_test:
+      - alertname: KiroaIndexMemoryLow
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: state-0-0}
+            exp_annotations: {summary: "The index of state-0-0 is near its memory limit, or will be within a week."}
+      - alertname: KiroaIndexMemoryLow
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, node: state-0-0}
+            exp_annotations: {summary: "The index of state-0-0 is near its memory limit, or will be within a week."}
+          - exp_labels: {severity: warning, cluster: a, node: state-0-1}
+            exp_annotations: {summary: "The index of state-0-1 is near its memory limit, or will be within a week."}
+
   - interval: 1m
     input_series:
       - series: kiroa_disk_free_bytes{cluster="a", node="state-0-0", role="state"}

@@ -3,20 +3,32 @@
 use kiroa_protocol::JobClass;
 use kiroa_types::NodeId;
 
-use super::{Phase, Scenario};
+use super::{Phase, Scenario, Workload};
 use crate::{
     Fault, FaultKind, NodeSet,
     random::{Random, millis},
 };
 
+/// With fewer records, the index of a paged store is no smaller than the records.
+const RECORDS_PER_PARTITION: u64 = 300;
+/// With these memory limits all stripes are paged, some are, or the first is as the state grows.
+const BYTES_PER_RECORD: [u64; 4] = [32, 32, 56, 72];
+
 impl Scenario {
     /// Gives half of the scenarios a memory limit at which some or all stripes are paged.
     pub(super) fn draw_paging(&mut self, random: &mut Random) {
+        let Workload::Generated(traffic) = &mut self.workload else {
+            return;
+        };
         if random.draw_bool(0.5) {
             return;
         }
+        let partition_count = self.topology.partitioning.partition_count();
+        traffic.idle_account_count = RECORDS_PER_PARTITION * u64::from(partition_count);
         let storage = &mut self.options.replica.storage;
-        storage.memory_bytes = random.choose_item(&[1, 1]);
+        storage.memory_bytes = RECORDS_PER_PARTITION * random.choose_item(&BYTES_PER_RECORD);
+        // Each segment has a fixed cost in the index, so a transfer must not cut tiny ones.
+        storage.max_piece_bytes = 2 << 10;
         let replicas = Vec::from_iter(self.topology.list_state_nodes());
         for phase in &mut self.phases {
             // Only a phase that promises no progress may have a fault on any replica.

@@ -45,6 +45,8 @@ const REQUIRED_COUNTERS: &str = "
     stop.removed fault.at_verification fault.during_installation fault.during_membership_change
     recovery.copy recovery.interrupted recovery.lost_block recovery.published recovery.repeated
     check.recovery_keeps_commits frame.of_replaced_history
+    disk.corrupt_segment disk.failed_segment_reads node.bucket_reads node.merged_bytes
+    node.repaired_segments
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.
