@@ -114,6 +114,7 @@ impl NodeError {
                     | StorageError::Bootstrap { .. },
                 )
                 | ReplicaError::ForeignRules(_)
+                | ReplicaError::InsufficientMemory { .. }
                 | ReplicaError::DamagedWithoutPeer(_)
                 | ReplicaError::ForeignHistory { .. }
                 | ReplicaError::Removed,

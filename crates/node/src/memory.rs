@@ -1,4 +1,4 @@
-//! A state node's share of the memory of its host or container.
+//! A state node's share of the memory of its host or container, and its division.
 
 use kiroa_types::NodeId;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -27,6 +27,40 @@ pub(crate) fn compute_memory_share(host_bytes: u64, host_nodes: &[NodeId]) -> u6
     host_bytes / share_count.max(1) as u64
 }
 
+/// The memory of a state node without records: its program, threads, connections and buffers.
+const BASE_BYTES: u64 = 64 << 20;
+/// The smallest `storage.memory_bytes`, which leaves the store a quarter.
+pub(crate) const MIN_MEMORY_BYTES: u64 = 2 * BASE_BYTES;
+/// Bound on the reserve for messages, merges, log batches and the allocator's free pages.
+const MAX_BUFFER_BYTES: u64 = 1 << 30;
+
+/// The parts of `storage.memory_bytes` that have their own limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct MemoryBudget {
+    /// The retained versions and the uncommitted blocks.
+    pub(crate) version_bytes: u64,
+    /// The records, indexes and caches.
+    pub(crate) store_bytes: u64,
+}
+
+impl MemoryBudget {
+    /// Leaves a quarter of `share_bytes` to the kernel and to other programs.
+    pub(crate) fn compute_default(share_bytes: u64) -> u64 {
+        MIN_MEMORY_BYTES.max(share_bytes / 4 * 3)
+    }
+
+    /// The versions and the buffers each get at most an eighth of `total_bytes`. The division is
+    /// fixed, because records that leave the memory for a burst return only at the next start.
+    pub(crate) fn new(total_bytes: u64, max_version_bytes: u64) -> Self {
+        let version_bytes = max_version_bytes.min(total_bytes / 8);
+        let buffer_bytes = MAX_BUFFER_BYTES.min(total_bytes / 8);
+        Self {
+            version_bytes,
+            store_bytes: total_bytes - BASE_BYTES - version_bytes - buffer_bytes,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -42,6 +76,23 @@ mod tests {
         assert_eq!(compute_memory_share(600, &[first, second]), 300);
         let host_nodes = [&others[..], &[first, second]].concat();
         assert_eq!(compute_memory_share(600, &host_nodes), 200);
+    }
+
+    #[test]
+    fn store_gets_what_the_versions_and_the_buffers_leave() {
+        for (total_mib, expected_mib) in
+            [(128, [16, 32]), (1024, [128, 704]), (16_384, [512, 14_784])]
+        {
+            let budget = MemoryBudget::new(total_mib << 20, 512 << 20);
+            assert_eq!(
+                [budget.version_bytes >> 20, budget.store_bytes >> 20],
+                expected_mib
+            );
+        }
+        assert_eq!(
+            [0, 8 << 30].map(MemoryBudget::compute_default),
+            [MIN_MEMORY_BYTES, 6 << 30]
+        );
     }
 
     #[test]

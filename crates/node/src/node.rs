@@ -194,7 +194,7 @@ impl Node {
                 actual: runtime.name().to_owned(),
             });
         }
-        let settings = Settings::parse(&config.tuning)?;
+        let mut settings = Settings::parse(&config.tuning)?;
         let credentials = cluster.load_credentials(Identity::Node(node))?;
         let mut restored_cluster = cluster.clone();
         restored_cluster.restore_generations(node)?;
@@ -207,6 +207,11 @@ impl Node {
             .resolve_counts(node, &host_nodes, core_count);
         let memory_share_bytes = matches!(node, NodeId::State { .. })
             .then(|| compute_memory_share(measure_host_memory(), &host_nodes));
+        if let Some(share_bytes) = memory_share_bytes {
+            let memory_bytes = settings.divide_memory(share_bytes);
+            let store_bytes = settings.replica.storage.memory_bytes;
+            tracing::debug!(memory_bytes, store_bytes, "divided the memory");
+        }
         let io_priority = threads.get_io_priority();
         if let Priority::Realtime(priority) = io_priority {
             (io_priority.check_permission())

@@ -10,6 +10,7 @@ use kiroa_shard::ShardOptions;
 use kiroa_state_service::ReplicaOptions;
 use kiroa_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_LIVE_SESSIONS};
 
+use crate::memory::{MIN_MEMORY_BYTES, MemoryBudget};
 use crate::pools::ThreadOptions;
 
 const DURATIONS: RangeInclusive<Duration> = Duration::from_micros(1)..=Duration::from_secs(3600);
@@ -138,6 +139,7 @@ define_settings! {
     replica.catch_up_reply_bytes: parse_number(1..=MAX_STEP_BYTES),
     replica.min_replay_block_count: parse_number(1..=1 << 20),
     storage.log_segment_bytes: parse_number(4096..=1 << 30),
+    storage.memory_bytes: parse_number(MIN_MEMORY_BYTES..=1 << 50),
     storage.records_per_bucket: parse_number(2..=16),
     storage.log_fill_bytes: parse_number(0..=16 << 20),
     storage.retained_block_count: parse_number(0..=1 << 32),
@@ -179,6 +181,19 @@ impl Settings {
         }
         settings.replica.storage = settings.storage;
         Ok(settings)
+    }
+
+    /// Divides `storage.memory_bytes` among the parts of a state node, and returns it. Its default
+    /// follows from the node's `share_bytes` of its host.
+    pub(crate) fn divide_memory(&mut self, share_bytes: u64) -> u64 {
+        let total_bytes = match self.storage.memory_bytes {
+            u64::MAX => MemoryBudget::compute_default(share_bytes),
+            configured_bytes => configured_bytes,
+        };
+        let budget = MemoryBudget::new(total_bytes, self.replica.retained_version_bytes);
+        self.replica.retained_version_bytes = budget.version_bytes;
+        self.replica.storage.memory_bytes = budget.store_bytes;
+        total_bytes
     }
 }
 

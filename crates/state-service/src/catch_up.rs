@@ -85,8 +85,8 @@ pub(crate) struct CatchUp {
     transfer: Transfer,
     /// The other replicas.
     repair_peers: Vec<NodeId>,
-    /// The indexes in `repair_peers` for the next request for headers and for blocks.
-    repair_indexes: [usize; 2],
+    /// The indexes in `repair_peers` for the next request for headers, for blocks and for a segment.
+    repair_indexes: [usize; 3],
     /// Moving average of the time by which late outputs followed their block's commit.
     lateness: Duration,
     serving_count: usize,
@@ -107,7 +107,7 @@ impl CatchUp {
             max_reply_bytes: options.catch_up_reply_bytes,
             epoch: 0,
             repair_peers: Vec::new(),
-            repair_indexes: [0; 2],
+            repair_indexes: [0; 3],
             peers: Peers::new(Vec::new(), incarnation, options.peer_timeout),
             transfer: Transfer::default(),
             lateness: Duration::ZERO,
@@ -138,7 +138,7 @@ impl CatchUp {
         self.repair_peers = others
             .map(|&replica| NodeId::State { partition, replica })
             .collect();
-        self.repair_indexes = [0; 2];
+        self.repair_indexes = [0; 3];
         self.peers.set_nodes(self.repair_peers.clone());
     }
 
@@ -459,11 +459,14 @@ impl CatchUp {
         self.actions.push(CatchUpAction::Send(peer, message.into()));
     }
 
-    /// Sends `request` to the next peer, which answers if its log holds `target`. Headers and blocks
-    /// each have their own rotation, because their requests may alternate.
+    /// Sends `request` to the next peer, which answers if its log holds `target`. Each kind of
+    /// request has its own rotation, because the kinds may alternate.
     pub(crate) fn request_repair(&mut self, request: TransferRequest, target: StateVersion) {
-        let is_for_blocks = matches!(request, TransferRequest::Blocks { .. });
-        let index = &mut self.repair_indexes[usize::from(is_for_blocks)];
+        let index = &mut self.repair_indexes[match request {
+            TransferRequest::Blocks { .. } => 1,
+            TransferRequest::Range { .. } => 2,
+            _ => 0,
+        }];
         let Some(&peer) = self.repair_peers.get(*index) else {
             return;
         };
@@ -511,14 +514,16 @@ impl CatchUp {
         self.run_transfer_job(job);
         let leader = epochs.leader()?;
         let header_height = state.chain().get_header_height();
-        let target =
-            missing.or((header_height < leader.committed.height).then_some(leader.committed));
+        let needs_replacement = state.needs_replacement()
+            && state.chain().get_watermark().height < leader.committed.height;
+        let is_lagging = needs_replacement || header_height < leader.committed.height;
+        let target = missing.or(is_lagging.then_some(leader.committed));
         // Every block that the replica acknowledged is then at or below the replacement's committed
         // version, or conflicts with it, so no pending commit relies on the old state.
-        let is_ahead = self
-            .transfer
-            .get_final_version()
-            .map(|version| !state.chain().is_logged(version));
+        let is_ahead = self.transfer.get_final_version().map(|version| {
+            !state.chain().is_logged(version)
+                || (needs_replacement && version == state.chain().get_last_logged())
+        });
         let Some(target) = target.filter(|_| is_ahead != Some(false)) else {
             self.peers.reset_progress();
             let job = self.transfer.poll_discard(state.storage());
@@ -546,7 +551,7 @@ impl CatchUp {
         {
             return None;
         }
-        if self.peers.is_snapshot_needed() {
+        if needs_replacement || self.peers.is_snapshot_needed() {
             let job = self.transfer.poll_open(state.storage());
             self.run_transfer_job(job);
             self.send_request(

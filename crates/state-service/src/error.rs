@@ -1,7 +1,7 @@
 //! The errors that stop a replica, and those that only refuse a request.
 
 use kiroa_protocol::{ForeignRules, ReadRefusal};
-use kiroa_storage::StorageError;
+use kiroa_storage::{Storage, StorageError};
 use kiroa_trie::StoreError;
 use kiroa_types::StateVersion;
 
@@ -10,7 +10,21 @@ use kiroa_types::StateVersion;
 pub enum ReplicaError {
     /// The data directory is foreign or locked, or a write or fsync failed.
     #[error(transparent)]
-    Storage(#[from] StorageError),
+    Storage(StorageError),
+    /// The memory limit cannot hold the index of the partition.
+    #[error(
+        "the index of this partition needs {} MiB, but storage.memory_bytes leaves the store {} MiB; raise it by at least {} MiB, or use more partitions (see docs/operations.md)",
+        index_bytes.div_ceil(1 << 20),
+        limit_bytes >> 20,
+        // The store gets at least three quarters of an increase.
+        (2 * index_bytes - limit_bytes).div_ceil(3 << 18)
+    )]
+    InsufficientMemory {
+        /// The store's limit.
+        limit_bytes: u64,
+        /// The size of the index. With its overlay and cache, a store needs twice as much.
+        index_bytes: u64,
+    },
     /// The data directory is damaged and the partition has no other voter.
     #[error(
         "{0}; the partition has no other replica, so restore the cluster with `kiroa snapshot import` and resubmit the later blocks (see docs/operations.md)"
@@ -45,6 +59,21 @@ pub enum ReplicaError {
     Store(#[from] StoreError),
 }
 
+impl From<StorageError> for ReplicaError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Store(StoreError::MemoryLimit {
+                limit_bytes,
+                index_bytes,
+            }) => Self::InsufficientMemory {
+                limit_bytes,
+                index_bytes,
+            },
+            error => Self::Storage(error),
+        }
+    }
+}
+
 pub(crate) type Result<T = (), E = ReplicaError> = std::result::Result<T, E>;
 
 /// Maps the failure of a read or proof to the reason given to its sender.
@@ -55,6 +84,15 @@ pub(crate) fn convert_store_error(error: StoreError) -> ReadRefusal {
         StoreError::Unreadable { .. } => ReadRefusal::NotCaughtUp,
         _ => ReadRefusal::VersionUnavailable,
     }
+}
+
+/// Starts the repair of the segment that `error` names, and returns whether it names one.
+pub(crate) fn report_store_error(storage: &Storage, error: &StoreError) -> bool {
+    let StoreError::Unreadable { range, reason } = error else {
+        return false;
+    };
+    storage.report_unreadable(*range, reason);
+    true
 }
 
 /// A failed disk read loses nothing that is in memory, so the replica refuses and continues.

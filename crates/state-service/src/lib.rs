@@ -14,13 +14,13 @@
 //! | `output`, `headers`, `chain` | the committed headers and the tree of versions above them |
 //! | `opening`, `store_retry` | reading cold keys early; repeating the work that a file failed |
 //! | `collected`, `fetched`, `staging`, `hashing`, `log`, `replay` | a block's way from its inputs to the disk |
-//! | `pruning`, `checkpoints`, `scrubber`, `maintenance` | the work that no block waits for |
+//! | `pruning`, `checkpoints`, `merges`, `scrubber`, `segment_repair`, `maintenance` | the work that no block waits for |
 //! | `survey`, `stop`, `read_failure` | decisions that depend on the peers and need no coordinator |
 //! | `recovery_request`, `installation` | what a recovery reads and writes |
 //! | `state` | owns `chain` and its pipeline while the replica has state |
 //! | `startup`, `slot` | loading the disk; whether the replica has state |
 //! | `reads`, `intake` | the shards' messages |
-//! | `queries`, `report`, `status`, `catch_up` | clients, coordinators and peers |
+//! | `queries`, `report`, `status`, `store_metrics`, `catch_up` | clients, coordinators and peers |
 //! | `replica` | passes inputs to the components and performs their actions |
 
 mod attempts;
@@ -40,6 +40,7 @@ mod intake;
 mod lease;
 mod log;
 mod maintenance;
+mod merges;
 mod opening;
 mod options;
 mod output;
@@ -53,12 +54,14 @@ mod replay;
 mod replica;
 mod report;
 mod scrubber;
+mod segment_repair;
 mod slot;
 mod staging;
 mod startup;
 mod state;
 mod status;
 mod stop;
+mod store_metrics;
 mod store_retry;
 mod survey;
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kiroa_protocol::Timestamp;
 use kiroa_storage::{CommittedHeader, LogEntry, Storage, StorageError};
+use kiroa_trie::Store;
 use kiroa_types::{MembershipRecord, StateVersion, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
@@ -57,11 +58,22 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// Encodes the blocks, appends everything and syncs it.
-    pub(crate) fn append_to(self, storage: &Storage) -> Result<(), StorageError> {
+    pub(crate) fn append_to(self, store: &Store, storage: &Storage) -> Result<(), StorageError> {
         let encode_block = |block: BlockOutput| {
             LogEntry::Block(block.encode_record(self.epoch, storage.options()))
         };
-        let entries: Vec<_> = (self.headers.into_iter().map(LogEntry::Commit))
+        // A version is hashed before it commits, and is retained until its header is logged. Without
+        // its bucket hashes a start would only read more.
+        let encode_commit = |header: CommittedHeader| {
+            let version = header.header.version;
+            let hashes = store
+                .encode_bucket_hashes(version)
+                .ok()
+                .filter(|hashes| !hashes.is_empty());
+            let entry = hashes.map(|hashes| LogEntry::BucketHashes(version, hashes));
+            entry.into_iter().chain([LogEntry::Commit(header)])
+        };
+        let entries: Vec<_> = (self.headers.into_iter().flat_map(encode_commit))
             .chain(self.leading_entries)
             .chain(self.blocks.into_iter().map(encode_block))
             .chain(self.trailing_entries)

@@ -1,4 +1,4 @@
-//! The work that no block waits for: pruning, checkpoints and scrubbing.
+//! The work that no block waits for: pruning, checkpoints, merges, scrubbing and repairs.
 
 use kiroa_protocol::{JobClass, Metrics, Timestamp};
 use kiroa_storage::{CheckpointProgress, Storage, StorageError, TransferPiece, TransferRequest};
@@ -11,15 +11,19 @@ use crate::{
     checkpoints::CheckpointPacer,
     deadlines::Deadlines,
     error::Result,
+    merges::{MergePacer, run_merge},
     options::ReplicaOptions,
     pruning::Pruning,
     scrubber::{ScrubResult, Scrubber},
+    segment_repair::SegmentRepair,
 };
 
 /// The result of a job of [`Maintenance`].
 pub(crate) enum MaintenanceEvent {
     Pruned(Result<(), StoreError>),
     CheckpointStepped(Result<CheckpointProgress, StorageError>),
+    Merged(Result<bool, StorageError>),
+    SegmentRestored(Result<bool, StorageError>),
     Scrubbed(Result<ScrubResult, StorageError>),
 }
 
@@ -37,7 +41,9 @@ pub(crate) struct Maintenance {
     options: ReplicaOptions,
     pruning: Pruning,
     checkpoints: CheckpointPacer,
+    merges: MergePacer,
     scrubber: Scrubber,
+    segment_repair: SegmentRepair,
     actions: Vec<MaintenanceAction>,
 }
 
@@ -59,6 +65,8 @@ impl Maintenance {
                 options.checkpoint_step_interval,
                 options.checkpoint_bytes_per_log_byte,
             ),
+            merges: MergePacer::new(options.checkpoint_step_interval),
+            segment_repair: SegmentRepair::default(),
             scrubber: Scrubber::new(options.scrub_step_interval, options.scrub_pass_interval),
             actions: Vec::new(),
         }
@@ -70,7 +78,26 @@ impl Maintenance {
 
     /// Returns whether a running job uses the store.
     pub(crate) fn is_using_store(&self) -> bool {
-        self.pruning.is_running() || self.checkpoints.is_running()
+        self.pruning.is_running()
+            || self.checkpoints.is_running()
+            || self.merges.is_running()
+            || self.segment_repair.is_running()
+    }
+
+    /// Returns whether staging must wait for a merge, because changes arrive faster than they leave
+    /// the memory. A quarter above the limit is tolerated, so that no block waits for a routine merge.
+    pub(crate) fn is_memory_exhausted(&self, store: &Store) -> bool {
+        let limit_bytes = self.options.storage.memory_bytes;
+        self.merges.is_running() && {
+            let usage = store.get_memory_usage();
+            usage.resident_bytes + usage.index_bytes + usage.overlay_bytes
+                > limit_bytes.saturating_add(limit_bytes / 4)
+        }
+    }
+
+    /// Returns whether a damaged segment cannot be repaired at the committed version.
+    pub(crate) fn is_repair_refused(&self) -> bool {
+        self.segment_repair.is_refused()
     }
 
     /// Describes damage in the stored files that is not repaired yet.
@@ -81,6 +108,7 @@ impl Maintenance {
     /// Records that the watermark of `chain` has moved by one version.
     pub(crate) fn record_commit(&mut self, chain: &Chain) {
         (self.pruning).push_committed(chain.get_watermark(), chain.committed_bytes());
+        self.merges.record_commit();
     }
 
     /// Records that a replay has left the store with only the watermark of `chain`.
@@ -96,6 +124,11 @@ impl Maintenance {
                 retained_height,
                 blocks,
             } => (self.scrubber).insert_blocks(first_height, retained_height, blocks),
+            TransferPiece::Range {
+                range,
+                version,
+                records,
+            } => self.segment_repair.insert_answer(range, version, records),
             _ => {}
         }
     }
@@ -114,6 +147,8 @@ impl Maintenance {
                 }
                 self.pruning.finish_job();
             }
+            MaintenanceEvent::Merged(result) => self.merges.finish_merge(now, result?),
+            MaintenanceEvent::SegmentRestored(result) => self.segment_repair.finish_job(result?),
             MaintenanceEvent::Scrubbed(result) => self.scrubber.finish_job(now, result?),
             MaintenanceEvent::CheckpointStepped(progress) => {
                 self.checkpoints.finish_step(now, progress?, watermark)
@@ -131,11 +166,12 @@ impl Maintenance {
             .push(MaintenanceAction::Run(class, Box::new(job)));
     }
 
-    /// Starts the due jobs that use the store: pruning and a checkpoint step. It also ends
+    /// Starts the due jobs that use the store: pruning, a repair, a merge and a checkpoint step. It also ends
     /// the log holds of interrupted transfers.
     pub(crate) fn start_store_jobs(
         &mut self,
         deadlines: &mut Deadlines,
+        store: &Store,
         storage: &Storage,
         attempts: &Attempts,
         pending_bytes: u64,
@@ -156,6 +192,20 @@ impl Maintenance {
             self.run_job(JobClass::Critical, move |store, _| {
                 store.prefault_growth();
                 MaintenanceEvent::Pruned(store.prune(oldest))
+            });
+        }
+        if let Some(peer) = self.segment_repair.poll_job() {
+            self.run_job(JobClass::Background, move |store, storage| {
+                let result = storage.restore_range(store, peer.range, peer.version, &peer.records);
+                MaintenanceEvent::SegmentRestored(result)
+            });
+        }
+        if self
+            .merges
+            .poll_merge(deadlines, || storage.is_merge_urgent(store))
+        {
+            self.run_job(JobClass::Background, |store, storage| {
+                MaintenanceEvent::Merged(run_merge(store, storage))
             });
         }
         let (is_due, log_bytes) = (storage.is_checkpoint_due(), storage.count_log_bytes());
@@ -194,6 +244,9 @@ impl Maintenance {
             let target = chain.get_watermark();
             (self.actions).push(MaintenanceAction::RequestRepair(request, target));
         }
+        if let Some((request, target)) = self.segment_repair.poll_request(deadlines, storage) {
+            (self.actions).push(MaintenanceAction::RequestRepair(request, target));
+        }
         if let Some(job) = self.scrubber.poll_job(deadlines) {
             self.run_job(JobClass::Background, |_, storage| {
                 MaintenanceEvent::Scrubbed(job.run(storage))
@@ -203,6 +256,12 @@ impl Maintenance {
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
         self.scrubber.collect_metrics(metrics);
+        let help = "Damaged segments that were restored from a peer.";
+        metrics.add_counter(
+            "repaired_segments",
+            help,
+            self.segment_repair.repaired_count(),
+        );
     }
 }
 
@@ -255,7 +314,7 @@ mod tests {
                 storage.append(&entries, false).unwrap();
                 maintenance.pruning.push_committed(version, 0);
                 let deadlines = &mut Deadlines::new(Timestamp::ZERO);
-                maintenance.start_store_jobs(deadlines, &storage, &attempts, 0);
+                maintenance.start_store_jobs(deadlines, &store, &storage, &attempts, 0);
                 for action in maintenance.take_actions() {
                     if let MaintenanceAction::Run(_, job) = action {
                         let event = job(&store, &storage);

@@ -11,7 +11,7 @@ use kiroa_types::{
 };
 
 use crate::{
-    error::{convert_storage_error, convert_store_error},
+    error::{convert_storage_error, convert_store_error, report_store_error},
     recovery_request::{RecoveryRequest, ReplicaEvidence},
     state::LoadedState,
 };
@@ -89,6 +89,19 @@ fn read_records(
     })
 }
 
+fn prepare_store_lookup(
+    state: &LoadedState,
+    look_up: impl FnOnce(&Store) -> Result<QueryAnswer, StoreError> + Send + 'static,
+) -> Lookup<QueryAnswer> {
+    let (store, storage) = (state.chain().store().clone(), state.storage().clone());
+    Box::new(move || {
+        look_up(&store).map_err(|error| {
+            report_store_error(&storage, &error);
+            convert_store_error(error)
+        })
+    })
+}
+
 /// Reads no receipts: their log record can be unreadable while the header is intact.
 fn prepare_header_lookup(
     state: &LoadedState,
@@ -116,10 +129,8 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
             if !is_held || chain.is_unconfirmed(version) {
                 return Err(ReadRefusal::NotCaughtUp);
             }
-            let store = chain.store().clone();
-            Ok(Box::new(move || {
-                let values = store.read(version, keys.as_keys());
-                values.map(QueryAnswer::Values).map_err(convert_store_error)
+            Ok(prepare_store_lookup(state, move |store| {
+                store.read(version, keys.as_keys()).map(QueryAnswer::Values)
             }))
         }
         Query::Records { keys, .. } if keys.len() > MAX_QUERY_KEYS => Err(ReadRefusal::Overloaded),
@@ -130,12 +141,9 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
         {
             Err(ReadRefusal::NotCaughtUp)
         }
-        Query::Records { version, keys } => {
-            let store = state.chain().store().clone();
-            Ok(Box::new(move || {
-                read_records(&store, version, &keys).map_err(convert_store_error)
-            }))
-        }
+        Query::Records { version, keys } => Ok(prepare_store_lookup(state, move |store| {
+            read_records(store, version, &keys)
+        })),
         Query::Result { height } => {
             let find_header = prepare_header_lookup(state, height)?;
             let recent = state.chain().headers().find_block(height);

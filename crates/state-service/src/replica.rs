@@ -17,7 +17,7 @@ use crate::{
     catch_up::{CatchUp, CatchUpEvent, TransferProgress},
     deadlines::Deadlines,
     epochs::Epochs,
-    error::{ReplicaError, Result},
+    error::{ReplicaError, Result, report_store_error},
     headers::is_header_chain,
     intake::Intake,
     lease::Lease,
@@ -382,7 +382,9 @@ impl Replica {
             }
             Event::Read(result) => {
                 if let Some(state) = self.slot.get_loaded()
-                    && result.iter_errors().any(|error| state.report_error(error))
+                    && result
+                        .iter_errors()
+                        .any(|error| report_store_error(state.storage(), error))
                 {
                     self.request_pass();
                 }
@@ -393,7 +395,13 @@ impl Replica {
                 result?;
                 outbox.send_response(id, Ok(ReplicaResponse::Done));
             }
-            Event::Answered(answer) => self.queries.finish_lookup(answer),
+            Event::Answered(answer) => {
+                // The lookup may have found a damaged segment.
+                if matches!(answer, Answer::Query(_, _, Err(ReadRefusal::NotCaughtUp))) {
+                    self.request_pass();
+                }
+                self.queries.finish_lookup(answer)
+            }
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use crate::{
     contributions::CompleteOutput,
     deadlines::Deadlines,
     epochs::Epochs,
-    error::{ReplicaError, Result},
+    error::{ReplicaError, Result, report_store_error},
     fetched::FetchedRecords,
     hashing::{Hashing, HashingResult},
     headers::Headers,
@@ -26,6 +26,7 @@ use crate::{
     options::ReplicaOptions,
     replay::{ReplayedBlocks, is_replay_due, iter_replayable, replay_blocks},
     staging::{Change, Staging, StagingJob, StagingResult},
+    store_metrics::collect_store_metrics,
     store_retry::StoreRetry,
 };
 
@@ -158,14 +159,14 @@ impl LoadedState {
         }
     }
 
-    /// Starts the repair of the segment that `error` names, and returns whether it names one.
-    pub(crate) fn report_error(&self, error: &StoreError) -> bool {
-        matches!(error, StoreError::Unreadable { .. })
+    /// Returns whether the state cannot advance past a damaged segment that no peer can repair.
+    pub(crate) fn needs_replacement(&self) -> bool {
+        self.store_retry.has_failure() && self.maintenance.is_repair_refused()
     }
 
     /// Delays the jobs that use the store, if one failed with `error` for an unreadable segment.
     fn delay_retry(&mut self, now: Timestamp, error: Option<&StoreError>) {
-        if error.is_some_and(|error| self.report_error(error)) {
+        if error.is_some_and(|error| report_store_error(&self.storage, error)) {
             self.store_retry.record_failure(now);
         }
     }
@@ -285,7 +286,7 @@ impl LoadedState {
         match event {
             StateEvent::Opened(result) => {
                 if let Err(error) = self.opening.finish_job(result) {
-                    self.report_error(&error);
+                    report_store_error(&self.storage, &error);
                 }
             }
             StateEvent::Staged(results) => {
@@ -432,12 +433,13 @@ impl LoadedState {
             .log
             .poll_batch(deadlines, &mut self.chain, epochs, attempts)
         {
-            self.run_job(JobClass::Log, |_, storage| {
-                StateEvent::Appended(batch.append_to(storage))
+            self.run_job(JobClass::Log, |store, storage| {
+                StateEvent::Appended(batch.append_to(store, storage))
             });
         }
         let is_store_ready = self.store_retry.poll_ready(deadlines);
-        if is_store_ready && !is_replay_pending {
+        let is_memory_exhausted = self.maintenance.is_memory_exhausted(self.chain.store());
+        if is_store_ready && !is_replay_pending && !is_memory_exhausted {
             self.start_staging(epochs);
         }
         while is_store_ready && let Some(job) = self.hashing.poll_job(&self.chain) {
@@ -445,8 +447,13 @@ impl LoadedState {
             self.run_job(class, |store, _| StateEvent::Hashed(job.run(store)));
         }
         if is_store_ready && !is_replay_pending {
-            self.maintenance
-                .start_store_jobs(deadlines, &self.storage, attempts, pending_bytes);
+            self.maintenance.start_store_jobs(
+                deadlines,
+                self.chain.store(),
+                &self.storage,
+                attempts,
+                pending_bytes,
+            );
         }
         self.maintenance
             .start_scrubbing(deadlines, &self.storage, &self.chain);
@@ -658,6 +665,7 @@ impl LoadedState {
         }
         let help = "Keys that were not opened early, because too many were pending.";
         metrics.add_counter("dropped_open_keys", help, self.opening.dropped_key_count());
+        collect_store_metrics(chain.store(), &self.storage, metrics);
         let help = "Checkpoints completed since genesis or the last snapshot transfer.";
         metrics.add_counter(
             "checkpoints",

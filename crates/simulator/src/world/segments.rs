@@ -41,7 +41,9 @@ impl World<'_> {
             });
         }
         self.queue.push_event(end, Event::EndFault(index));
-        self.checker.coverage.count_event("disk.failed_segment_reads");
+        self.checker
+            .coverage
+            .count_event("disk.failed_segment_reads");
     }
 
     /// Ends the read failures that last until `time` at most.

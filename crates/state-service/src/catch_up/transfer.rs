@@ -244,7 +244,7 @@ impl Transfer {
         if !matches!(self.receiver, Receiver::Absent | Receiver::Stored) {
             return None;
         }
-        tracing::warn!("no peer's log reaches back far enough; copying a snapshot");
+        tracing::warn!("no peer can bring this state up to date; copying a snapshot");
         self.receiver = Receiver::Busy;
         let storage = storage.clone();
         Some(Box::new(move || {
