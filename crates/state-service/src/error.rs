@@ -13,11 +13,9 @@ pub enum ReplicaError {
     Storage(StorageError),
     /// The memory limit cannot hold the index of the partition.
     #[error(
-        "the index of this partition needs {} MiB, but storage.memory_bytes leaves the store {} MiB; raise it by at least {} MiB, or use more partitions (see docs/operations.md)",
-        index_bytes.div_ceil(1 << 20),
-        limit_bytes >> 20,
+        "the index of this partition needs {index_bytes} bytes, but storage.memory_bytes leaves the store {limit_bytes}; raise it by at least {}, or use more partitions (see docs/operations.md)",
         // The store gets at least three quarters of an increase.
-        (2 * index_bytes - limit_bytes).div_ceil(3 << 18)
+        (2 * index_bytes - limit_bytes).div_ceil(3) * 4
     )]
     InsufficientMemory {
         /// The store's limit.

@@ -127,7 +127,16 @@ pub(crate) fn recover(
             Some(store) => store,
             None => load_store(context, &manifest.checkpoint, Some(&index))?,
         };
-        let uncommitted = verify_store(context, &store, &index)?;
+        let uncommitted = verify_store(context, &store, &index).map_err(|error| {
+            // Only the whole file tells damage from a read error, which may be transient.
+            let StorageError::Store(StoreError::Unreadable { range, .. }) = &error else {
+                return error;
+            };
+            let entry = manifest.checkpoint.list_from(range.first).first();
+            entry
+                .and_then(|entry| entry.read_segment(directory).err())
+                .unwrap_or(error)
+        })?;
         Ok((store, uncommitted))
     };
     let (store, uncommitted) = load_state().inspect_err(|_: &StorageError| {

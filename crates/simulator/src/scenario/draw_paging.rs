@@ -27,7 +27,8 @@ impl Scenario {
         traffic.idle_account_count = RECORDS_PER_PARTITION * u64::from(partition_count);
         let storage = &mut self.options.replica.storage;
         storage.memory_bytes = RECORDS_PER_PARTITION * random.choose_item(&BYTES_PER_RECORD);
-        // Each segment has a fixed cost in the index, so a transfer must not cut tiny ones.
+        // Each segment has a fixed cost in the index, so there must be few of them.
+        storage.segment_count = storage.segment_count.or(Some(8));
         storage.max_piece_bytes = 2 << 10;
         let replicas = Vec::from_iter(self.topology.list_state_nodes());
         for phase in &mut self.phases {

@@ -27,6 +27,11 @@ impl World<'_> {
     }
 
     pub(super) fn fail_segment_reads(&mut self, index: usize, end: Timestamp) {
+        // A load that fails may discard the state, which is the fault of a corrupt disk.
+        let replica = self.checker.replicas.get(&self.nodes[index].id);
+        if !replica.is_some_and(|replica| replica.is_verified && !replica.is_detached) {
+            return;
+        }
         for _ in 0..UNREADABLE_BYTE_COUNT {
             let (Some(disk), Some((file_name, offset))) =
                 (self.get_disk(index), self.draw_segment_byte(index))
