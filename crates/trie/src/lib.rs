@@ -1,4 +1,4 @@
-//! The in-memory versioned Merkle store of one partition, and state proofs.
+//! The versioned Merkle store of one partition, and state proofs.
 //!
 //! Every method takes `&self`, may be called from any thread (rayon workers included) and runs
 //! large inputs in parallel: in the caller's rayon pool if it is in one, else on threads of this
@@ -9,11 +9,17 @@
 //! are linked by reversible write sets. Hashing a version moves the cursors to it; a read of any
 //! other version overlays the write sets between the cursor and that version.
 //!
+//! A stripe that does not fit the memory limit is *paged*: it keeps an index, its recent changes
+//! and a cache, and its records are in segment files. The crate opens no file; any call but
+//! `stage`, `discard` and the getters may block in the [`SegmentReader`] or a [`SegmentFile`].
+//!
 //! | modules | job |
 //! |---|---|
 //! | `store`, `version`, `path`, `change_filter` | the tree of versions, and searches along it |
 //! | `stripe`, `table`, `buckets`, `arena` | the records at a cursor |
 //! | `hash_tree`, `branch_hashes`, `subtree_hasher` | the hashes at a cursor |
+//! | `paged`, `paging`, `memory` | the records and hashes of a paged stripe, its reads, and the limit |
+//! | `segment`, `merge`, `loader` | the format of the files, writing them, and opening them |
 //! | `reader`, `view`, `read` | the records at any version |
 //! | `resolve`, `base_records`, `write_set`, `encoding` | write sets |
 //! | `prove`, `undo_tree`, `proof` | proofs |

@@ -39,8 +39,8 @@ pub(crate) use self::{
     update::NodeChange,
 };
 use crate::{
-    MemoryUsage, SegmentFile, SegmentHeader, StoreError, segment::IndexEntry, shape::PrefixRange,
-    table::BURST_SIZE,
+    MemoryUsage, SegmentFile, SegmentHeader, StoreError, buffer::prefetch_line,
+    segment::IndexEntry, shape::PrefixRange, table::BURST_SIZE,
 };
 
 /// Weighs the fixed cost of a merge, its file and syncs, as this many written bytes.
@@ -213,7 +213,7 @@ impl PagedTable {
                 }
             }
             for &location in &*locations {
-                crate::buffer::prefetch_line(self.get_bucket(location));
+                prefetch_line(self.get_bucket(location));
             }
         }
         locations

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     StoreError,
     buckets::MAX_RUN_DEPTH,
-    record::{RecordRef, append_record, merge_changes, unpack_records_into},
+    record::{RecordRef, append_record, compare_keys, merge_changes, unpack_records_into},
     shape::PrefixRange,
     subtree_hasher::hash_borrowed_subtrees,
     table::BURST_SIZE,
@@ -344,7 +344,7 @@ impl PagedTable {
             let mut records = bucket.unwrap_or_default().list_records().peekable();
             for &(key, _) in keys {
                 while records
-                    .next_if(|(other, _)| crate::record::compare_keys(other, key).is_lt())
+                    .next_if(|(other, _)| compare_keys(other, key).is_lt())
                     .is_some()
                 {}
                 let record = records.peek().filter(|(other, _)| *other == key);
