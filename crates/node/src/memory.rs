@@ -27,11 +27,12 @@ pub(crate) fn compute_memory_share(host_bytes: u64, host_nodes: &[NodeId]) -> u6
     host_bytes / share_count.max(1) as u64
 }
 
-/// The memory of a state node without records: its program, threads, connections and buffers.
-const BASE_BYTES: u64 = 64 << 20;
-/// The smallest `storage.memory_bytes`, which leaves the store a quarter.
-pub(crate) const MIN_MEMORY_BYTES: u64 = 2 * BASE_BYTES;
-/// Bound on the reserve for messages, merges, log batches and the allocator's free pages.
+/// The memory of a state node without records: its program, threads and connections, and the pages
+/// that the allocator has not returned yet. See `journal/cold-keys.md`.
+const BASE_BYTES: u64 = 160 << 20;
+/// The smallest `storage.memory_bytes`, which leaves the store 8 MiB.
+pub(crate) const MIN_MEMORY_BYTES: u64 = 224 << 20;
+/// Bound on the reserve for messages, merges and log batches.
 const MAX_BUFFER_BYTES: u64 = 1 << 30;
 
 /// The parts of `storage.memory_bytes` that have their own limit.
@@ -81,7 +82,7 @@ mod tests {
     #[test]
     fn store_gets_what_the_versions_and_the_buffers_leave() {
         for (total_mib, expected_mib) in
-            [(128, [16, 32]), (1024, [128, 704]), (16_384, [512, 14_784])]
+            [(224, [28, 8]), (1024, [128, 608]), (16_384, [512, 14_688])]
         {
             let budget = MemoryBudget::new(total_mib << 20, 512 << 20);
             assert_eq!(

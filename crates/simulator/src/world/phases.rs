@@ -86,6 +86,12 @@ impl World<'_> {
         if self.has_corrupted_frame || !(self.recovery.is_unfinished || is_beyond_tolerance) {
             return Ok(());
         }
+        // A flipped bit in a paged segment destroys records, and no other copy may have remained.
+        let is_paged = self.scenario.options.replica.storage.memory_bytes < u64::MAX;
+        if is_beyond_tolerance && is_paged && self.checker.replicas.values().any(|it| it.is_corrupt)
+        {
+            return Ok(());
+        }
         let (start, timeout) = (self.now, self.scenario.progress_timeout);
         self.start_recovery(NodeSet::All, self.now + Fault::WHOLE_PHASE);
         let has_ended = self.run_until(timeout, |world| {

@@ -8,6 +8,7 @@ mod epochs;
 mod execution;
 mod leader;
 mod maintenance;
+mod paging;
 mod queries;
 mod recovery;
 mod reports;

@@ -1,0 +1,199 @@
+//! Replicas whose records are on disk.
+
+use kiroa_protocol::{JobClass, Message, ReadRefusal};
+use kiroa_types::KeyList;
+
+use crate::cluster::Cluster;
+use crate::leader::{SHARD, list_keys};
+
+/// Holds the index of the 40 records, but not the records.
+const MEMORY_BYTES: u64 = 1500;
+
+fn create_paged_cluster(replica_count: usize) -> Cluster {
+    let mut cluster = Cluster::create_stopped(replica_count);
+    let storage = &mut cluster.options.storage;
+    (storage.memory_bytes, storage.segment_count) = (MEMORY_BYTES, Some(1));
+    storage.max_piece_bytes = 1 << 20;
+    cluster.start_nodes();
+    cluster
+}
+
+/// Returns the name of the only segment file of a replica, and the offset of its last record's value.
+fn locate_last_value(cluster: &Cluster, index: usize) -> (String, usize) {
+    let files = cluster.nodes[index].disk.export_files().into_iter();
+    let segments = Vec::from_iter(files.filter(|(name, _)| name.starts_with("segment-")));
+    let [(name, bytes)] = &segments[..] else {
+        panic!("expected one segment, found {}", segments.len());
+    };
+    let (header, _) = kiroa_trie::decode_segment(bytes).unwrap();
+    (name.clone(), header.count_bytes() - 1)
+}
+
+fn corrupt_last_value(cluster: &Cluster, index: usize) {
+    let (name, offset) = locate_last_value(cluster, index);
+    cluster.nodes[index]
+        .disk
+        .corrupt_bit(&name, 8 * offset as u64);
+}
+
+fn send_keys(cluster: &mut Cluster, height: u64) {
+    let keys = KeyList::from_keys(&list_keys());
+    cluster.send_message(SHARD, 0, Message::OpenKeys { height, keys });
+}
+
+fn take_subscriptions(cluster: &mut Cluster) -> Vec<bool> {
+    let messages = cluster.nodes[0].sent_messages.drain(..);
+    Vec::from_iter(messages.filter_map(|(peer, message)| match message {
+        Message::KeySubscription { is_subscribed } if peer == SHARD => Some(is_subscribed),
+        _ => None,
+    }))
+}
+
+#[test]
+fn p2_cold_read_waits_in_a_disk_job_while_blocks_commit() {
+    let mut cluster = create_paged_cluster(1);
+    let attempt = cluster.announce_next_block();
+    cluster.nodes[0].deferred_classes = vec![JobClass::Disk { height: 2 }];
+    let child = cluster.announce_block(attempt.version, 0, true);
+    cluster.send_read(0, &child, 0, &list_keys());
+    cluster.send_output(0, &attempt);
+    cluster.commit_block(&attempt);
+    assert_eq!(cluster.take_read_replies(0, &child), []);
+    cluster.assert_current(0);
+    cluster.release_jobs(0);
+    cluster.assert_read_answered(0, &child);
+    assert!(cluster.get_metric(0, "bucket_reads") > 0);
+}
+
+#[test]
+fn only_a_paged_replica_subscribes_to_keys() {
+    let (mut paged, mut resident) = (create_paged_cluster(1), Cluster::create_voting(1));
+    for (cluster, expected) in [(&mut paged, true), (&mut resident, false)] {
+        cluster.commit_blocks(3);
+        send_keys(cluster, 4);
+        // A link repeats a message that is not acknowledged.
+        let mut subscriptions = take_subscriptions(cluster);
+        subscriptions.dedup();
+        assert_eq!(subscriptions, [expected]);
+    }
+}
+
+#[test]
+fn staging_waits_for_the_keys_of_its_height_only() {
+    let mut cluster = create_paged_cluster(1);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Disk { height: 2 }];
+    send_keys(&mut cluster, 2);
+    let first = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    let second = cluster.execute_block(first.version, 0, true);
+    assert_eq!(cluster.probe_versions(0), [(first.version, true)]);
+    cluster.release_jobs(0);
+    assert_eq!(cluster.probe_versions(0)[1], (second.version, true));
+}
+
+#[test]
+fn p2_sole_replica_refuses_a_failed_read_and_continues_once_its_file_is_readable() {
+    let mut cluster = create_paged_cluster(1);
+    let (name, last_offset) = locate_last_value(&cluster, 0);
+    let disk = cluster.nodes[0].disk.clone();
+    let set_unreadable = |is_unreadable| {
+        (0..=last_offset).for_each(|offset| disk.set_unreadable(&name, offset, is_unreadable))
+    };
+    set_unreadable(true);
+    let attempt = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    cluster.send_read(0, &attempt, 0, &list_keys());
+    cluster.run_heartbeats(2000);
+    assert_eq!(
+        cluster.take_read_replies(0, &attempt)[0],
+        Err(ReadRefusal::NotCaughtUp)
+    );
+    assert_eq!(cluster.probe_versions(0), []);
+    assert_eq!(cluster.get_metric(0, "damaged_files"), 1);
+    set_unreadable(false);
+    cluster.run_heartbeats(500);
+    assert_eq!(cluster.probe_versions(0), [(attempt.version, true)]);
+    cluster.commit_block(&attempt);
+    cluster.run_heartbeats(1000);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "damaged_files"), 0);
+}
+
+#[test]
+fn p2_damaged_record_is_refused_and_restored_from_a_peer() {
+    let mut cluster = create_paged_cluster(3);
+    corrupt_last_value(&cluster, 0);
+    let attempt = cluster.announce_next_block();
+    cluster.send_read(0, &attempt, 0, &list_keys());
+    assert_eq!(
+        cluster.take_read_replies(0, &attempt),
+        [Err(ReadRefusal::NotCaughtUp)]
+    );
+    cluster.send_read(0, &attempt, 1, &list_keys());
+    cluster.assert_read_answered(0, &attempt);
+    let counts =
+        ["repaired_segments", "catch_up_snapshots"].map(|name| cluster.get_metric(0, name));
+    assert_eq!(counts, [1, 0]);
+}
+
+#[test]
+fn blocked_replica_copies_a_state_once_no_peer_retains_its_version() {
+    let mut cluster = create_paged_cluster(3);
+    // The peers keep the log, so catch-up alone would fetch records that cannot be staged.
+    cluster.options.storage.retained_block_count = 1000;
+    cluster.options.storage.max_retained_bytes = 1 << 30;
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.run_heartbeats(300);
+    let (name, last_offset) = locate_last_value(&cluster, 0);
+    (0..=last_offset).for_each(|offset| cluster.nodes[0].disk.set_unreadable(&name, offset, true));
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(3 * cluster.options.retained_version_count as u64);
+    cluster.nodes[0].is_isolated = false;
+    cluster.run_heartbeats(5000);
+    cluster.assert_current(0);
+    let counts =
+        ["repaired_segments", "catch_up_snapshots"].map(|name| cluster.get_metric(0, name));
+    assert_eq!(counts, [0, 1]);
+}
+
+#[test]
+fn start_reads_no_record_also_after_blocks_from_a_resident_peer() {
+    let mut cluster = Cluster::create_voting(3);
+    let storage = &mut cluster.options.storage;
+    (storage.memory_bytes, storage.min_checkpoint_log_bytes) = (2500, 1 << 30);
+    cluster.restart_node(0);
+    cluster.run_heartbeats(300);
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(3);
+    cluster.nodes[0].is_isolated = false;
+    cluster.run_heartbeats(1000);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_records"), 3);
+    let disk = cluster.nodes[0].disk.clone();
+    for (name, bytes) in disk.export_files() {
+        if let Ok((header, records)) = kiroa_trie::decode_segment(&bytes) {
+            let offsets = header.count_bytes() - records.len()..header.count_bytes();
+            offsets.for_each(|offset| disk.set_unreadable(&name, offset, true));
+        }
+    }
+    cluster.restart_node(0);
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "found_damage"), 0);
+}
+
+#[test]
+fn memory_below_the_index_stops_the_replica_and_keeps_its_state() {
+    let mut cluster = create_paged_cluster(3);
+    cluster.commit_blocks(3);
+    cluster.run_heartbeats(100);
+    cluster.options.storage.memory_bytes = 100;
+    cluster.restart_node(0);
+    cluster.assert_stopped(
+        0,
+        "storage.memory_bytes leaves the store 100; raise it by at least",
+    );
+    cluster.options.storage.memory_bytes = MEMORY_BYTES;
+    cluster.restart_node(0);
+    cluster.run_heartbeats(300);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 0);
+}
