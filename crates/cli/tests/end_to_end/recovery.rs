@@ -5,6 +5,7 @@ mod demotion;
 mod full_disk;
 mod new_history;
 mod old_disks;
+mod paging;
 mod quorum;
 mod releases;
 mod replicated;

@@ -37,10 +37,21 @@ pub(crate) fn start_cluster_with_blocks(
     block_flags: &str,
     init_arguments: &str,
 ) -> Fixture {
+    start_cluster_with_accounts(5000, block_count, block_flags, init_arguments)
+}
+
+pub(crate) fn start_cluster_with_accounts(
+    account_count: usize,
+    block_count: usize,
+    block_flags: &str,
+    init_arguments: &str,
+) -> Fixture {
     let directory = TempDir::new().unwrap();
     let files = "--genesis genesis.json --blocks blocks.bin";
     let [_, lines] = [
-        format!("generate {files} --accounts 5000 --block-count {block_count} {block_flags}"),
+        format!(
+            "generate {files} --accounts {account_count} --block-count {block_count} {block_flags}"
+        ),
         format!("reference {files} --json"),
     ]
     .map(|arguments| run_successfully(create_command(&arguments).current_dir(&directory)));

@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::leader::{SHARD, list_keys};
 
 /// Holds the index of the 40 records, but not the records.
-const MEMORY_BYTES: u64 = 1500;
+const MEMORY_BYTES: u64 = 1700;
 
 fn create_paged_cluster(replica_count: usize) -> Cluster {
     let mut cluster = Cluster::create_stopped(replica_count);
@@ -158,7 +158,7 @@ fn blocked_replica_copies_a_state_once_no_peer_retains_its_version() {
 fn start_reads_no_record_also_after_blocks_from_a_resident_peer() {
     let mut cluster = Cluster::create_voting(3);
     let storage = &mut cluster.options.storage;
-    (storage.memory_bytes, storage.min_checkpoint_log_bytes) = (2500, 1 << 30);
+    (storage.memory_bytes, storage.min_checkpoint_log_bytes) = (MEMORY_BYTES, 1 << 30);
     cluster.restart_node(0);
     cluster.run_heartbeats(300);
     cluster.nodes[0].is_isolated = true;
@@ -175,9 +175,8 @@ fn start_reads_no_record_also_after_blocks_from_a_resident_peer() {
         }
     }
     cluster.restart_node(0);
-    cluster.run_heartbeats(300);
-    cluster.assert_current(0);
-    assert_eq!(cluster.get_metric(0, "found_damage"), 0);
+    assert_eq!(cluster.get_metric(0, "committed_height"), 3);
+    assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 0);
 }
 
 #[test]
