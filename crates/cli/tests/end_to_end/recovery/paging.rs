@@ -48,18 +48,20 @@ fn p2_damaged_segments_of_a_paged_replica_are_restored_from_its_peers() {
     let entries = fs::read_dir(fixture.cluster.get_data_directory(node)).unwrap();
     let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
     paths.retain(|path| path.to_string_lossy().contains("/segment-"));
-    paths.sort();
-    // The first stripes are the paged ones, and the second half of a file has only records.
-    for path in &paths[..2] {
-        let file = File::options().write(true).open(path).unwrap();
+    // A merge may replace a file meanwhile. The second half of each has only records.
+    for file in paths
+        .iter()
+        .flat_map(|path| File::options().write(true).open(path))
+    {
         let half_length = file.metadata().unwrap().len() / 2;
         file.write_all_at(&vec![0; half_length as usize], half_length)
             .unwrap();
         file.sync_data().unwrap();
     }
     fixture.submit_prefix(10);
-    wait_until("both segments are restored", || {
-        fixture.read_metric(node, "repaired_segments") == Some(2)
+    wait_until("the segments are restored", || {
+        fixture.read_metric(node, "repaired_segments") > Some(0)
+            && fixture.read_metric(node, "damaged_files") == Some(0)
     });
     assert_eq!(fixture.read_metric(node, "catch_up_snapshots"), Some(0));
     fixture.assert_replica_rejoins(node, name_replica(0, 1));
