@@ -146,6 +146,8 @@ struct Checkpoints {
     manifest: Manifest,
     /// The first generation that was written since the unfinished checkpoint began.
     first_generation: Option<u64>,
+    /// The committed height when that checkpoint began.
+    first_height: u64,
     /// The first log segment of the repair that began that checkpoint.
     repair_start: Option<u64>,
     /// The last headers of the header file, which include all that the next start needs.
@@ -180,6 +182,7 @@ impl Storage {
             checkpoints: Mutex::new(Checkpoints {
                 manifest,
                 first_generation: None,
+                first_height: 0,
                 repair_start: None,
                 required_headers,
             }),

@@ -12,7 +12,7 @@ use kiroa_types::StateVersion;
 use super::{Checkpoints, Context, Storage};
 use crate::{
     CheckpointProgress, CommittedHeader, Options, REQUIRED_HEADER_COUNT,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, SegmentEntry},
     error::Result,
     log::{self, Spare, parse_segment_name},
     manifest::Manifest,
@@ -70,8 +70,14 @@ impl Storage {
         self.guard_write(|| {
             self.begin_repair(checkpoints)?;
             let next_generation = checkpoints.manifest.checkpoint.get_next_generation();
+            if checkpoints.first_generation.is_none() {
+                checkpoints.first_height = self.get_committed().get_height();
+            }
             let end_generation = *checkpoints.first_generation.get_or_insert(next_generation);
-            let ranges = self.list_merge_candidates(&checkpoints.manifest, end_generation);
+            // A peer's copy is a new file, but has the height at which it was requested.
+            let ranges = self.list_merge_candidates(&checkpoints.manifest, |entry| {
+                entry.generation < end_generation || entry.height < checkpoints.first_height
+            });
             self.merge_ranges(checkpoints, store, &ranges, true)
         })
     }
@@ -84,7 +90,7 @@ impl Storage {
             let suspect_range = self.damage.lock().find_suspect_range();
             let ranges = match suspect_range.or_else(|| store.select_merge()) {
                 Some(range) => vec![range],
-                None => self.list_merge_candidates(&checkpoints.manifest, u64::MAX),
+                None => self.list_merge_candidates(&checkpoints.manifest, |_| true),
             };
             self.merge_ranges(checkpoints, store, &ranges, false)
         })
@@ -118,10 +124,14 @@ impl Storage {
         Ok(true)
     }
 
-    /// Lists the segments below `end_generation`: the oldest first, and the damaged ones last.
-    fn list_merge_candidates(&self, manifest: &Manifest, end_generation: u64) -> Vec<SegmentRange> {
+    /// Lists the segments that `is_selected` accepts: the oldest first, and the damaged ones last.
+    fn list_merge_candidates(
+        &self,
+        manifest: &Manifest,
+        is_selected: impl Fn(&SegmentEntry) -> bool,
+    ) -> Vec<SegmentRange> {
         let mut entries = manifest.checkpoint.segments.clone();
-        entries.retain(|entry| entry.generation < end_generation);
+        entries.retain(is_selected);
         let damage = self.damage.lock();
         entries.sort_by_key(|entry| (damage.is_range_lost(entry.range), entry.generation));
         entries.iter().map(|entry| entry.range).collect()
