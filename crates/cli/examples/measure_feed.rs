@@ -1,7 +1,7 @@
 //! Subscribes to the change feed of a running cluster, for example while `kiroa bench --dir` loads
 //! it. See `--help`.
 
-use std::{path::PathBuf, pin::pin};
+use std::{path::PathBuf, pin::pin, time::Instant};
 
 use anyhow::Result;
 use clap::Parser;
@@ -16,7 +16,10 @@ struct Options {
     /// Number of subscribers, each with its own connections.
     #[arg(long, default_value_t = 1)]
     subscribers: usize,
-    /// Number of blocks to read after the committed one.
+    /// The first height to read [default: the one after the committed height].
+    #[arg(long)]
+    start_height: Option<u64>,
+    /// Number of blocks to read.
     #[arg(long, default_value_t = 100)]
     blocks: usize,
 }
@@ -28,7 +31,8 @@ async fn count_changes(options: &Options) -> Result<usize> {
         ..ClientOptions::default()
     };
     let client = Client::open(&options.directory, client_options)?;
-    let start_height = client.get_status().await?.1.committed.version.height + 1;
+    let next_height = client.get_status().await?.1.committed.version.height + 1;
+    let start_height = options.start_height.unwrap_or(next_height);
     let mut feed = pin!(client.stream_changes(start_height).take(options.blocks));
     let mut record_count = 0;
     while let Some(block) = feed.next().await {
@@ -39,8 +43,9 @@ async fn count_changes(options: &Options) -> Result<usize> {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let options = Options::parse();
+    let (options, started_at) = (Options::parse(), Instant::now());
     let counts = try_join_all((0..options.subscribers).map(|_| count_changes(&options))).await?;
-    println!("changed records for each subscriber: {counts:?}");
+    let block_ms = started_at.elapsed().as_secs_f64() * 1e3 / options.blocks as f64;
+    println!("changed records for each subscriber: {counts:?}; {block_ms:.1} ms a block");
     Ok(())
 }

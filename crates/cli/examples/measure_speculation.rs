@@ -23,6 +23,7 @@ async fn main() -> Result<()> {
     };
     let client = Client::open(get_argument(1)?, ClientOptions::default())?;
     let mut header = client.wait_until_ready().await?.committed;
+    client.prepare_uploads().await?;
     let mut latencies = BTreeMap::<_, Vec<Duration>>::new();
     for block in BlockReader::new(File::open(get_argument(2)?)?)? {
         let block = block?;
