@@ -83,7 +83,7 @@ def main() -> None:
     )
     parser.add_argument("--cache", required=True, help="directory for blocks and expected roots")
     parser.add_argument("--flags", default="", help="flags of `kiroa bench` for every row")
-    arguments = parser.parse_args()
+    arguments = parser.parse_intermixed_args()
     has_failed = False
     for row in arguments.rows:
         name, _, row_flags = row.partition(" ")
