@@ -1,6 +1,6 @@
 //! Measures the bytes and the CPU time of each part of a chain with sliding lookback.
 //!
-//! Usage: `cargo bench -p kiroa-shard --bench chains -- [ACCOUNTS [DEPTH SLICES [WORKLOAD...]]]`.
+//! Usage: `cargo bench -p kiroa-shard --bench chains -- [ACCOUNTS [DEPTH SLICES TRANSACTIONS [WORKLOAD...]]]`.
 //! Figures are means over the blocks with a full window. The planner and the serial executor are
 //! timed in separate passes, as they have a machine's caches to themselves. Every block is checked
 //! against the reference. Only the planner uses several threads, up to `RAYON_NUM_THREADS`.
@@ -10,6 +10,7 @@ mod pipeline;
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,16 +19,16 @@ use bytes::Bytes;
 use kiroa_ledger::Ledger;
 use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS};
 use kiroa_reference::Reference;
-use kiroa_shard::{ExecutorInput, SerialExecutor};
+use kiroa_shard::{ExecutorInput, SerialExecutor, ShardOptions};
 use kiroa_types::Block;
 use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
-use pipeline::{Pipeline, check_contributions};
+use pipeline::{Pipeline, check_contributions, execute_requests};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TRANSACTION_COUNT: usize = 20_000;
-const MEASURED_BLOCK_COUNT: usize = 12;
+/// The measured blocks have at least this many transactions in all.
+const MEASURED_TRANSACTIONS: usize = 240_000;
 const PASS_COUNT: usize = 7;
 
 /// What one block cost.
@@ -71,6 +72,12 @@ fn get_read_height(index: usize, depth: usize) -> u64 {
     index.saturating_sub(depth) as u64
 }
 
+/// Returns the shard's `reply_group_bytes`, or the environment variable `REPLY_GROUP_BYTES`.
+fn get_group_bytes() -> usize {
+    let default_bytes = ShardOptions::default().reply_group_bytes;
+    std::env::var("REPLY_GROUP_BYTES").map_or(default_bytes, |text| text.parse().unwrap())
+}
+
 fn run_chain(
     mut reference: Reference,
     blocks: &[Block],
@@ -95,14 +102,16 @@ fn run_chain(
         let is_program = |input: &ExecutorInput| matches!(input, ExecutorInput::Program(_));
         let link_time = run_slices(&mut pipeline, &reference, is_program);
         let execute_time = run_slices(&mut pipeline, &reference, |_| true);
-        let replies = serial_executor.execute_block(
+        let replies = execute_requests(
+            &mut serial_executor,
             &Ledger,
             block.context(),
             read_height,
             &pipeline.requests,
+            get_group_bytes(),
         );
         let replies = replies.unwrap();
-        let reply_bytes = replies.iter().flatten().map(Bytes::len).sum();
+        let reply_bytes = replies.iter().map(|(_, reply)| reply.len()).sum();
         pipeline.push_replies(replies);
         let output_time = run_slices(&mut pipeline, &reference, |_| true);
         let outputs = &pipeline.contributions;
@@ -124,19 +133,22 @@ fn run_chain(
 
 /// Passes each block's index to the result of `create_step`, and returns the least time that the
 /// measured blocks took in one pass.
-fn measure_passes<Step: FnMut(usize)>(depth: usize, create_step: impl Fn() -> Step) -> Duration {
+fn measure_passes<Step: FnMut(usize)>(
+    measured: Range<usize>,
+    create_step: impl Fn() -> Step,
+) -> Duration {
     let measure_pass = |_| {
         let mut step = create_step();
-        (0..depth).for_each(&mut step);
+        (0..measured.start).for_each(&mut step);
         let start = Instant::now();
-        (depth..depth + MEASURED_BLOCK_COUNT).for_each(&mut step);
+        measured.clone().for_each(&mut step);
         start.elapsed()
     };
     (0..PASS_COUNT).map(measure_pass).min().unwrap()
 }
 
 fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
-    let plan_time = measure_passes(depth, || {
+    let plan_time = measure_passes(depth..costs.len(), || {
         let mut planner = ChainPlanner::new();
         move |index| {
             let (height, summaries) = (index as u64 + 1, &costs[index].summaries);
@@ -144,14 +156,24 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
             std::hint::black_box(planner.plan_blocks((index >= depth).into()));
         }
     });
-    let serial_time = measure_passes(depth, || {
+    let serial_time = measure_passes(depth..costs.len(), || {
         let mut executor = SerialExecutor::new();
         move |index| {
             let (block, read_height) = (blocks[index].context(), get_read_height(index, depth));
-            (executor.execute_block(&Ledger, block, read_height, &costs[index].requests)).unwrap();
+            let requests = &costs[index].requests;
+            execute_requests(
+                &mut executor,
+                &Ledger,
+                block,
+                read_height,
+                requests,
+                get_group_bytes(),
+            )
+            .unwrap();
         }
     });
-    let transaction_count = (MEASURED_BLOCK_COUNT * TRANSACTION_COUNT) as f64;
+    let (block_count, block_size) = (costs.len() - depth, blocks[0].transaction_count());
+    let transaction_count = (block_count * block_size) as f64;
     let compute_mean = |get_cost: &dyn Fn(&Costs) -> usize| {
         costs[depth..].iter().map(get_cost).sum::<usize>() as f64 / transaction_count
     };
@@ -164,7 +186,7 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
     println!(
         "| {label} | {:.0}% | {:.2} | {:.0} | {:.1} | {:.1} | {:.0} | {} | {:.1} |",
         100.0 * compute_mean(&|costs| costs.dependent_count),
-        plan_time.as_secs_f64() * 1e3 / MEASURED_BLOCK_COUNT as f64,
+        plan_time.as_secs_f64() * 1e3 / block_count as f64,
         serial_time.as_nanos() as f64 / transaction_count,
         compute_mean(&|costs| costs.requests.iter().map(Bytes::len).sum()),
         compute_mean(&|costs| costs.reply_bytes),
@@ -186,6 +208,8 @@ fn main() {
         (Some(depth), Some(slice_count)) => vec![(depth, slice_count)],
         _ => vec![(0, 16), (16, 4), (16, 16), (32, 64)],
     };
+    let block_size = parse_number().unwrap_or(20_000);
+    let measured_count = MEASURED_TRANSACTIONS.div_ceil(block_size).max(2);
     let names: Vec<_> = arguments.collect();
     println!(
         "| workload | depth | slices | dependent | plan ms | serial ns/tx | request B/tx | reply B/tx \
@@ -197,18 +221,13 @@ fn main() {
         if !names.is_empty() && !names.iter().any(|name| name == kind.as_str()) {
             continue;
         }
-        let mut workload = Workload::new(WorkloadConfig::new(
-            kind,
-            1,
-            account_count,
-            TRANSACTION_COUNT,
-        ))
-        .unwrap();
+        let mut workload =
+            Workload::new(WorkloadConfig::new(kind, 1, account_count, block_size)).unwrap();
         let genesis =
             genesis.get_or_insert_with(|| Reference::new(Arc::new(Ledger), &**workload.genesis()));
         let mut blocks = Vec::new();
         for &(depth, slice_count) in &layouts {
-            blocks.resize_with(2 * depth + MEASURED_BLOCK_COUNT, || {
+            blocks.resize_with(2 * depth + measured_count, || {
                 workload.generate_block().unwrap()
             });
             let costs = run_chain(genesis.clone(), &blocks, depth, slice_count);

@@ -95,11 +95,13 @@ impl TimedPipeline<'_> {
             if request_count == SLICE_COUNT {
                 request_count = 0;
                 let (start, block) = (Instant::now(), self.block.context());
-                let replies = SerialExecutor::new().execute_block(
+                let replies = pipeline::execute_requests(
+                    &mut SerialExecutor::new(),
                     &Ledger,
                     block,
                     block.height - 1,
                     &self.pipeline.requests,
+                    usize::MAX,
                 );
                 self.processor_time += start.elapsed();
                 let mut time = link_times[SLICE_COUNT] + start.elapsed() + latency;

@@ -14,13 +14,15 @@ use kiroa_protocol::{
 use kiroa_types::{Hash, NodeId, Topology, ValueList};
 
 use crate::{
-    DependencyMessage, ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion,
-    SliceContext, SliceExecutor,
+    ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, ShardOptions, SliceContext,
+    SliceExecutor,
     counters::Counters,
     exchange::{Exchange, Receipt},
     outputs::{RetainedKeys, pack_outputs},
+    pacing::compute_request_delay,
     prefetch::{HedgePolicy, PartitionRead},
     preparation::{Preparations, StoredKeys},
+    serial_work::SerialWork,
     shard::Completion,
     verification::Verification,
 };
@@ -32,6 +34,7 @@ pub(crate) struct Environment {
     pub(crate) partitions: Arc<[PartitionReplicas]>,
     pub(crate) unreachable: BTreeSet<NodeId>,
     pub(crate) hedge_policy: HedgePolicy,
+    pub(crate) options: ShardOptions,
     pub(crate) counters: Counters,
 }
 
@@ -125,6 +128,7 @@ pub(crate) struct SliceState {
     stored_keys: Vec<Option<StoredKeys>>,
     /// The keys to which the output may refer.
     retained_keys: Vec<RetainedKeys>,
+    program_received_at: Timestamp,
     /// The completed jobs, without those of `verification`.
     job_count: u64,
 }
@@ -190,26 +194,13 @@ pub(crate) struct StepsCompletion {
     outputs: Vec<(NodeId, PackedContribution)>,
 }
 
-/// A shard's work on one attempt as the serial executor of its chain.
-#[derive(Default)]
-enum SerialWork {
-    /// No assignment has given it any, or it failed.
-    #[default]
-    Absent,
-    /// It awaits requests or the earlier blocks of the chain.
-    Waiting(Arc<SliceContext>),
-    Running,
-    /// The exchange retains the replies for backups.
-    Finished,
-}
-
 /// A shard's part of one attempt.
 #[derive(Default)]
 pub(crate) struct Attempt {
     pub(crate) exchange: Exchange,
     /// The slices that have not failed.
     slices: BTreeMap<u16, SliceState>,
-    serial_work: SerialWork,
+    pub(crate) serial_work: SerialWork,
     /// Whether there is evidence that replicas can answer at the read version. Until then a read
     /// may be parked, and a hedge would only be parked too.
     is_read_version_staged: bool,
@@ -217,19 +208,7 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub(crate) fn iter_progress(&self) -> impl Iterator<Item = (u16, SliceProgress)> {
-        let serial_progress = match &self.serial_work {
-            SerialWork::Absent => None,
-            SerialWork::Waiting(_) => {
-                let slices = self.exchange.list_missing_requests();
-                Some(if slices.is_empty() {
-                    SliceProgress::Computing
-                } else {
-                    SliceProgress::AwaitingSlices(slices)
-                })
-            }
-            SerialWork::Running => Some(SliceProgress::Computing),
-            SerialWork::Finished => Some(SliceProgress::Finished),
-        };
+        let serial_progress = self.serial_work.describe_progress(&self.exchange);
         (self.slices.iter())
             .map(|(&slice, state)| (slice, state.describe_progress()))
             .chain(serial_progress.map(|progress| (SERIAL_SLICE, progress)))
@@ -241,51 +220,7 @@ impl Attempt {
             state.job_count
                 + (state.verification.as_ref()).map_or(0, |it| it.count_verified_chunks())
         };
-        self.slices.values().map(count_slice_jobs).sum::<u64>()
-            + u64::from(self.is_serial_finished())
-    }
-
-    /// Makes this shard the attempt's serial executor.
-    pub(crate) fn add_serial_work(&mut self, context: Arc<SliceContext>) {
-        self.serial_work = SerialWork::Waiting(context);
-    }
-
-    pub(crate) fn is_serial_finished(&self) -> bool {
-        matches!(self.serial_work, SerialWork::Finished)
-    }
-
-    /// Returns the request of every slice, once.
-    pub(crate) fn take_serial_work(&mut self) -> Option<(Arc<SliceContext>, Vec<Bytes>)> {
-        let SerialWork::Waiting(context) = &self.serial_work else {
-            return None;
-        };
-        let work = (context.clone(), self.exchange.collect_requests()?);
-        self.serial_work = SerialWork::Running;
-        Some(work)
-    }
-
-    pub(crate) fn fail_serial_work(&mut self, failure: SliceFailure, scope: &mut Scope<'_>) {
-        self.serial_work = SerialWork::Absent;
-        scope.report_failure(SERIAL_SLICE, failure);
-    }
-
-    /// Sends each slice its element of `replies`.
-    pub(crate) fn send_serial_replies(
-        &mut self,
-        replies: Vec<Option<Bytes>>,
-        scope: &mut Scope<'_>,
-    ) {
-        self.serial_work = SerialWork::Finished;
-        for (destination, reply) in (0..).zip(replies) {
-            if let Some(payload) = reply {
-                let message = DependencyMessage {
-                    destination,
-                    round: 0,
-                    payload,
-                };
-                self.exchange.send_message(SERIAL_SLICE, message, scope);
-            }
-        }
+        self.slices.values().map(count_slice_jobs).sum::<u64>() + self.serial_work.job_count()
     }
 
     /// Adds `slice`, which retains its inputs until [`Self::start_slices`] gives it its run.
@@ -373,7 +308,7 @@ impl Attempt {
                     },
                     Err(_) => ExecutorInput::SerialReply(payload),
                 };
-                // A request stays in the exchange until its block is next in the chain.
+                // A request stays in the exchange until it is next in the chain.
                 self.handle_input(destination, input, scope)
             }
             Receipt::Copy => {}
@@ -387,6 +322,9 @@ impl Attempt {
         let Some(state) = self.slices.get_mut(&slice) else {
             return;
         };
+        if matches!(input, ExecutorInput::Program(_)) {
+            state.program_received_at = scope.now;
+        }
         state.inputs.push(input);
         state.advance_slice(slice, scope);
     }
@@ -503,6 +441,7 @@ impl Attempt {
         }
         send_results(
             slice,
+            state.program_received_at,
             progress,
             completion.outputs,
             &mut self.exchange,
@@ -516,6 +455,7 @@ impl Attempt {
 /// Sends the dependency messages of `progress`, and `outputs`.
 fn send_results(
     slice: u16,
+    program_received_at: Timestamp,
     progress: Progress,
     outputs: Vec<(NodeId, PackedContribution)>,
     exchange: &mut Exchange,
@@ -523,7 +463,13 @@ fn send_results(
 ) {
     scope.environment.counters.executed_transactions += progress.executed_count as u64;
     for message in progress.messages {
-        exchange.send_message(slice, message, scope);
+        if message.destination == SERIAL_SLICE {
+            let options = &scope.environment.options;
+            let delay = compute_request_delay(options, slice, message.payload.len());
+            exchange.schedule_message(program_received_at + delay, slice, message, scope);
+        } else {
+            exchange.send_message(slice, message, scope);
+        }
     }
     if !outputs.is_empty() {
         scope.record_stage(Stage::Executed);

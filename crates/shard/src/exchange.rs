@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use bytes::Bytes;
-use kiroa_protocol::{Assignment, Body, MAX_MESSAGE_BYTES, SERIAL_SLICE};
+use kiroa_protocol::{Assignment, Body, MAX_MESSAGE_BYTES, SERIAL_SLICE, Timestamp};
 use kiroa_types::NodeId;
 
 use crate::{DependencyMessage, attempt::Scope};
@@ -28,6 +28,8 @@ pub(crate) struct Exchange {
     assignment: Option<Assignment>,
     /// Every message sent, with its source slice. A later backup needs them too.
     sent: Vec<(u16, DependencyMessage)>,
+    /// The messages that await their send time, by that time and their source slice.
+    scheduled: BTreeMap<(Timestamp, u16), DependencyMessage>,
     /// By source, destination and round.
     received: BTreeMap<(u16, u16, u8), Bytes>,
     /// The messages that overtook the assignment which names their sender or this shard as a host.
@@ -85,6 +87,37 @@ impl Exchange {
         self.sent.push((source, message));
     }
 
+    /// Sends `message` at `send_time`, or at once if that has passed. `source` must have no other
+    /// scheduled message.
+    pub(crate) fn schedule_message(
+        &mut self,
+        send_time: Timestamp,
+        source: u16,
+        message: DependencyMessage,
+        scope: &mut Scope<'_>,
+    ) {
+        let replaced = self.scheduled.insert((send_time, source), message);
+        assert!(replaced.is_none(), "a slice has one request");
+        self.send_due_messages(scope);
+    }
+
+    /// Returns when [`Self::send_due_messages`] next has work.
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.scheduled
+            .keys()
+            .next()
+            .map(|&(send_time, _)| send_time)
+    }
+
+    pub(crate) fn send_due_messages(&mut self, scope: &mut Scope<'_>) {
+        while let Some(entry) = self.scheduled.first_entry()
+            && entry.key().0 <= scope.now
+        {
+            let ((_, source), message) = entry.remove_entry();
+            self.send_message(source, message, scope);
+        }
+    }
+
     /// Records the `payload` that a host of `source` sent to `destination` in `round`.
     pub(crate) fn record_payload(&mut self, key: (u16, u16, u8), payload: &Bytes) -> Receipt {
         match self.received.entry(key) {
@@ -100,23 +133,15 @@ impl Exchange {
         }
     }
 
-    /// Iterates over the slices, each with its request to the serial executor if that has arrived.
-    fn iter_requests(&self) -> impl Iterator<Item = (u16, Option<&Bytes>)> {
-        let slice_count = (self.assignment()).map_or(0, |assignment| assignment.placements.len());
-        (0..slice_count as u16).map(|slice| (slice, self.received.get(&(slice, SERIAL_SLICE, 0))))
+    /// Returns the request of `slice` to the serial executor, if it has arrived.
+    pub(crate) fn find_request(&self, slice: u16) -> Option<&Bytes> {
+        self.received.get(&(slice, SERIAL_SLICE, 0))
     }
 
     pub(crate) fn list_missing_requests(&self) -> Vec<u16> {
-        let requests = self.iter_requests();
-        requests
-            .filter_map(|(slice, request)| request.is_none().then_some(slice))
-            .collect()
-    }
-
-    /// Returns the requests in slice order, if all have arrived.
-    pub(crate) fn collect_requests(&self) -> Option<Vec<Bytes>> {
-        self.iter_requests()
-            .map(|(_, request)| request.cloned())
+        let slice_count = (self.assignment()).map_or(0, |assignment| assignment.placements.len());
+        (0..slice_count as u16)
+            .filter(|&slice| self.find_request(slice).is_none())
             .collect()
     }
 

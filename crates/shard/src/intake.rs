@@ -14,6 +14,7 @@ use crate::{
     attempt::{Attempt, Scope},
     preparation::Preparations,
     runs::{RunStore, UNORDERED_HEIGHT},
+    serial_work::SerialWork,
     shard::Completion,
     verification::{Verification, VerifiedChunk, estimate_retained_bytes},
 };
@@ -144,7 +145,7 @@ impl Intake {
             placements: assignment.placements.clone(),
         });
         if assignment.is_host(SERIAL_SLICE, self.shard) && attempt.exchange.assignment().is_none() {
-            attempt.add_serial_work(context.clone());
+            attempt.serial_work = SerialWork::new(context.clone());
         }
         let are_runs_awaited = assignment.are_runs_awaited;
         attempt.exchange.install_assignment(assignment, scope);

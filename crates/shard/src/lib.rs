@@ -10,12 +10,14 @@ mod execution;
 mod intake;
 mod options;
 mod outputs;
+mod pacing;
 mod path_probes;
 mod prefetch;
 mod preparation;
 mod request;
 mod runs;
 mod serial_host;
+mod serial_work;
 mod shard;
 mod verification;
 

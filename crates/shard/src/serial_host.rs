@@ -4,18 +4,15 @@
 //! They are fenced by chain instead: only the admitted requests of the chain's live attempts reach
 //! them, and they are dropped with its last attempt (P2).
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use kiroa_protocol::{Fence, JobClass, LiveAttempt, Outbox, SliceFailure, Tag, Timestamp};
 use kiroa_types::StateVersion;
 
 use crate::{
-    ExecutionError, SerialExecutor, Shard, ShardCompletion, SliceContext,
+    SerialExecutor, Shard, ShardCompletion,
     attempt::{Attempt, Environment, Scope},
+    serial_work::{GroupResult, RequestGroup},
     shard::Completion,
 };
 
@@ -30,28 +27,24 @@ fn get_chain_key(live: &LiveAttempt) -> Option<ChainKey> {
 /// and delays the replies of the first.
 const MAX_JOB_BLOCKS: usize = 3;
 
-/// A block whose requests have all arrived.
-type ReadyBlock = (Tag, Arc<SliceContext>, Vec<Bytes>);
-/// The reply to each slice of a block.
-type Replies = Result<Vec<Option<Bytes>>, ExecutionError>;
-
 /// The result of a serial executor's job.
 pub(crate) struct SerialCompletion {
     key: ChainKey,
     executor: Box<SerialExecutor>,
-    results: Vec<(Tag, Replies)>,
+    results: Vec<(Tag, GroupResult)>,
 }
 
 struct HostedChain {
     /// `None` while a job has it.
     executor: Option<Box<SerialExecutor>>,
-    /// From the read version of the last started block to the version that it produces.
+    /// From the read version of the last started block to its base version, and to the version that
+    /// it produces once a job has its last request.
     versions: VecDeque<StateVersion>,
 }
 
 impl HostedChain {
-    /// Adds the block of `live`, if the executor has every block above its read version.
-    fn append_block(&mut self, live: &LiveAttempt) -> bool {
+    /// Starts the block of `live`, if the executor has every block above its read version.
+    fn begin_block(&mut self, live: &LiveAttempt) -> bool {
         let base_version = live.session.base_version;
         if live.read_version == base_version {
             self.versions = [base_version].into();
@@ -64,7 +57,6 @@ impl HostedChain {
             return false;
         };
         self.versions.drain(..start);
-        self.versions.push_back(live.session.derive_version());
         true
     }
 }
@@ -78,57 +70,49 @@ impl SerialHost {
     /// Drops the chains without a live attempt.
     pub(crate) fn remove_retired_chains(&mut self, fence: &Fence<Attempt>) {
         let attempts = &fence.live_attempts().attempts;
-        (self.chains)
+        self.chains
             .retain(|&key, _| attempts.iter().any(|live| get_chain_key(live) == Some(key)));
     }
 
-    /// Starts the lowest unexecuted blocks of each idle chain, as far as their requests have arrived.
-    pub(crate) fn start_blocks(
+    /// Starts the next group of requests of each idle chain, if it has arrived.
+    pub(crate) fn start_jobs(
         &mut self,
         now: Timestamp,
         (fence, environment): (&mut Fence<Attempt>, &mut Environment),
         outbox: &mut Outbox<Shard>,
     ) {
-        let (mut batches, mut blocked) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut jobs, mut blocked) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (live, attempt) in fence.iter_states_mut() {
             let key = get_chain_key(live)
-                .filter(|key| !attempt.is_serial_finished() && !blocked.contains(key));
+                .filter(|key| !attempt.serial_work.is_finished() && !blocked.contains(key));
             let Some(key) = key else { continue };
-            let has_room = batches.get(&key).map_or(0, Vec::len) < MAX_JOB_BLOCKS;
             let scope = &mut Scope {
                 now,
                 live,
                 environment,
                 outbox,
             };
-            match has_room
-                .then(|| self.take_block(key, attempt, scope))
-                .flatten()
-            {
-                Some(block) => batches.entry(key).or_default().push(block),
-                None => blocked.push(key),
+            let Some(group) = self.take_group(key, attempt, scope) else {
+                blocked.push(key);
+                continue;
+            };
+            let groups = jobs.entry(key).or_default();
+            if !group.is_last() || groups.len() + 1 == MAX_JOB_BLOCKS {
+                blocked.push(key);
             }
+            groups.push((live.get_tag(), group));
         }
-        for (key, blocks) in batches {
+        for (key, groups) in jobs {
             let executor = self
                 .chains
                 .get_mut(&key)
                 .and_then(|chain| chain.executor.take());
-            let mut executor = executor.expect("take_block returns blocks of idle chains");
+            let mut executor = executor.expect("take_group returns requests of idle chains");
             outbox.run_job(JobClass::Critical, move || {
-                let execute_block = |(tag, context, requests): ReadyBlock| {
-                    let SliceContext {
-                        runtime,
-                        block,
-                        read_height,
-                        ..
-                    } = &*context;
-                    (
-                        tag,
-                        executor.execute_block(&**runtime, block, *read_height, &requests),
-                    )
-                };
-                let results = blocks.into_iter().map(execute_block).collect();
+                let results = groups
+                    .into_iter()
+                    .map(|(tag, group)| (tag, group.execute_requests(&mut executor)))
+                    .collect();
                 ShardCompletion(Completion::Serial(SerialCompletion {
                     key,
                     executor,
@@ -138,32 +122,33 @@ impl SerialHost {
         }
     }
 
-    /// Returns the block of `attempt` if it is ready and continues its idle chain.
-    fn take_block(
+    /// Returns the next requests of `attempt`, if there are any and they continue its idle chain.
+    fn take_group(
         &mut self,
         key: ChainKey,
         attempt: &mut Attempt,
         scope: &mut Scope<'_>,
-    ) -> Option<ReadyBlock> {
+    ) -> Option<RequestGroup> {
         if (self.chains.get(&key)).is_some_and(|chain| chain.executor.is_none()) {
             return None;
         }
-        let (context, requests) = attempt.take_serial_work()?;
-        let chain = (self.chains.entry(key)).or_insert_with(|| HostedChain {
+        let group = attempt.serial_work.take_group(&attempt.exchange, scope)?;
+        let chain = self.chains.entry(key).or_insert_with(|| HostedChain {
             executor: Some(Box::default()),
             versions: VecDeque::new(),
         });
-        if !chain.append_block(scope.live) {
-            attempt.fail_serial_work(SliceFailure::ChainBroken, scope);
+        if group.is_first() && !chain.begin_block(scope.live) {
+            attempt
+                .serial_work
+                .fail_work(SliceFailure::ChainBroken, scope);
             return None;
         }
-        let counters = &mut scope.environment.counters;
-        counters.serial_blocks += 1;
-        counters.serial_request_bytes += requests
-            .iter()
-            .map(|request| request.len() as u64)
-            .sum::<u64>();
-        Some((scope.live.get_tag(), context, requests))
+        scope.environment.counters.serial_blocks += u64::from(group.is_first());
+        if group.is_last() {
+            let version = scope.live.session.derive_version();
+            chain.versions.push_back(version);
+        }
+        Some(group)
     }
 
     /// Returns the executor to its chain and sends the replies, as far as either is still live.
@@ -193,11 +178,10 @@ impl SerialHost {
                 environment,
                 outbox,
             };
-            match result {
-                Ok(replies) => attempt.send_serial_replies(replies, scope),
-                Err(_) => attempt.fail_serial_work(SliceFailure::InvalidInput, scope),
-            }
+            attempt
+                .serial_work
+                .handle_result(result, &mut attempt.exchange, scope);
         }
-        self.start_blocks(now, (fence, environment), outbox);
+        self.start_jobs(now, (fence, environment), outbox);
     }
 }

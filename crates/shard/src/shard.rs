@@ -72,6 +72,7 @@ impl Shard {
                 topology,
                 unreachable: BTreeSet::new(),
                 hedge_policy: HedgePolicy::new(&options),
+                options,
                 counters: Counters::default(),
             },
             intake: Intake::new(index, runtime, topology.partitioning, options),
@@ -193,12 +194,12 @@ impl Shard {
         for (from, envelope) in released {
             self.handle_envelope(now, from, envelope, outbox);
         }
-        self.start_serial_blocks(now, outbox);
+        self.start_serial_jobs(now, outbox);
     }
 
-    fn start_serial_blocks(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
+    fn start_serial_jobs(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
         let state = (&mut self.fence, &mut self.environment);
-        self.serial_host.start_blocks(now, state, outbox);
+        self.serial_host.start_jobs(now, state, outbox);
     }
 
     fn handle_envelope(
@@ -242,7 +243,7 @@ impl Shard {
             body => dispatch_body((from, self.id), body, state, scope),
         }
         if state.exchange.is_host(SERIAL_SLICE, self.id) {
-            self.start_serial_blocks(now, outbox);
+            self.start_serial_jobs(now, outbox);
         }
     }
 
@@ -468,15 +469,23 @@ impl Machine for Shard {
                 topology.include_members(&members.shards, &members.coordinators);
                 self.members = members;
             }
-            Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
+            Input::Timeout => self.visit_attempts(now, outbox, |attempt, scope| {
+                attempt.hedge_late_reads(scope);
+                attempt.exchange.send_due_messages(scope);
+            }),
         }
         self.send_prepared_keys(outbox);
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
+        let send_times = self
+            .fence
+            .iter_states()
+            .filter_map(|(_, attempt)| attempt.exchange.poll_timeout());
         (self.fence.iter_states())
             .flat_map(|(_, attempt)| attempt.iter_reads())
             .filter_map(|read| read.get_deadline(&self.environment.hedge_policy))
+            .chain(send_times)
             .min()
     }
 

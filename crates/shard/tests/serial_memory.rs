@@ -47,7 +47,6 @@ fn encode_request(cell_count: usize) -> Vec<u8> {
 
 /// Returns whether the executor accepts `requests`, and the most bytes that it allocates for them.
 fn measure_execution(requests: Vec<Vec<u8>>) -> (bool, usize) {
-    let requests = Vec::from_iter(requests.into_iter().map(Into::into));
     let block = BlockContext {
         height: 1,
         fee_recipient: Default::default(),
@@ -55,7 +54,12 @@ fn measure_execution(requests: Vec<Vec<u8>>) -> (bool, usize) {
     let mut executor = SerialExecutor::new();
     let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
     PEAK_BYTES.store(initial_bytes, Relaxed);
-    let result = executor.execute_block(&Ledger, &block, 0, &requests);
+    executor
+        .begin_block(&block, 0, requests.len() as u16)
+        .unwrap();
+    let result = requests
+        .iter()
+        .try_for_each(|request| executor.execute_request(&Ledger, request));
     (result.is_ok(), PEAK_BYTES.load(Relaxed) - initial_bytes)
 }
 
@@ -65,6 +69,9 @@ fn p5_requests_take_no_more_memory_than_those_of_the_largest_block() {
     let half_request = encode_request(MAX_BLOCK_ACCESSES / 2);
     let (is_accepted, peak_bytes) = measure_execution(vec![half_request.clone(); 2]);
     assert!(is_accepted && peak_bytes < 600 << 20, "{peak_bytes} bytes");
+    let requests = vec![half_request.clone(), half_request, encode_request(1)];
+    let (is_accepted, excess_peak_bytes) = measure_execution(requests);
+    assert!(!is_accepted && excess_peak_bytes <= peak_bytes);
 
     let mut wide_layout = encode_request(1);
     append_varint(&mut wide_layout, NEW_LAYOUT_KIND);
@@ -73,7 +80,6 @@ fn p5_requests_take_no_more_memory_than_those_of_the_largest_block() {
     (0..=MAX_BLOCK_ACCESSES).for_each(|_| append_varint(&mut wide_layout, 0));
     for requests in [
         vec![encode_request(MAX_BLOCK_ACCESSES + 1)],
-        vec![half_request.clone(), half_request, encode_request(1)],
         vec![wide_layout],
     ] {
         let (is_accepted, peak_bytes) = measure_execution(requests);

@@ -109,6 +109,11 @@ impl Cells {
         (self.cells).resize(count.max(self.cells.len()), Cell::default());
     }
 
+    /// Removes the cells from index `count` on.
+    pub fn truncate_cells(&mut self, count: usize) {
+        self.cells.truncate(count);
+    }
+
     /// Removes all cells and keeps the memory.
     pub fn remove_cells(&mut self) {
         self.cells.clear();

@@ -219,7 +219,7 @@ impl ChainSlice {
                         move_change(&mut self.cells, key, key_use, &mut items);
                     }
                 } else if is_shared {
-                    Datum::append_change(&mut bytes, &self.cells, index);
+                    Datum::append_change(&mut bytes, &self.cells, index, 0);
                     self.cells.discard_change(index);
                 }
             }
@@ -249,7 +249,8 @@ impl ChainSlice {
                 *status = *reply.split_off_first()?;
             }
         }
-        for &key in self.groups.iter().flatten() {
+        let (shared, private) = self.groups.split_at(CellGroup::SHARED.len());
+        for &key in private.iter().chain(shared).flatten() {
             Datum::take(&mut reply)?.merge_into(&mut self.cells, key as usize);
         }
         reply.is_empty().then_some(())

@@ -24,9 +24,9 @@ const BUCKETS_PER_ENTRY: usize = 3;
 struct Content(u32);
 
 impl Content {
-    /// In the current block: the index of a cell without its base value.
+    /// In the current block, whose entries have the order of its cells: no base value is loaded.
     const UNLOADED_CELL: Self = Self(0);
-    /// In the current block: the index of a cell with its base value.
+    /// In the current block: the cell has its base value.
     const LOADED_CELL: Self = Self(1);
     /// The sum of the block's credits.
     const CREDIT: Self = Self(2);
@@ -77,16 +77,20 @@ pub(super) struct ChangeWindow {
     entries: WindowQueue<Entry>,
     other_values: VecDeque<Value>,
     expired_value_count: u64,
-    /// The finished blocks.
+    /// The blocks before the current one.
     blocks: VecDeque<BlockSize>,
     /// The number of entries before the current block.
     block_start: usize,
+    has_current_block: bool,
 }
 
 impl ChangeWindow {
-    /// Keeps the last `depth` blocks, and starts one with at most `cell_count` shared cells. Returns
-    /// `None` if there are fewer blocks or too many cells.
-    pub(super) fn begin_block(&mut self, depth: usize, cell_count: usize) -> Option<()> {
+    /// Keeps the last `depth` blocks and starts another, or returns `None` if there are fewer.
+    /// `cells` are those of the last block.
+    pub(super) fn begin_block(&mut self, depth: usize, cells: &Cells) -> Option<()> {
+        if self.has_current_block {
+            self.finish_block(cells);
+        }
         let previous_count = self.entries.count_items();
         for block in self.blocks.drain(..self.blocks.len().checked_sub(depth)?) {
             self.entries.remove_first(block.entry_count);
@@ -95,14 +99,21 @@ impl ChangeWindow {
         }
         self.block_start = self.entries.count_items();
         self.floor = (self.floor).wrapping_add((previous_count - self.block_start) as u32);
+        self.has_current_block = true;
+        Some(())
+    }
+
+    /// Makes room for `added_count` more cells, or returns `None` if the window cannot hold them.
+    pub(super) fn reserve_entries(&mut self, added_count: usize) -> Option<()> {
+        let previous_count = self.entries.count_items();
         let entry_count =
-            Some(self.block_start + cell_count).filter(|&count| count <= MAX_WINDOW_ENTRIES)?;
-        self.entries.reserve_items(cell_count);
+            Some(previous_count + added_count).filter(|&count| count <= MAX_WINDOW_ENTRIES)?;
+        self.entries.reserve_items(added_count);
         if self.stamps.len() <= BUCKETS_PER_ENTRY * entry_count {
             self.stamps =
                 ZeroedArray::new((BUCKETS_PER_ENTRY * entry_count + 1).next_power_of_two());
             self.floor = 0;
-            for index in 0..self.block_start {
+            for index in 0..previous_count {
                 let bucket = self.find_bucket(&self.entries[index].identity);
                 let position = index as u32 + 1;
                 self.entries[index].distance =
@@ -140,44 +151,47 @@ impl ChangeWindow {
     }
 
     #[inline(always)]
-    fn push_entry(&mut self, identity: &CellIdentity, cell: u32, content: Content) {
+    fn push_entry(&mut self, identity: &CellIdentity, content: Content) {
         let position = self.entries.count_items() as u32 + 1;
         let distance = position - self.get_newest_position(identity);
         let bucket = self.find_bucket(identity);
         self.stamps[bucket] = self.floor.wrapping_add(position);
         self.entries.push_item(Entry {
             identity: *identity,
-            word: cell.into(),
+            word: 0,
             distance,
             content,
         });
     }
 
     /// Applies the datums of the cells of a shared `group`, which `bytes` start with, and returns
-    /// the other bytes, or `None` if the datums are malformed. If the block already has a cell for
-    /// an identity, that cell replaces its element of `cell_indexes`.
+    /// the other bytes, or `None` if the datums are malformed. It appends to `cell_indexes` the
+    /// block's cell for each of `identities`. A new identity gets the next of `cells`.
     pub(super) fn bind_cells<'a>(
         &mut self,
         group: CellGroup,
-        group_cells: (&[CellIdentity], &mut [u32]),
+        identities: &[CellIdentity],
         bytes: &'a [u8],
         cells: &mut Cells,
+        cell_indexes: &mut Vec<u32>,
     ) -> Option<&'a [u8]> {
-        match group {
-            CellGroup::FreshObserved => self.bind_group::<false, true>(group_cells, bytes, cells),
-            CellGroup::FreshUnobserved => {
-                self.bind_group::<false, false>(group_cells, bytes, cells)
-            }
-            CellGroup::StaleObserved => self.bind_group::<true, true>(group_cells, bytes, cells),
-            CellGroup::StaleUnobserved => self.bind_group::<true, false>(group_cells, bytes, cells),
-            CellGroup::PrivateObserved | CellGroup::PrivateUnobserved => None,
-        }
+        let bind_group = match group {
+            CellGroup::FreshObserved => Self::bind_group::<false, true>,
+            CellGroup::FreshUnobserved => Self::bind_group::<false, false>,
+            CellGroup::StaleObserved => Self::bind_group::<true, true>,
+            CellGroup::StaleUnobserved => Self::bind_group::<true, false>,
+            CellGroup::PrivateObserved | CellGroup::PrivateUnobserved => return None,
+        };
+        let start = cell_indexes.len();
+        cell_indexes.resize(start + identities.len(), 0);
+        bind_group(self, identities, &mut cell_indexes[start..], bytes, cells)
     }
 
     #[inline(never)]
     fn bind_group<'a, const IS_STALE: bool, const IS_OBSERVED: bool>(
         &mut self,
-        (identities, cell_indexes): (&[CellIdentity], &mut [u32]),
+        identities: &[CellIdentity],
+        cell_indexes: &mut [u32],
         mut rest: &'a [u8],
         cells: &mut Cells,
     ) -> Option<&'a [u8]> {
@@ -199,7 +213,7 @@ impl ChangeWindow {
             let mut needs_value = true;
             if position as usize > self.block_start {
                 let entry = &mut self.entries[position as usize - 1];
-                *cell = entry.word as u32;
+                *cell = position - 1 - self.block_start as u32;
                 needs_value =
                     entry.content == Content::UNLOADED_CELL && !cells.is_written(*cell as usize);
                 if IS_OBSERVED {
@@ -207,7 +221,8 @@ impl ChangeWindow {
                 }
                 position = position.saturating_sub(entry.distance);
             } else {
-                self.push_entry(identity, *cell, content);
+                *cell = self.count_block_entries() as u32;
+                self.push_entry(identity, content);
             }
             if !IS_OBSERVED {
                 Datum::take(&mut rest)?.merge_into(cells, *cell as usize);
@@ -275,11 +290,11 @@ impl ChangeWindow {
     }
 
     /// Records the state of the current block's shared cells.
-    pub(super) fn finish_block(&mut self, cells: &Cells) {
+    fn finish_block(&mut self, cells: &Cells) {
         let previous_value_count = self.other_values.len();
         for index in self.block_start..self.entries.count_items() {
             let entry = &mut self.entries[index];
-            let cell = entry.word as usize;
+            let cell = index - self.block_start;
             let is_known = (entry.content == Content::LOADED_CELL) | cells.is_written(cell);
             (entry.content, entry.word) = match cells.resolve_counter(cell) {
                 // Without a value, the cell holds 0 plus its credits.
@@ -300,6 +315,12 @@ impl ChangeWindow {
         });
     }
 
+    /// Returns the number of shared cells of the current block.
+    #[inline(always)]
+    pub(super) fn count_block_entries(&self) -> usize {
+        self.entries.count_items() - self.block_start
+    }
+
     /// Returns the number of cells that the window retains, counting each once for each block.
     pub(super) fn count_entries(&self) -> usize {
         self.entries.count_items()
@@ -318,33 +339,36 @@ mod tests {
         let create_identity = |index: u32| Hash::digest(&index.to_le_bytes()).0.as_chunks().0[0];
         let identities: Vec<CellIdentity> = (0..600).map(create_identity).collect();
         let mut window = ChangeWindow::default();
-        window.begin_block(0, 2000).unwrap();
+        window.reserve_entries(2000).unwrap();
+        let mut cells = Cells::default();
         window.floor = u32::MAX - 700;
         for (bucket, stamp) in (0..).zip(window.stamps.iter_mut()) {
             *stamp = window.floor.wrapping_add(bucket % 3000);
         }
         for height in 0..10 {
-            window.begin_block(height.min(1) as usize, 600).unwrap();
+            window.begin_block(height.min(1) as usize, &cells).unwrap();
+            cells.remove_cells();
             let (group, count, datum) = match height % 2 {
                 0 => (CellGroup::StaleUnobserved, 300, Datum::Credit(height)),
                 _ => (CellGroup::StaleObserved, 600, Datum::Counter(1000)),
             };
-            let (mut bytes, mut cells) = (Vec::new(), Cells::default());
+            let (mut bytes, mut indexes) = (Vec::new(), Vec::new());
             (0..count).for_each(|_| datum.append_to(&mut bytes));
             cells.extend_to_count(count);
-            let group_cells = (
-                &identities[..count],
-                &mut Vec::from_iter(0..count as u32)[..],
-            );
             assert_eq!(
-                window.bind_cells(group, group_cells, &bytes, &mut cells),
+                window.bind_cells(
+                    group,
+                    &identities[..count],
+                    &bytes,
+                    &mut cells,
+                    &mut indexes
+                ),
                 Some(&[][..])
             );
             for cell in (0..count).filter(|_| height % 2 == 1) {
                 let expected = 1000 + if cell < 300 { height - 1 } else { 0 };
                 assert_eq!(cells.resolve_counter(cell), Some(expected));
             }
-            window.finish_block(&cells);
         }
         assert!(window.floor < 1 << 16, "the floor did not wrap");
     }

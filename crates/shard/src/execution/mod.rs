@@ -13,6 +13,7 @@ mod payload;
 mod prefetched;
 mod serial_executor;
 mod serial_message;
+mod serial_replies;
 mod slice;
 mod task;
 

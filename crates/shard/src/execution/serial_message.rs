@@ -15,8 +15,8 @@
 //! is a variable cell, and any other is a cell plus 1. A variable cell has 2 bytes, or 4 in a
 //! request of more than 65,536 cells.
 //!
-//! A *reply* has the number of transactions, the status of each, then one datum for each cell of
-//! the request.
+//! A *reply* has the number of transactions, the status of each, then one datum for each private
+//! cell of the request and one for each shared cell.
 
 use kiroa_planner::CellIdentity;
 use kiroa_types::{

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     fuzzing::mutate_bytes,
     support::{
-        pipeline::{Pipeline, check_contributions},
+        pipeline::{Pipeline, check_contributions, execute_requests},
         toy::{self, CREDIT, READ, Toy, UPDATE},
     },
 };
@@ -43,6 +43,7 @@ struct Chain {
     fingerprint_bits: u32,
     /// The probability with which a program, request or reply is mutated.
     mutation_rate: f64,
+    reply_group_bytes: usize,
     planner: ChainPlanner,
     serial_executor: SerialExecutor,
     unsealed: VecDeque<(Block, u64, Pipeline)>,
@@ -62,6 +63,7 @@ impl Chain {
             random: ChaCha8Rng::seed_from_u64(seed),
             fingerprint_bits,
             mutation_rate: 0.0,
+            reply_group_bytes: [usize::MAX, 1, 100, 1000][seed as usize % 4],
             planner: ChainPlanner::new(),
             serial_executor: SerialExecutor::new(),
             unsealed: VecDeque::new(),
@@ -112,18 +114,18 @@ impl Chain {
             pipeline.push_programs(&plan.programs);
             self.deliver_inputs(&mut pipeline)?;
             self.mutate_messages(pipeline.requests.iter_mut());
-            let mut replies = (self.serial_executor).execute_block(
+            let mut replies = execute_requests(
+                &mut self.serial_executor,
                 &*self.runtime,
                 block.context(),
                 read_height,
                 &pipeline.requests,
+                self.reply_group_bytes,
             )?;
-            self.mutate_messages(replies.iter_mut().flatten());
+            self.mutate_messages(replies.iter_mut().map(|(_, reply)| reply));
             let dependent_count = self.serial_executor.take_executed_count();
             self.trace.dependent_counts.push(dependent_count as u32);
-            self.trace
-                .reply_counts
-                .push(replies.iter().flatten().count());
+            self.trace.reply_counts.push(replies.len());
             self.trace
                 .retained_counts
                 .push(self.serial_executor.count_changes());
@@ -313,12 +315,7 @@ fn credits_at_or_below_the_read_height_apply_once() {
 #[test]
 fn blocks_that_do_not_continue_the_chain_are_refused() {
     let execute_block = |executor: &mut SerialExecutor, height, read_height| {
-        executor.execute_block(
-            &Toy,
-            toy::build_block(height, &[]).context(),
-            read_height,
-            &[],
-        )
+        executor.begin_block(toy::build_block(height, &[]).context(), read_height, 0)
     };
     // After blocks 5 to 7: a gap, a repeat, a read above the base, and a decreasing read height.
     for (height, read_height) in [(9, 6), (7, 5), (8, 8), (8, 4), (0, 0)] {

@@ -6,5 +6,6 @@ mod fuzzing;
 mod machine;
 mod preparation;
 mod reads;
+mod streaming;
 mod support;
 mod verification;

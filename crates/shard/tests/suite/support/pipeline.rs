@@ -7,11 +7,12 @@ use kiroa_planner::{Fingerprinter, TaskId};
 use kiroa_protocol::{Contribution, SlicePlacement};
 use kiroa_reference::Reference;
 use kiroa_shard::{
-    DependencyMessage, ExecutorInput, Progress, SERIAL_SLICE, SliceContext, SliceExecutor,
+    DependencyMessage, ExecutionError, ExecutorInput, Progress, SERIAL_SLICE, SerialExecutor,
+    SliceContext, SliceExecutor,
 };
 use kiroa_types::{
-    AccessSets, Block, Hash, Key, KeyList, Partitioning, Runtime, Update, Value, ValueList,
-    ValueListBuilder,
+    AccessSets, Block, BlockContext, Hash, Key, KeyList, Partitioning, Runtime, Update, Value,
+    ValueList, ValueListBuilder,
 };
 
 /// Cuts `transaction_count` transactions into equal slices, one for each shard.
@@ -116,11 +117,10 @@ impl Pipeline {
     }
 
     /// Adds the serial executor's `replies` to the undelivered inputs.
-    pub(crate) fn push_replies(&mut self, replies: Vec<Option<Bytes>>) {
-        let replies = replies.into_iter().enumerate();
-        let inputs =
-            replies.filter_map(|(slice, reply)| Some((slice, ExecutorInput::SerialReply(reply?))));
-        self.inputs.extend(inputs);
+    pub(crate) fn push_replies(&mut self, replies: Vec<(u16, Bytes)>) {
+        let convert_reply =
+            |(slice, reply)| (usize::from(slice), ExecutorInput::SerialReply(reply));
+        self.inputs.extend(replies.into_iter().map(convert_reply));
     }
 
     /// Adds `programs` to the undelivered inputs.
@@ -128,6 +128,29 @@ impl Pipeline {
         let inputs = programs.iter().cloned().map(ExecutorInput::Program);
         self.inputs.extend(inputs.enumerate());
     }
+}
+
+/// Executes the `requests` of `block`, and takes the replies after every `group_bytes` of them.
+pub(crate) fn execute_requests(
+    executor: &mut SerialExecutor,
+    runtime: &dyn Runtime,
+    block: &BlockContext,
+    read_height: u64,
+    requests: &[Bytes],
+    group_bytes: usize,
+) -> Result<Vec<(u16, Bytes)>, ExecutionError> {
+    executor.begin_block(block, read_height, requests.len() as u16)?;
+    let (mut replies, mut pending_bytes) = (Vec::new(), 0);
+    for request in requests {
+        executor.execute_request(runtime, request)?;
+        pending_bytes += request.len();
+        if pending_bytes >= group_bytes {
+            replies.extend(executor.take_replies());
+            pending_bytes = 0;
+        }
+    }
+    replies.extend(executor.take_replies());
+    Ok(replies)
 }
 
 /// Returns the destination slice and the input for a `message` of `slice`.
@@ -144,7 +167,8 @@ pub(crate) fn convert_message(slice: usize, message: DependencyMessage) -> (usiz
 }
 
 /// Executes `block` on `reference`, and checks that `contributions` give the same receipts and the
-/// same value for every declared key, with each receipt once and at most one `Set` for a key.
+/// same value for every declared key, with each receipt once and at most one `Set` for a key in a
+/// slice.
 pub(crate) fn check_contributions(
     runtime: &dyn Runtime,
     reference: &mut Reference,
@@ -158,22 +182,28 @@ pub(crate) fn check_contributions(
         &Vec::from_iter(block.iter_transactions()),
         &mut sets,
     );
-    let mut records: BTreeMap<Key, (Value, bool)> = (sets.accesses.iter())
-        .map(|access| (access.key, (reference.get_value(&access.key), false)))
+    let mut records: BTreeMap<Key, (Value, Option<u16>)> = (sets.accesses.iter())
+        .map(|access| (access.key, (reference.get_value(&access.key), None)))
         .collect();
     let mut updates: Vec<_> = contributions
         .iter()
-        .flat_map(|it| it.updates.iter())
+        .flat_map(|it| {
+            it.updates
+                .iter()
+                .map(|(key, update)| (it.slice, key, update))
+        })
         .collect();
-    updates.sort_by_key(|(_, update)| matches!(update, Update::Credit(_)));
-    for (key, update) in updates {
-        let (value, is_updated) = records.get_mut(key).expect("an updated key is declared");
+    updates.sort_by_key(|&(slice, _, update)| (matches!(update, Update::Credit(_)), slice));
+    for (slice, key, update) in updates {
+        let (value, last_slice) = records.get_mut(key).expect("an updated key is declared");
         *value = match update {
-            Update::Set(_) if *is_updated => panic!("{scenario}: two values for {key}"),
+            Update::Set(_) if *last_slice == Some(slice) => {
+                panic!("{scenario}: two values for {key} in slice {slice}")
+            }
             Update::Set(bytes) => Value::new(bytes).unwrap(),
             Update::Credit(amount) => value.apply_credit(amount),
         };
-        *is_updated = true;
+        *last_slice = Some(slice);
     }
     let mut runs: Vec<_> = contributions.iter().flat_map(|it| &it.receipts).collect();
     runs.sort();
