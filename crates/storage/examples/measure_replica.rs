@@ -1,6 +1,6 @@
-//! Measures one partition's bootstrap, appends, checkpoint, recovery and transfer on a real disk.
+//! Measures one partition's bootstrap, blocks, merges, recovery and transfer on a real disk.
 //!
-//! Usage: `measure_replica SCRATCH_DIRECTORY RECORD_COUNT BLOCK_COUNT`
+//! Usage: `measure_replica SCRATCH_DIRECTORY RECORD_COUNT BLOCK_COUNT [MEMORY_BYTES]`
 
 use std::{
     error::Error,
@@ -46,11 +46,22 @@ impl GenesisSource for Counters {
 fn measure_call<T>(name: &str, call: impl FnOnce() -> Result<T>) -> Result<T> {
     let start = Instant::now();
     let result = call();
-    println!("{name}: {:.2?}", start.elapsed());
+    let elapsed = start.elapsed();
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    println!(
+        "{name}: {elapsed:.2?}, peak memory so far {}",
+        peak.unwrap_or("").trim()
+    );
     result
 }
 
 fn open_directory(path: &Path, genesis: Option<&dyn GenesisSource>) -> Result<Opened> {
+    let memory_bytes = std::env::args().nth(4);
+    let options = Options {
+        memory_bytes: memory_bytes.map_or(Ok(u64::MAX), |text| text.parse())?,
+        ..Options::default()
+    };
     let identity = Identity {
         cluster_id: Hash::ZERO,
         partition: 0,
@@ -65,7 +76,7 @@ fn open_directory(path: &Path, genesis: Option<&dyn GenesisSource>) -> Result<Op
     Ok(open(
         disk,
         &kiroa_storage::ReplicaConfig::new(identity, 3, Default::default()),
-        &Options::default(),
+        &options,
         genesis,
     )?)
 }
@@ -77,15 +88,16 @@ fn open_replica(path: &Path, genesis: Option<&dyn GenesisSource>) -> Result<Box<
     }
 }
 
-/// Commits one block of random credits, and returns the time of its synced append.
+/// Commits one block of random credits, and returns the times of its synced append and of all of it.
 fn commit_block(
     Recovered { storage, store, .. }: &Recovered,
     record_count: u64,
-) -> Result<Duration> {
+) -> Result<[Duration; 2]> {
     let (mut updates, mut random) = (UpdateListBuilder::default(), rand::rng());
     for _ in 0..UPDATES_PER_BLOCK {
         updates.push_credit(&create_key(random.random_range(0..record_count)), 1000);
     }
+    let block_start = Instant::now();
     let mut header = storage.get_committed().header;
     let base_version = header.version;
     header.version = base_version.derive_child(&header.block_hash);
@@ -105,30 +117,37 @@ fn commit_block(
     let append_time = start.elapsed();
     store.stage(base_version, header.version, write_set)?;
     let subtree_root = store.compute_root(header.version)?;
-    storage.append(
-        &[LogEntry::Commit(CommittedHeader {
+    let block_time = block_start.elapsed();
+    let entries = [
+        LogEntry::BucketHashes(header.version, store.encode_bucket_hashes(header.version)?),
+        LogEntry::Commit(CommittedHeader {
             header,
             subtree_root,
-        })],
-        false,
-    )?;
-    store.prune(header.version)?;
+        }),
+    ];
+    storage.append(&entries, false)?;
+    if storage.get_pinned_height().is_none() {
+        store.prune(header.version)?;
+    }
     std::thread::sleep(APPEND_INTERVAL.saturating_sub(start.elapsed()));
-    Ok(append_time)
+    Ok([append_time, block_time])
 }
 
-/// Commits blocks until `is_done` accepts their count, and prints the append times.
+/// Commits blocks until `is_done` accepts their count, and prints their times.
 fn run_load(replica: &Recovered, record_count: u64, is_done: impl Fn(usize) -> bool) -> Result<()> {
     let mut times = Vec::new();
     while times.is_empty() || !is_done(times.len()) {
         times.push(commit_block(replica, record_count)?);
     }
-    times.sort();
-    let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
-    println!(
-        "  {} appends: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}",
-        times.len()
-    );
+    for (index, name) in ["appends", "blocks"].into_iter().enumerate() {
+        times.sort_by_key(|pair| pair[index]);
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100][index]);
+        println!(
+            "  {} {name}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}",
+            times.len()
+        );
+    }
     Ok(())
 }
 
@@ -146,10 +165,11 @@ fn measure_under_load(
 }
 
 fn main() -> Result<()> {
-    let [_, directory, record_count, block_count] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("expected SCRATCH_DIRECTORY RECORD_COUNT BLOCK_COUNT".into());
+    let [_, directory, record_count, block_count, ..] = &Vec::from_iter(std::env::args())[..]
+    else {
+        return Err("expected SCRATCH_DIRECTORY RECORD_COUNT BLOCK_COUNT [MEMORY_BYTES]".into());
     };
-    let (record_count, block_count) = (record_count.parse()?, block_count.parse()?);
+    let (record_count, block_count) = (record_count.parse()?, block_count.parse::<u64>()?);
     let directory = tempfile::tempdir_in(directory)?;
     let path = directory.path().join("source");
     let replica = measure_call("bootstrap", || {
@@ -157,17 +177,31 @@ fn main() -> Result<()> {
     })?;
     drop(replica);
     let replica = measure_call("recovery without log", || open_replica(&path, None))?;
-    run_load(&replica, record_count, |count| count >= block_count)?;
-    println!("log: {} MB", replica.storage.count_log_bytes() / 1_000_000);
+    let Recovered { storage, store, .. } = &*replica;
+    let last_height = storage.get_committed().get_height() + block_count;
+    measure_under_load("blocks with their merges", &replica, record_count, || {
+        while storage.get_committed().get_height() < last_height {
+            match storage.is_merge_urgent(store) {
+                true => _ = storage.step_merge(store)?,
+                false => std::thread::sleep(APPEND_INTERVAL),
+            }
+        }
+        Ok(())
+    })?;
+    println!(
+        "  log {} MB, merged {} MB, segments {} MB, {:?}",
+        storage.count_log_bytes() / 1_000_000,
+        storage.count_merged_bytes() / 1_000_000,
+        storage.count_segment_bytes() / 1_000_000,
+        store.get_memory_usage(),
+    );
     drop(replica);
     let replica = measure_call("recovery with log", || open_replica(&path, None))?;
     let Recovered { storage, store, .. } = &*replica;
-    for name in ["checkpoint to a new file", "checkpoint to a reused file"] {
-        measure_under_load(name, &replica, record_count, || {
-            while storage.step_checkpoint(store)? != CheckpointProgress::Completed {}
-            Ok(())
-        })?;
-    }
+    measure_under_load("checkpoint", &replica, record_count, || {
+        while storage.step_checkpoint(store)? != CheckpointProgress::Completed {}
+        Ok(())
+    })?;
     measure_under_load("transfer", &replica, record_count, || {
         let Opened::Empty(mut receiver) = open_directory(&directory.path().join("target"), None)?
         else {

@@ -90,6 +90,10 @@ impl StoreLoader {
                 ));
             }
             for (header, file) in files {
+                // Whether a file is damaged must not depend on the memory limit.
+                let index = read_bytes(&*file, header.range(), header.locate_index())?;
+                let result = header.check_index(&index);
+                result.map_err(|error| header.range().report_unreadable(error))?;
                 let result = builder.load_range(header.range(), &header.read_records(&*file)?);
                 result.map_err(|error| header.range().report_unreadable(error))?;
             }

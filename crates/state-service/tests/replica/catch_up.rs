@@ -315,7 +315,7 @@ fn p3_failed_replacement_ends_the_vote_and_voids_the_earlier_admission() {
     let mut cluster = create_installing_cluster(true);
     let mut files = cluster.nodes[0].disk.export_files();
     for (name, bytes) in &mut files {
-        if name.starts_with("replacement.") && name.contains("checkpoint") {
+        if name.starts_with("replacement.segment-") {
             let index = bytes.len() / 2;
             bytes[index] ^= 1;
         }

@@ -216,6 +216,8 @@ impl Storage {
             let files = handles.into_iter().map(|it| it as Arc<dyn SegmentFile>);
             store.install_merge(merge, files.collect());
         }
+        // Each range of the list must be whole segments of the store.
+        *self.checkpoint.lock() = checkpoints.manifest.checkpoint.clone().into();
         for entry in replaced {
             self.damage.lock().forget_range(entry.range);
             directory.remove_file(&entry.format_name())?;
@@ -325,7 +327,6 @@ impl Storage {
             .remove_prefix(manifest.log_start, filed_height);
         self.completed_checkpoint_count
             .store(manifest.completed_count, SeqCst);
-        *self.checkpoint.lock() = manifest.checkpoint.clone().into();
         checkpoints.manifest = manifest;
         Ok(())
     }

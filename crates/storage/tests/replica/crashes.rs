@@ -60,15 +60,14 @@ fn run_workload(disk: &MemoryDisk, setup: &Setup, confirmed: &mut Confirmed) -> 
             committed_height: height - 1,
             epoch,
         };
+        let commit_entries = replica.create_commit_entries(height);
         // The store is ahead of the log's watermark during this step.
         replica.advance_store(height);
         if height % 4 == 0 && storage.is_checkpoint_due() {
             storage.step_checkpoint(&replica.0.store)?;
         }
-        storage.append(&[create_commit_entry(height)], false)?;
-        if storage.is_checkpoint_due() {
-            storage.step_checkpoint(&replica.0.store)?;
-        }
+        storage.append(&commit_entries, false)?;
+        replica.run_due_steps()?;
     }
     Ok(replica)
 }
@@ -102,7 +101,7 @@ fn finish_workload(disk: &MemoryDisk, setup: &Setup, mut confirmed: Confirmed) {
 
 #[test]
 fn power_loss_at_every_operation_loses_nothing_confirmed() {
-    for setup in &[3, 1].map(create_setup) {
+    for setup in &[create_setup(3), create_setup(1), create_paged_setup(1)] {
         for operation_index in 0..count_workload_operations(setup) {
             for seed in 0..6 {
                 let (disk, mut confirmed) = (create_marked_disk(), Confirmed::default());
@@ -150,7 +149,7 @@ fn power_loss_in_a_log_that_is_filled_with_zeros_loses_nothing_confirmed() {
 
 #[test]
 fn second_crash_during_or_after_recovery_loses_nothing_confirmed() {
-    for setup in &[3, 1].map(create_setup) {
+    for setup in &[create_setup(3), create_setup(1), create_paged_setup(1)] {
         for operation_index in 0..count_workload_operations(setup) {
             for second_index in 0..10 {
                 let seed = operation_index * 10 + second_index;
@@ -235,7 +234,7 @@ fn kill_then_power_loss_during_bootstrap_or_an_idle_checkpoint_keeps_the_base_st
             Ok(())
         };
         let mut completed_count = 0;
-        for operation_index in 0..70 {
+        for operation_index in 0..110 {
             for seed in 0..200 {
                 let disk = create_marked_disk();
                 disk.fail_after(operation_index);

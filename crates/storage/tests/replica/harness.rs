@@ -185,6 +185,13 @@ pub(crate) fn create_setup(replica_count: u16) -> Setup {
     }
 }
 
+/// Returns a setup whose memory limit holds the indexes, but the records of no stripe.
+pub(crate) fn create_paged_setup(replica_count: u16) -> Setup {
+    let mut setup = create_setup(replica_count);
+    setup.options.memory_bytes = 700;
+    setup
+}
+
 pub(crate) fn open_disk(disk: &MemoryDisk) -> Result<Opened> {
     open(
         share_disk(disk),
@@ -262,8 +269,7 @@ impl Replica {
         self.0.storage.get_committed().get_height()
     }
 
-    /// Makes `height` the store's oldest version.
-    pub(crate) fn advance_store(&self, height: u64) {
+    fn stage_block(&self, height: u64) -> StateVersion {
         let (store, record) = (&self.0.store, &CHAIN.blocks[height as usize]);
         if !store.contains_version(record.version) {
             let write_set = store.decode_write_set(record.base_version, &record.write_set);
@@ -271,25 +277,60 @@ impl Replica {
                 .stage(record.base_version, record.version, write_set.unwrap())
                 .unwrap();
         }
-        store.prune(record.version).unwrap();
+        record.version
     }
 
-    /// Commits the blocks up to `last_height`, with a checkpoint step after each if one is due.
+    /// Makes `height` the store's oldest version.
+    pub(crate) fn advance_store(&self, height: u64) {
+        self.0.store.prune(self.stage_block(height)).unwrap();
+    }
+
+    /// Commits the block at `height`. A paged store logs its own encoding and its bucket hashes.
+    pub(crate) fn log_block(&self, height: u64) -> Result<()> {
+        let Recovered { storage, store, .. } = &self.0;
+        let mut record = CHAIN.blocks[height as usize].clone();
+        if !store.is_resident() {
+            let write_set = store.decode_write_set(record.base_version, &record.write_set)?;
+            record.write_set = write_set.encode();
+        }
+        storage.append(
+            &[LogEntry::TruncateAbove(height - 1), LogEntry::Block(record)],
+            true,
+        )?;
+        let entries = self.create_commit_entries(height);
+        storage.append(&entries, false)?;
+        self.advance_store(height);
+        Ok(())
+    }
+
+    /// Returns the entries that commit the logged block at `height`.
+    pub(crate) fn create_commit_entries(&self, height: u64) -> Vec<LogEntry> {
+        let mut entries = vec![create_commit_entry(height)];
+        if !self.0.store.is_resident() {
+            let version = self.stage_block(height);
+            let hashes = self.0.store.encode_bucket_hashes(version).unwrap();
+            entries.insert(0, LogEntry::BucketHashes(version, hashes));
+        }
+        entries
+    }
+
+    /// Runs a checkpoint step if one is due, and a merge if the store needs one.
+    pub(crate) fn run_due_steps(&self) -> Result<()> {
+        let Recovered { storage, store, .. } = &self.0;
+        if storage.is_checkpoint_due() {
+            storage.step_checkpoint(store)?;
+        }
+        if store.select_merge().is_some() {
+            storage.step_merge(store)?;
+        }
+        Ok(())
+    }
+
+    /// Commits the blocks up to `last_height`, with the due steps after each.
     pub(crate) fn commit_through(&self, last_height: u64) -> Result<()> {
-        let storage = &self.0.storage;
         for height in self.get_height() + 1..=last_height {
-            storage.append(
-                &[
-                    LogEntry::TruncateAbove(height - 1),
-                    create_block_entry(height),
-                ],
-                true,
-            )?;
-            storage.append(&[create_commit_entry(height)], false)?;
-            self.advance_store(height);
-            if storage.is_checkpoint_due() {
-                storage.step_checkpoint(&self.0.store)?;
-            }
+            self.log_block(height)?;
+            self.run_due_steps()?;
         }
         Ok(())
     }

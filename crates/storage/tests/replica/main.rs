@@ -11,6 +11,7 @@ mod histories;
 mod log;
 mod older_copies;
 mod ownership;
+mod paging;
 mod retention;
 mod rules;
 mod salvage;

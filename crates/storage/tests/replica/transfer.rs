@@ -45,7 +45,7 @@ fn receive_state(receiver: &mut TransferReceiver, source: &Replica) -> Result<()
     Ok(())
 }
 
-fn run_transfer(mut receiver: TransferReceiver, source: &Replica) -> Result<Replica> {
+pub(crate) fn run_transfer(mut receiver: TransferReceiver, source: &Replica) -> Result<Replica> {
     receive_state(&mut receiver, source)?;
     Replica::verify(receiver.finish()?)
 }
@@ -269,6 +269,32 @@ fn transfer_that_outlasts_the_sources_log_continues_through_power_losses() {
     assert!(retained_heights.start > segment_heights[0] + 1);
     let replica = Replica::verify(receiver.finish().unwrap()).unwrap();
     assert_eq!(replica.get_height(), source.get_height());
+}
+
+#[test]
+fn source_holds_its_log_for_a_slow_receiver_within_its_limit_and_its_free_space() {
+    for (max_held_log_bytes, capacity_bytes, is_held) in [
+        (1 << 30, None, true),
+        (200 << 10, None, false),
+        (1 << 30, Some(800 << 10), false),
+    ] {
+        let options = Options {
+            max_held_log_bytes,
+            ..Options::for_tests()
+        };
+        let disk = create_marked_disk();
+        disk.set_capacity(capacity_bytes);
+        let source = Replica::open_with(share_disk(&disk), &options).unwrap();
+        let mut receiver = open_receiver(&MemoryDisk::new()).unwrap();
+        accept_until(&mut receiver, &source, request_stripe(2));
+        source.commit_through(120).unwrap();
+        let mut outcomes = Vec::new();
+        while let Some(request) = receiver.next_request() {
+            outcomes.push(receiver.accept(serve_request(&source, &request)).unwrap());
+        }
+        assert_eq!(!outcomes.contains(&AcceptOutcome::Restarted), is_held);
+        Replica::verify(receiver.finish().unwrap()).unwrap();
+    }
 }
 
 #[test]

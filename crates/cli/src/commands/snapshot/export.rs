@@ -21,8 +21,8 @@ use super::{
 
 /// Write a running cluster's state at a committed height to new files
 ///
-/// The cluster keeps committing. This command needs memory for one partition (with --split, for
-/// --jobs partitions), and space beside FILE for twice the snapshot.
+/// The cluster keeps committing. This command needs memory for a sixteenth of a partition, at least
+/// 500 MB (with --split, for each of --jobs), and space beside FILE for twice the snapshot.
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     /// The cluster directory or the client bundle

@@ -52,7 +52,8 @@ fn full_disk_or_failed_fsync_stops_one_replica_which_rejoins_after_the_repair() 
             "--set storage.min_checkpoint_log_bytes=20480 --set storage.checkpoint_log_percent=0";
         let mut fixture = Fixture::create("dense", &format!("{REPLICATED} {tuning}"));
         fixture.start_all_nodes();
-        let path = fixture.get_data_path(NODE, "checkpoint-1");
+        // The genesis has 32 segments, so this is the first file of a merge.
+        let path = fixture.get_data_path(NODE, "segment-0000000000000020");
         symlink(device, &path).unwrap();
         fixture.submit_prefix(10);
         let mut exits = Vec::new();

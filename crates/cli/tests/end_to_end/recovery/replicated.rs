@@ -68,7 +68,7 @@ fn replica_with_a_disk_older_than_every_log_copies_a_peers_state() {
 
 #[test]
 fn replica_with_a_corrupt_checkpoint_or_log_keeps_the_files_and_copies_a_peers_state() {
-    for name in ["checkpoint-0", FIRST_SEGMENT] {
+    for name in ["segment-0000000000000000", FIRST_SEGMENT] {
         let mut fixture = start_at_height(6, "");
         fixture.wait_for_logged_header(NODE, 6);
         let mut files = fixture.stop_and_read_files(NODE);
@@ -111,12 +111,14 @@ fn foreign_disk_is_refused_unchanged_and_the_emptied_directory_rejoins() {
 #[test]
 fn transfer_continues_after_two_crashes_among_its_segments() {
     let mut fixture = Fixture::start("dense", &format!("{REPLICATED} --set storage.step_bytes=1"));
-    let checkpoint_bytes = fixture.stop_and_read_files(NODE)["checkpoint-0"].len();
     fixture.stop_and_replace_files(NODE, &Files::new());
-    // The limit ends the process at a known position of the transfer.
-    for limit_bytes in [checkpoint_bytes / 2, checkpoint_bytes * 3 / 4] {
-        let mut command = fixture.create_limited_node(NODE, limit_bytes);
-        assert_refused(&mut command, "checkpoint-0: File too large");
+    // A directory in place of one of the 32 files ends the process at a known position of the transfer.
+    for name in ["segment-0000000000000010", "segment-0000000000000018"] {
+        let path = fixture.get_data_path(NODE, name);
+        std::fs::create_dir(&path).unwrap();
+        let mut command = fixture.create_limited_node(NODE, 1 << 30);
+        assert_refused(&mut command, &format!("{name}: Is a directory"));
+        std::fs::remove_dir(path).unwrap();
     }
     fixture.submit_prefix(6);
     fixture.supervisor.start_node(NODE).unwrap();
