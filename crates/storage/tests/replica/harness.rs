@@ -188,7 +188,7 @@ pub(crate) fn create_setup(replica_count: u16) -> Setup {
 /// Returns a setup whose memory limit holds the indexes, but the records of no stripe.
 pub(crate) fn create_paged_setup(replica_count: u16) -> Setup {
     let mut setup = create_setup(replica_count);
-    setup.options.memory_bytes = 700;
+    setup.options.memory_bytes = 1800;
     setup
 }
 
