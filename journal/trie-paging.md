@@ -79,6 +79,16 @@ key, no system calls included. Single runs on one AVX2 core of a machine with a 
 The index takes 3.6 bytes a key, and the overlay and the cache 2.2 each. The profile is flat: the hash kernels have 29% of the
 samples, and no other function above 5%.
 
+With 12.5 million keys and a limit of 10 bytes a key, one run each:
+
+| most records in a bucket | index, bytes a key | read, bytes | open, µs | total, µs |
+|---|---|---|---|---|
+| 20 | 6.9 | 586 | 3.3 | 7.0 |
+| **40** | 3.6 | 1,103 | 3.9 | 6.4 |
+| 80 (two stripes were resident) | 1.8 | 2,070 | 6.0 | 8.9 |
+
+Smaller buckets hash less, but their index takes the overlay's memory, so merges cost more than they save.
+
 ## Limits
 
 - A paged stripe does not become resident when memory is freed, until a restart.

@@ -72,9 +72,11 @@ impl StripeTable {
     }
 }
 
+type PathList = Mutex<Vec<Arc<Path>>>;
+
 /// The paths along which a cursor moved, in their order, since a merge last took them.
 #[derive(Clone, Default)]
-pub(crate) struct CursorMoves(Arc<Mutex<Vec<Arc<Path>>>>);
+pub(crate) struct CursorMoves(Arc<PathList>);
 
 impl CursorMoves {
     pub(crate) fn take_paths(&self) -> Vec<Arc<Path>> {
@@ -87,7 +89,7 @@ pub(crate) struct Contents {
     /// The version that the table holds.
     pub(crate) cursor: Arc<Version>,
     /// The [`CursorMoves`] of the merges in progress.
-    merges: Mutex<Vec<Weak<Mutex<Vec<Arc<Path>>>>>>,
+    merges: Mutex<Vec<Weak<PathList>>>,
 }
 
 impl Contents {

@@ -61,6 +61,24 @@ impl Expansion<'_> {
     }
 }
 
+/// Consecutive open buckets that are not cached yet.
+struct ExpandedBuckets {
+    stubs: Vec<Stub>,
+    packed_records: Vec<u8>,
+    /// The end of each bucket in `stubs` and in `packed_records`.
+    ends: Vec<(usize, usize)>,
+}
+
+impl ExpandedBuckets {
+    fn list_buckets(&self) -> impl Iterator<Item = OpenBucket<'_>> {
+        let starts = [(0, 0)].into_iter().chain(self.ends.iter().copied());
+        starts.zip(&self.ends).map(|(start, end)| OpenBucket {
+            stubs: &self.stubs[start.0..end.0],
+            packed_records: &self.packed_records[start.1..end.1],
+        })
+    }
+}
+
 impl PagedTable {
     /// Returns the bucket at `location` as the cache has it, or else as the one stub in `closed`.
     #[inline]
@@ -169,15 +187,9 @@ impl PagedTable {
             .select_closed_groups(&groups, reads)?
             .chunks(HASHED_BUCKET_COUNT)
         {
-            let (stubs, packed_records, ends) = self.expand_stubs(batch, reads)?;
-            let mut start = (0, 0);
-            for (&(location, _), end) in batch.iter().zip(ends) {
-                let bucket = OpenBucket {
-                    stubs: &stubs[start.0..end.0],
-                    packed_records: &packed_records[start.1..end.1],
-                };
+            let buckets = self.expand_stubs(batch, reads)?;
+            for (&(location, _), bucket) in batch.iter().zip(buckets.list_buckets()) {
                 self.cache_bucket(location, bucket);
-                start = end;
             }
         }
         Ok(OpenKeys(groups))
@@ -189,14 +201,12 @@ impl PagedTable {
             self.cache.store_bucket(slot, location.range.first, bucket);
     }
 
-    /// Returns the buckets of `groups` with the stubs above their keys expanded and verified: all
-    /// stubs, all packed records, and the end of each bucket in both.
-    #[expect(clippy::type_complexity)]
+    /// Returns the buckets of `groups` with the stubs above their keys expanded and verified.
     fn expand_stubs(
         &self,
         groups: &[Group<'_>],
         reads: &BucketReads,
-    ) -> Result<(Vec<Stub>, Vec<u8>, Vec<(usize, usize)>), StoreError> {
+    ) -> Result<ExpandedBuckets, StoreError> {
         self.prefetch_chains(groups);
         let (mut expansion, mut scratch) = (Expansion::default(), Vec::new());
         expansion.records.reserve(48 * groups.len());
@@ -251,7 +261,11 @@ impl PagedTable {
             });
             ends.push((stubs.len(), packed_records.len()));
         }
-        Ok((stubs, packed_records, ends))
+        Ok(ExpandedBuckets {
+            stubs,
+            packed_records,
+            ends,
+        })
     }
 
     fn report_mismatch(&self, location: Location) -> StoreError {
