@@ -19,6 +19,13 @@ use crate::{
 impl Scenario {
     /// Draws the topology, options, workload and faults from `seed`.
     pub fn from_seed(seed: u64) -> Self {
+        let mut scenario = Self::draw_resident(seed);
+        scenario.draw_paging(&mut Random::new(seed, 101));
+        scenario
+    }
+
+    /// As [`Self::from_seed`], without a memory limit and the faults of paged stores.
+    pub fn draw_resident(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
         let mut scenario = Self::draw_general(seed, random);
         if random.draw_bool(0.25) {
@@ -39,7 +46,6 @@ impl Scenario {
             (scenario.phases).push(draw_degraded_phase(random, scenario.topology));
         }
         draw_changes(&mut scenario, &mut Random::new(seed, 95));
-        scenario.draw_paging(&mut Random::new(seed, 101));
         scenario
     }
 

@@ -124,12 +124,12 @@ fn first_host_gets_its_missing_run_if_the_backup_hangs() {
 #[test]
 fn deferred_requests_are_answered_within_the_request_timeout() {
     for seed in [71004197, 71008790] {
-        assert_run_passes(&Scenario::from_seed(seed));
+        assert_run_passes(&Scenario::draw_resident(seed));
     }
 }
 
 /// A restarted client resubmits a block with other runs more often than its attempt is polled.
 #[test]
 fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
-    assert_run_passes(&Scenario::from_seed(71026615));
+    assert_run_passes(&Scenario::draw_resident(71026615));
 }

@@ -61,10 +61,10 @@ pub(crate) fn build_scenario(
     scenario
 }
 
-/// Returns the scenario of `seed` without client crashes and mixed rules, which are drawn separately.
+/// Returns the scenario of `seed` without paging, client crashes and mixed rules, which are drawn separately.
 /// A regression seed reaches its case only without them, and mixed rules exclude some checks of P2.
 pub(crate) fn draw_base_scenario(seed: u64) -> Scenario {
-    let mut scenario = Scenario::from_seed(seed);
+    let mut scenario = Scenario::draw_resident(seed);
     scenario.are_rules_mixed = false;
     for phase in &mut scenario.phases {
         (phase.faults).retain(|fault| fault.kind != FaultKind::CrashClient);
