@@ -20,8 +20,6 @@ const SPOOL_PREFIX: &str = "spool-";
 const MAX_FILE_COUNT: usize = 32;
 /// A bin is not written before it has this size, whatever the memory limit.
 const MIN_CHUNK_BYTES: usize = 16 << 10;
-/// Bound on the records of one file that a batch appends under one lock.
-const MAX_CHUNK_BYTES: usize = 1 << 30;
 
 pub(crate) fn is_spool_file(name: &str) -> bool {
     name.starts_with(SPOOL_PREFIX)
@@ -71,7 +69,7 @@ impl<'a> GenesisSpool<'a> {
         let spool = Self {
             directory,
             layout,
-            chunk_bytes: chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
+            chunk_bytes: chunk_bytes.max(MIN_CHUNK_BYTES),
             groups: (0..file_count).map(create_group).map(Mutex::new).collect(),
         };
         genesis.emit_records(layout.partitioning(), layout.partition(), &|records| {

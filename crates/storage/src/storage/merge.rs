@@ -212,7 +212,7 @@ impl Storage {
             match handles.collect::<Result<Vec<_>>>() {
                 Ok(handles) => installations.push((merge, handles)),
                 // The old files stay valid, and the next step writes the new ones again.
-                Err(error) if error.is_damage() => {
+                Err(error) if error.is_unreadable() => {
                     self.request_repair(error);
                     return Ok(());
                 }

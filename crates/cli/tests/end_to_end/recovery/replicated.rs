@@ -73,7 +73,7 @@ fn replica_with_a_corrupt_checkpoint_or_log_keeps_the_files_and_copies_a_peers_s
         fixture.wait_for_logged_header(NODE, 6);
         let mut files = fixture.stop_and_read_files(NODE);
         let bytes = files.get_mut(name).unwrap();
-        let offset = count_written_bytes(bytes) / 2;
+        let offset = count_written_bytes(bytes).min(bytes.len()) / 2;
         bytes[offset] ^= 1;
         fixture.restart_with_files(NODE, &files);
         fixture.assert_replica_rejoins(NODE, PEERS[0]);
