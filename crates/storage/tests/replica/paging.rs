@@ -89,7 +89,7 @@ fn unmerged_log_outlives_every_retention_limit() {
     let replica = Replica::open_as(share_disk(&disk), &setup).unwrap();
     (1..=30).for_each(|height| replica.log_block(height).unwrap());
     let Recovered { storage, store, .. } = &replica.0;
-    while list_segment_files(&disk)[0] < "segment-0000000000000004".to_owned() {
+    while list_segment_files(&disk)[0].as_str() < "segment-0000000000000004" {
         assert_eq!(storage.get_block_heights().start, 1);
         storage.step_checkpoint(store).unwrap();
     }
