@@ -55,6 +55,9 @@ struct Options {
     /// Size of a set that gets 90% of the changes; 0 for uniform changes.
     #[arg(long, default_value_t = 0)]
     active_keys: u64,
+    /// Makes every change create a key that shares this many leading bits with all others.
+    #[arg(long)]
+    prefix_bits: Option<u32>,
     /// Number of retained versions.
     #[arg(long, default_value_t = 8)]
     versions: usize,
@@ -226,6 +229,15 @@ fn read_status_bytes(field: &str) -> f64 {
 }
 
 fn draw_keys(options: &Options, rng: &mut SmallRng) -> Vec<Key> {
+    if let Some(bit_count) = options.prefix_bits {
+        let draw_key = |_| {
+            let mut key = Hash(rng.random());
+            let prefix = key.get_prefix().unbounded_shr(bit_count);
+            key.0[..8].copy_from_slice(&prefix.to_be_bytes());
+            key
+        };
+        return (0..options.changes).map(draw_key).collect();
+    }
     let draw_index = |_| match rng.random_range(0..1000) {
         ..900 if options.active_keys > 0 => rng.random_range(0..options.active_keys),
         _ => rng.random_range(0..options.keys + options.keys / 32),
