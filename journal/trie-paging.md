@@ -89,12 +89,18 @@ With 12.5 million keys and a limit of 10 bytes a key, one run each:
 
 Smaller buckets hash less, but their index takes the overlay's memory, so merges cost more than they save.
 
+Each stripe first had an equal share of the cache, which I expected to suffice for hashed keys. A block that
+creates keys with a common prefix (`--prefix-bits 30`) is all in one stripe, so its buckets were evicted between
+reading, resolving and hashing: 2.25 reads and 18.7 µs a change. Evicting from the largest caches after each call
+gives 0.62 reads and 9.1 µs, and costs uniform blocks 1% (9.28 against 9.19 µs, on one core at the same time).
+
 ## Limits
 
 - A paged stripe does not become resident when memory is freed, until a restart.
 - A restart with a lower limit reads one bucket for each compact log entry, and its overlay can exceed the limit until merges have run.
 - Below 1.5 times the index the limit is exceeded, since merges would otherwise write a segment for a few changes.
-- Each paged stripe has an equal share of the cache, and trims it only when it is used.
+- The cache is trimmed after each call, which can exceed the limit by the buckets that it reads.
+- Keys that share a stripe are opened and hashed by one thread.
 - An open bucket keeps every record that was ever wanted from it, until it is evicted whole.
 - An absent key costs a read; there is no filter.
 - Keys that share 60 bits are one bucket, and those that share 40 one segment.

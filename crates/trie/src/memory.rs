@@ -1,12 +1,18 @@
 //! The memory limit, and the counters of memory and reads.
 
-use std::{iter::Sum, sync::atomic::Ordering::Relaxed};
+use std::{cmp::Reverse, iter::Sum, sync::atomic::Ordering::Relaxed};
 
-use crate::{SegmentRange, Store, stripe::StripeTable};
+use crate::{
+    SegmentRange, Store,
+    stripe::{Stripe, StripeTable},
+    workers::run_tasks,
+};
 
 /// A paged stripe should have this multiple of its index, about 10 bytes a key. Its overlay and
 /// cache share the remainder.
 const PAGED_BYTES_PER_INDEX_BYTE: u64 = 3;
+/// About the size of an open bucket with one record.
+const OPEN_BUCKET_BYTES: usize = 300;
 
 /// The memory of a store's records and hashes, without its versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -89,21 +95,40 @@ impl Store {
                 .has_excess_resident_bytes(limit_bytes)
     }
 
-    /// Returns the size of each paged stripe's cache.
-    pub(crate) fn compute_cache_limit(&self) -> usize {
-        let paged_count = self
-            .stripes
-            .iter()
-            .filter(|stripe| !stripe.is_resident())
-            .count();
-        if paged_count == 0 {
-            return 0;
+    /// Evicts from the largest caches until all fit the limit. So keys that share a stripe can use
+    /// more than its share.
+    pub(crate) fn trim_caches(&self) {
+        if self.is_resident() {
+            return;
         }
         let usage = self.get_memory_usage();
         let spare_bytes = usage.count_spare_bytes(self.memory_limit.load(Relaxed));
         // The cache leaves the overlay its half, since an allocator returns small blocks slowly.
-        let cache_bytes = spare_bytes.saturating_sub(usage.overlay_bytes.max(spare_bytes / 2));
-        (cache_bytes / paged_count as u64) as usize
+        let mut remaining_bytes =
+            spare_bytes.saturating_sub(usage.overlay_bytes.max(spare_bytes / 2));
+        let excess_bytes = usage.cache_bytes.saturating_sub(remaining_bytes);
+        if excess_bytes == 0 {
+            return;
+        }
+        let sizes = self
+            .stripes
+            .iter()
+            .map(|stripe| (stripe.get_memory_usage().cache_bytes, stripe));
+        let mut sizes: Vec<_> = sizes.collect();
+        sizes.sort_by_key(|&(byte_count, _)| Reverse(byte_count));
+        while let Some(&(byte_count, _)) = sizes.last()
+            && byte_count <= remaining_bytes / sizes.len() as u64
+        {
+            remaining_bytes -= byte_count;
+            sizes.pop();
+        }
+        let limit_bytes = remaining_bytes as usize / sizes.len().max(1);
+        let trim_cache = |_, (_, stripe): (u64, &Stripe)| {
+            stripe.trim_cache(limit_bytes);
+            Ok(())
+        };
+        run_tasks(sizes, excess_bytes as usize / OPEN_BUCKET_BYTES, trim_cache)
+            .expect("no task fails");
     }
 
     /// Returns the range whose merge the memory limit needs most, if any. Only then does it wait

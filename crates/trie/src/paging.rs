@@ -48,6 +48,17 @@ impl Store {
     pub(crate) fn run_attempts<T: Send, O: Send>(
         &self,
         tasks: Vec<T>,
+        record_count: usize,
+        attempt: impl Fn(&mut T, &mut BucketReads) -> Result<O, Stall> + Sync,
+    ) -> Result<Vec<O>, StoreError> {
+        let result = self.run_rounds(tasks, record_count, attempt);
+        self.trim_caches();
+        result
+    }
+
+    fn run_rounds<T: Send, O: Send>(
+        &self,
+        tasks: Vec<T>,
         mut record_count: usize,
         attempt: impl Fn(&mut T, &mut BucketReads) -> Result<O, Stall> + Sync,
     ) -> Result<Vec<O>, StoreError> {
@@ -87,9 +98,8 @@ impl Store {
         let tasks = (self.stripes.iter().zip(groups))
             .filter(|(stripe, keys)| !stripe.is_resident() && !keys.is_empty())
             .map(|(stripe, keys)| (stripe, sort_keys(keys.into_iter())));
-        let cache_limit = self.compute_cache_limit();
         self.run_attempts(tasks.collect(), keys.len(), |(stripe, keys), reads| {
-            stripe.view_open_keys(keys, cache_limit, reads, |_, _, _| Ok(()))
+            stripe.view_open_keys(keys, reads, |_, _, _| Ok(()))
         })?;
         Ok(())
     }
@@ -120,10 +130,9 @@ impl Reader<'_> {
         &mut self,
         stripe: &Stripe,
         keys: &[RecordRef<'_>],
-        cache_limit: usize,
         reads: &mut BucketReads,
     ) -> Result<Values, Stall> {
-        stripe.view_open_keys(keys, cache_limit, reads, |cursor, table, open_keys| {
+        stripe.view_open_keys(keys, reads, |cursor, table, open_keys| {
             let path = self.find_path(cursor)?;
             let mut values = Vec::with_capacity(keys.len());
             table.visit_values(open_keys, |_, value| values.push(value));
@@ -153,10 +162,9 @@ impl Reader<'_> {
         stripe: &Stripe,
         keys: &[RecordRef<'_>],
         ranges: &[PrefixRange],
-        cache_limit: usize,
         reads: &mut BucketReads,
     ) -> Result<Table, Stall> {
-        let values = self.read_paged_values(stripe, keys, cache_limit, reads)?;
+        let values = self.read_paged_values(stripe, keys, reads)?;
         let mut records: Vec<_> = keys
             .iter()
             .map(|&(key, _)| key)

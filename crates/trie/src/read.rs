@@ -114,7 +114,7 @@ impl Store {
         reader: &Reader<'_>,
         batch: &mut StripeBatch<'_>,
     ) -> Result<(), StoreError> {
-        let (keys, cache_limit) = (batch.keys, self.compute_cache_limit());
+        let keys = batch.keys;
         let get_key = |index: u32| &keys[index as usize];
         let tasks = batch
             .paged_stripes
@@ -128,9 +128,7 @@ impl Store {
                     .iter()
                     .map(|&index| (get_key(index), &[][..]))
                     .collect();
-                let values = reader
-                    .clone()
-                    .read_paged_values(stripe, &keys, cache_limit, reads)?;
+                let values = reader.clone().read_paged_values(stripe, &keys, reads)?;
                 Ok((std::mem::take(indexes), values))
             })?;
         for (indexes, values) in results {

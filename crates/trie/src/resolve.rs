@@ -92,7 +92,7 @@ impl Store {
         select_key: impl Fn(&T) -> Result<&'a Key, PrefixRange> + Sync,
         resolve_group: impl Fn(View<'_>, Vec<T>) -> Result<StripeChanges, StoreError> + Sync,
     ) -> Result<WriteSet, StoreError> {
-        let (reader, cache_limit) = (self.create_key_reader(base)?, self.compute_cache_limit());
+        let reader = self.create_key_reader(base)?;
         let indexes = (0..self.stripes.len()).collect();
         let stripes = self.run_attempts(indexes, item_count, |&mut index, reads| {
             let (stripe, mut reader) = (&self.stripes[index], reader.clone());
@@ -110,7 +110,7 @@ impl Store {
                 .filter_map(|item| select_key(item).err())
                 .collect();
             ranges.dedup();
-            let table = reader.copy_paged_records(stripe, &keys, &ranges, cache_limit, reads)?;
+            let table = reader.copy_paged_records(stripe, &keys, &ranges, reads)?;
             Ok(resolve_group(View::from_table(&table), group)?.mark_paged())
         })?;
         Ok(WriteSet::new(self.layout, base.id, stripes))

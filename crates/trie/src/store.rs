@@ -160,16 +160,15 @@ impl Store {
         stripes.sort_unstable_by_key(|&(_, change_count)| Reverse(change_count));
         let change_count = stripes.iter().map(|(_, change_count)| change_count).sum();
         // Stripes do not wait for each other between versions.
-        let cache_limit = self.compute_cache_limit();
         self.run_attempts(stripes, change_count, |(stripe, _), reads| {
             for ancestor in ancestors.iter().rev() {
-                match stripe.hash_version(ancestor, cache_limit, reads) {
+                match stripe.hash_version(ancestor, reads) {
                     // The root of an ancestor that was removed is not needed.
                     Err(Stall::Failed(StoreError::UnknownVersion(_))) => (),
                     result => result?,
                 }
             }
-            stripe.hash_version(version, cache_limit, reads)
+            stripe.hash_version(version, reads)
         })?;
         for ancestor in ancestors.iter().filter(|ancestor| !ancestor.is_removed()) {
             ancestor.fold_root();
@@ -232,9 +231,8 @@ impl Store {
         change_count: usize,
         version: &Arc<Version>,
     ) -> Result<(), StoreError> {
-        let cache_limit = self.compute_cache_limit();
         self.run_attempts(stripes, change_count, |stripe, reads| {
-            stripe.reset_cursor(version, cache_limit, reads)
+            stripe.reset_cursor(version, reads)
         })?;
         Ok(())
     }

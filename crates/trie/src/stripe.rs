@@ -172,7 +172,6 @@ impl Stripe {
     pub(crate) fn view_open_keys<R>(
         &self,
         keys: &[RecordRef<'_>],
-        cache_limit: usize,
         reads: &mut BucketReads,
         visit: impl FnOnce(&Arc<Version>, &PagedTable, &OpenKeys<'_>) -> Result<R, StoreError>,
     ) -> Result<R, Stall> {
@@ -187,12 +186,15 @@ impl Stripe {
         let table = contents.table.as_paged_mut();
         let result = table.open_keys(keys, reads);
         let result = result.and_then(|open_keys| Ok(visit(&contents.cursor, table, &open_keys)?));
-        self.trim_cache(table, cache_limit);
+        *self.usage.lock() = table.measure_memory();
         result
     }
 
-    fn trim_cache(&self, table: &mut PagedTable, cache_limit: usize) {
-        table.trim_cache(cache_limit);
+    /// Evicts buckets of the paged table until its cache takes at most `limit_bytes`.
+    pub(crate) fn trim_cache(&self, limit_bytes: usize) {
+        let mut contents = self.contents.write();
+        let table = contents.table.as_paged_mut();
+        table.trim_cache(limit_bytes);
         *self.usage.lock() = table.measure_memory();
     }
 
@@ -200,13 +202,12 @@ impl Stripe {
     pub(crate) fn hash_version(
         &self,
         version: &Arc<Version>,
-        cache_limit: usize,
         reads: &mut BucketReads,
     ) -> Result<(), Stall> {
         let mut tree = self.tree.lock();
         match version.get_summary(self.index) {
             Some(_) => Ok(()),
-            None => self.move_cursor(&mut tree, version, cache_limit, reads),
+            None => self.move_cursor(&mut tree, version, reads),
         }
     }
 
@@ -231,10 +232,9 @@ impl Stripe {
     pub(crate) fn reset_cursor(
         &self,
         version: &Arc<Version>,
-        cache_limit: usize,
         reads: &mut BucketReads,
     ) -> Result<(), Stall> {
-        self.move_cursor(&mut self.tree.lock(), version, cache_limit, reads)
+        self.move_cursor(&mut self.tree.lock(), version, reads)
     }
 
     /// Sets the cursor without changing the table. No merge in progress can follow that.
@@ -312,7 +312,6 @@ impl Stripe {
         &self,
         tree: &mut HashTree,
         version: &Arc<Version>,
-        cache_limit: usize,
         reads: &mut BucketReads,
     ) -> Result<(), Stall> {
         let mut contents = self.contents.write();
@@ -328,7 +327,7 @@ impl Stripe {
                 let changes = Path::collect_changes([&*path], table.range());
                 let result =
                     table.apply_changes(&changes, table.range().depth + TOP_LEVEL + 1, reads);
-                self.trim_cache(table, cache_limit);
+                *self.usage.lock() = table.measure_memory();
                 let mut node_changes = result?;
                 // The old hashes must be those of the version's parent.
                 if !matches!(path.steps(), [step] if !step.is_undo) {

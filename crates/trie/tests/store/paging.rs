@@ -100,6 +100,21 @@ fn a_cold_key_costs_one_read_from_its_opening_to_its_root() {
 }
 
 #[test]
+fn the_keys_of_one_stripe_can_use_the_whole_cache() {
+    let chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
+    let stripe = chain.files.layout.list_stripe_ranges().next().unwrap();
+    let keys = chain
+        .keys
+        .iter()
+        .filter(|key| stripe.contains(key.get_prefix()));
+    let keys: Vec<_> = keys.copied().take(400).collect();
+    chain.store.open_keys(&keys).unwrap();
+    let read_count = chain.count_reads();
+    chain.store.read(GENESIS, &keys).unwrap();
+    assert_eq!(chain.count_reads(), read_count);
+}
+
+#[test]
 fn an_open_key_stays_open_across_a_merge() {
     let mut chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
     let block = create_credits(&chain.keys[..50]);
@@ -123,7 +138,7 @@ fn a_growing_state_moves_to_its_files_and_stays_within_its_limit() {
     for (index, keys) in chain.keys.clone()[1_000..].chunks(500).enumerate() {
         chain.commit_block(&create_credits(keys));
         chain.files.run_selected_merges(&chain.store, chain.version);
-        // Each stripe trims its cache when it is next used.
+        // The cache follows the limit at the next call.
         chain.store.open_keys(&chain.keys[index..][..50]).unwrap();
         assert!(
             sum_usage(chain.store.get_memory_usage()) <= MEMORY_LIMIT,
