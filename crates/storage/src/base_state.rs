@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// One range is in memory about this many times while it is sorted and encoded.
-const RANGE_COPY_COUNT: u64 = 8;
+const RANGE_COPY_COUNT: u64 = 5;
 
 fn report_invalid_snapshot(directory: &Directory, cause: impl std::fmt::Display) -> StorageError {
     StorageError::Bootstrap {
@@ -48,9 +48,7 @@ pub(crate) fn write_checkpoint(
     mut ranges: impl Iterator<Item = Result<RangeRecords>>,
     should_sort: bool,
 ) -> Result<Checkpoint> {
-    let max_count = options.memory_bytes / 2 / RANGE_COPY_COUNT / options.max_segment_bytes.max(1);
-    // The size of a batch changes neither the files nor the order of their writes.
-    let batch_size = max_count.clamp(1, 2 * rayon::current_num_threads() as u64) as usize;
+    let max_batch_bytes = options.memory_bytes / 2 / RANGE_COPY_COUNT;
     let encode_range = |mut input: RangeRecords| {
         if should_sort {
             input.records = sort_records(&input.records)?;
@@ -60,7 +58,15 @@ pub(crate) fn write_checkpoint(
     };
     let mut checkpoint = Checkpoint::default();
     loop {
-        let batch: Vec<_> = ranges.by_ref().take(batch_size).collect::<Result<_>>()?;
+        // The size of a batch changes neither the files nor the order of their writes.
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes <= max_batch_bytes
+            && batch.len() < 2 * rayon::current_num_threads()
+            && let Some(input) = ranges.next().transpose()?
+        {
+            batch_bytes += input.records.len() as u64;
+            batch.push(input);
+        }
         if batch.is_empty() {
             return Ok(checkpoint);
         }

@@ -4,6 +4,9 @@ use std::{fmt::Display, fs::File, io, path::Path, sync::Arc, time::Duration};
 
 use crate::{Disk, DiskFile, StorageError, error::Result};
 
+/// Fewer syncs are not worth the start of a thread.
+const MIN_FILES_PER_THREAD: usize = 16;
+
 #[derive(Clone)]
 pub(crate) struct Directory {
     disk: Arc<dyn Disk>,
@@ -183,6 +186,27 @@ impl Directory {
             self.remove_file(name)?;
         }
         self.sync_entries()
+    }
+
+    /// Syncs those of the files `names` that can be opened. A reader reports the others.
+    pub(crate) fn sync_files(&self, names: &[String]) -> Result<()> {
+        let sync_chunk = |names: &[String]| {
+            names
+                .iter()
+                .try_for_each(|name| match self.open_file(name) {
+                    Err(error) if error.is_unreadable() => Ok(()),
+                    file => file?.sync_data(),
+                })
+        };
+        let chunk_size = names.len().div_ceil(self.disk.get_sync_concurrency());
+        let mut chunks = names.chunks(chunk_size.max(MIN_FILES_PER_THREAD));
+        let own_chunk = chunks.next().unwrap_or_default();
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(chunks.map(|names| scope.spawn(|| sync_chunk(names))));
+            sync_chunk(own_chunk)?;
+            (threads.into_iter())
+                .try_for_each(|thread| thread.join().expect("a sync does not panic"))
+        })
     }
 
     pub(crate) fn sync_entries(&self) -> Result<()> {

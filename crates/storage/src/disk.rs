@@ -40,6 +40,11 @@ pub trait Disk: Send + Sync + 'static {
         Ok(u64::MAX)
     }
 
+    /// Returns the number of files that are worth syncing at once. With 1, their order is fixed.
+    fn get_sync_concurrency(&self) -> usize {
+        1
+    }
+
     /// Renames `from` to `to` atomically, replacing any file `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 

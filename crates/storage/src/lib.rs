@@ -2,7 +2,7 @@
 //!
 //! [`open`] turns a [`Disk`] into either a recovered [`Storage`] with its store, or a
 //! [`TransferReceiver`] that fetches the state from a peer. Calls block unless documented
-//! otherwise. The crate has no clock, and threads only to read without io_uring; recovery uses the ambient rayon
+//! otherwise. The crate has no clock, and threads only to overlap reads and syncs; recovery uses the ambient rayon
 //! pool. `docs/storage.md` describes the formats.
 
 mod base_state;

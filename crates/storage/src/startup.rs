@@ -87,16 +87,12 @@ fn claim_directory(directory: &Directory, identity: &Identity) -> Result<()> {
 /// Makes durable what a start may rely on. A copy of the directory leaves every file unsynced, and
 /// a killed process its renames.
 fn sync_stored_files(directory: &Directory) -> Result<()> {
-    for name in directory.list_files()? {
-        let own_name = name.strip_prefix(REPLACEMENT_PREFIX).unwrap_or(&name);
-        if own_name == Identity::NAME || is_state_file(own_name) {
-            match directory.open_file(&name) {
-                // Recovery reports the error if it needs the file.
-                Err(error) if error.is_unreadable() => {}
-                file => file?.sync_data()?,
-            }
-        }
-    }
+    let mut names = directory.list_files()?;
+    names.retain(|name| {
+        let own_name = name.strip_prefix(REPLACEMENT_PREFIX).unwrap_or(name);
+        own_name == Identity::NAME || is_state_file(own_name)
+    });
+    directory.sync_files(&names)?;
     directory.sync_entries()
 }
 

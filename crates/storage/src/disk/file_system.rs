@@ -97,6 +97,11 @@ impl Disk for FileDisk {
         Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
+    /// Even a clean file's sync flushes the device, and the kernel combines concurrent flushes.
+    fn get_sync_concurrency(&self) -> usize {
+        32
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let path = self.verify_path()?;
         fs::rename(path.join(from), path.join(to))
