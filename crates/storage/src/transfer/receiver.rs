@@ -7,7 +7,7 @@ use kiroa_types::{HistoryId, MembershipRecord, StateVersion};
 use super::{TransferCursor, TransferPiece, TransferRequest};
 use crate::{
     BlockRecord, CommittedHeader, LogEntry, RECOVERED_HEADER_COUNT, Recovered, StorageError,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, is_contiguous},
     error::Result,
     headers::HeaderFile,
     log::{LogWriter, Salvage, parse_segment_name, scan_log},
@@ -117,6 +117,14 @@ impl TransferReceiver {
         let Some(last_header) = self.last_header else {
             return Ok(());
         };
+        let partition = self.context.get_partition_range();
+        if !is_contiguous(
+            partition,
+            partition.first,
+            self.manifest.checkpoint.iter_ranges(),
+        ) {
+            return Err(directory.report_damage("the manifest's segments have a gap"));
+        }
         for entry in &self.manifest.checkpoint.segments {
             entry.open_file(directory)?;
         }
