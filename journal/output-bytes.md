@@ -43,3 +43,20 @@ for each message besides its payload.
 The bytes do not depend on the machine. The cores do: these runs used the optimized `dev` profile on a
 32-core machine with a load average above 90. They suggest about 4% more CPU on the shards, which is within
 the spread between runs. The effect on latency was not measured.
+
+## The time of packing
+
+With preloaded batches every replica gets indexes, and packing and unpacking lie between the serial executor's reply and
+staging. Both hashed the whole key list again, the replica in its state machine. These are the best of 30 passes over 64
+lists of 12,000 keys with 6,000 updates each, in a release build on a loaded EPYC. A peak block has 4 such lists for each
+slice, and 16 for each replica.
+
+| change, each on top of the previous | pack, µs a list | unpack, µs a list |
+|---|---|---|
+| before | 387 | 142 |
+| a key list keeps its digest | 295 | 50 |
+| a table of two-byte slots, hashed by the key's prefix, for the general hash map | 116 | 50 |
+
+The digest is saved only for lists that were sent ahead; that of a read request is still computed once on each side. The
+effect on a block's latency was not measured by itself. Passing each update's index from the slice would need no table, but
+those indexes are wrong for a list with placeholders, and slices of a component plan have none.

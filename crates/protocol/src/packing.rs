@@ -11,6 +11,8 @@
 //! An index names a key of the slice's read request, so only a replica that answered the request
 //! gets indexes.
 
+use std::hash::BuildHasher;
+
 use bytes::Bytes;
 use kiroa_types::{
     Hash, Key, KeyList, Update, UpdateListBuilder, Value,
@@ -40,11 +42,55 @@ pub struct PackedContribution {
     pub receipts: Vec<(u32, Bytes)>,
 }
 
+/// Finds the indexes of the first 65,535 keys of a list, by linear probing. A slot has two bytes, so
+/// the table stays in the cache.
+struct KeyIndexes<'a> {
+    keys: &'a [Key],
+    /// An index plus 1, or 0 if free. At most a quarter is used, so most searches visit one slot.
+    slots: Vec<u16>,
+    /// Has a random seed, because senders can grind keys. It affects no result.
+    hasher: foldhash::fast::RandomState,
+}
+
+impl<'a> KeyIndexes<'a> {
+    fn new(keys: &'a [Key]) -> Self {
+        let keys = &keys[..keys.len().min(u16::MAX.into())];
+        let mut table = Self {
+            keys,
+            slots: vec![0; (4 * keys.len()).next_power_of_two()],
+            hasher: Default::default(),
+        };
+        for (key, number) in keys.iter().zip(1..=u16::MAX) {
+            let position = table.find_slot(key);
+            table.slots[position] = number;
+        }
+        table
+    }
+
+    /// Returns the position of the slot of `key`, which is free if the table lacks it.
+    #[inline(always)]
+    fn find_slot(&self, key: &Key) -> usize {
+        let mask = self.slots.len() - 1;
+        let mut position = self.hasher.hash_one(key.get_prefix()) as usize & mask;
+        while let Some(index) = self.slots[position].checked_sub(1)
+            && self.keys[usize::from(index)] != *key
+        {
+            position = (position + 1) & mask;
+        }
+        position
+    }
+
+    #[inline(always)]
+    fn find_index(&self, key: &Key) -> Option<u16> {
+        self.slots[self.find_slot(key)].checked_sub(1)
+    }
+}
+
 impl Contribution {
     /// Packs the updates for a replica that holds `read_keys`, or for any replica.
     pub fn pack(&self, read_keys: Option<&KeyList>) -> PackedContribution {
         let keys = read_keys.map_or(&[][..], KeyList::as_keys);
-        let indexes: foldhash::HashMap<&Key, u16> = keys.iter().zip(0..=u16::MAX).collect();
+        let indexes = KeyIndexes::new(keys);
         let mut bytes = Vec::with_capacity(self.updates.as_bytes().len());
         for (key, update) in self.updates.iter() {
             let credit_bytes;
@@ -61,7 +107,7 @@ impl Contribution {
                 8 - u64::from_le_bytes(counter).leading_zeros() as usize / 8
             });
             let tag = first_tag + length as u8;
-            if let Some(index) = indexes.get(key) {
+            if let Some(index) = indexes.find_index(key) {
                 let [low, high] = index.to_le_bytes();
                 bytes.extend_from_slice(&[tag | INDEX_FLAG, low, high]);
             } else {
@@ -77,7 +123,7 @@ impl Contribution {
         }
         PackedContribution {
             slice: self.slice,
-            keys_digest: read_keys.map(|keys| Hash::digest(keys.as_bytes())),
+            keys_digest: read_keys.map(KeyList::get_digest),
             updates: bytes.into(),
             receipts: self.receipts.clone(),
         }
@@ -101,7 +147,7 @@ impl PackedContribution {
     pub fn unpack(&self, read_keys: Option<&KeyList>) -> Option<Contribution> {
         let keys = match self.keys_digest {
             Some(digest) => read_keys
-                .filter(|keys| Hash::digest(keys.as_bytes()) == digest)?
+                .filter(|keys| keys.get_digest() == digest)?
                 .as_keys(),
             None => &[],
         };
@@ -227,6 +273,15 @@ mod tests {
             .unpack(Some(&create_key_list(50))),
             None
         );
+    }
+
+    #[test]
+    fn p4_prefix_of_a_key_list_does_not_inherit_its_digest() {
+        let keys = create_key_list(50);
+        let packed = create_contribution().pack(Some(&keys));
+        let prefix = keys.get_prefix(49).unwrap();
+        assert_eq!(packed.keys_digest, Some(Hash::digest(keys.as_bytes())));
+        assert_eq!(prefix.get_digest(), Hash::digest(prefix.as_bytes()));
     }
 
     #[test]

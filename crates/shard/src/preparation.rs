@@ -70,7 +70,7 @@ fn prepare_batch(
         UnorderedDeclaration::new(runtime, &run.transactions, &fingerprinter, partitioning)?;
     let describe_keys = |keys: KeyList| {
         (keys.len() >= min_stored_key_count).then(|| StoredKeys {
-            digest: Hash::digest(keys.as_bytes()),
+            digest: keys.get_digest(),
             keys,
         })
     };

@@ -6,7 +6,7 @@ use kiroa_protocol::{
     Body, DigestCache, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
     PackedContribution, ReadRefusal, Timestamp,
 };
-use kiroa_types::{Hash, KeyList, NodeId, Partitioning, StateVersion, ValueList};
+use kiroa_types::{KeyList, NodeId, Partitioning, StateVersion, ValueList};
 
 use crate::{
     attempts::{Attempt, Attempts},
@@ -72,7 +72,7 @@ impl Intake {
 
     /// Keeps `keys` for a later request that names their digest.
     pub(crate) fn store_keys(&mut self, keys: KeyList) {
-        let (digest, byte_count) = (Hash::digest(keys.as_bytes()), keys.as_bytes().len());
+        let (digest, byte_count) = (keys.get_digest(), keys.as_bytes().len());
         self.stored_keys.insert_value(digest, keys, byte_count);
     }
 

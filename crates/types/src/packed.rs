@@ -1,11 +1,13 @@
 //! Lists of keys, values and updates in one buffer each. Deserialization validates the buffer,
 //! so iteration cannot fail.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Key, Value, limits::MAX_VALUE_BYTES};
+use crate::{Hash, Key, Value, limits::MAX_VALUE_BYTES};
 
 const CREDIT_TAG: u8 = 0xff;
 
@@ -28,13 +30,14 @@ fn count_entries(
 }
 
 macro_rules! define_packed_list {
-    ($(#[$documentation:meta])* $name:ident, $split_entry:expr) => {
+    ($(#[$documentation:meta])* $name:ident, $split_entry:expr $(, $field:ident: $type:ty)?) => {
         $(#[$documentation])*
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         #[serde(try_from = "Bytes", into = "Bytes")]
         pub struct $name {
             bytes: Bytes,
             count: usize,
+            $($field: $type,)?
         }
 
         impl $name {
@@ -58,7 +61,8 @@ macro_rules! define_packed_list {
             type Error = PackedError;
 
             fn try_from(bytes: Bytes) -> Result<Self, PackedError> {
-                Ok(Self { count: count_entries(&bytes, $split_entry)?, bytes })
+                let count = count_entries(&bytes, $split_entry)?;
+                Ok(Self { count, bytes, $($field: <$type>::default())? })
             }
         }
 
@@ -70,10 +74,21 @@ macro_rules! define_packed_list {
     };
 }
 
+/// The digest of a list, which its clones share. The list determines it, so it affects no comparison.
+#[derive(Clone, Debug, Default, Eq)]
+struct DigestCell(Arc<OnceLock<Hash>>);
+
+impl PartialEq for DigestCell {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 define_packed_list!(
     /// Keys, 32 bytes each.
     KeyList,
-    |bytes| bytes.get(size_of::<Key>()..)
+    |bytes| bytes.get(size_of::<Key>()..),
+    digest: DigestCell
 );
 define_packed_list!(
     /// Values, each a length byte and that many bytes. Length 0 means absent.
@@ -92,7 +107,13 @@ impl KeyList {
         Self {
             bytes: Bytes::copy_from_slice(keys.as_bytes()),
             count: keys.len(),
+            digest: DigestCell::default(),
         }
+    }
+
+    /// Returns the digest of the encoded list. Only the first call among its clones computes it.
+    pub fn get_digest(&self) -> Hash {
+        *self.digest.0.get_or_init(|| Hash::digest(&self.bytes))
     }
 
     /// Returns the first `count` keys without copying them, if there are as many.
@@ -100,6 +121,7 @@ impl KeyList {
         (count <= self.count).then(|| Self {
             bytes: self.bytes.slice(..count * size_of::<Key>()),
             count,
+            digest: DigestCell::default(),
         })
     }
 
