@@ -19,11 +19,11 @@ use self::refusals::DeferredRequest;
 use crate::{
     CoordinatorOptions,
     commits::Commits,
+    detector::Load,
     election::{Election, ElectionContext, WitnessReport},
     health::{Health, Selection},
     heartbeats::Heartbeats,
-    load::Load,
-    membership::{MembershipContext, Reconciler},
+    membership::{MembershipContext, Reconciler, is_change_pending},
     pipeline::{Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
@@ -65,7 +65,6 @@ pub struct Coordinator {
     now: Timestamp,
     /// When the earliest timer was due after the last input.
     deadline: Option<Timestamp>,
-    load: Load,
     election: Election,
     /// The epoch that `health`, `pipeline` and `requests` belong to, while this coordinator leads it.
     led_epoch: Option<u64>,
@@ -84,6 +83,8 @@ pub struct Coordinator {
     pipeline: Pipeline,
     requests: Requests,
     deferred_requests: VecDeque<DeferredRequest>,
+    /// The unanswered [`Request::Stop`], and the latest time of its answer.
+    stop_request: Option<(RequestId, Timestamp)>,
     /// Whether blocks could be taken after the last input.
     is_available: bool,
     ignored_message_count: u64,
@@ -106,7 +107,6 @@ impl Coordinator {
             options,
             now: Timestamp::ZERO,
             deadline: None,
-            load: Load::default(),
             election,
             led_epoch: None,
             replicas: Replicas::new(topology),
@@ -116,11 +116,12 @@ impl Coordinator {
             commits: Commits::new(base, build.clone()),
             stored_commit: None,
             rules_fence: RulesFence::new(build.rules.clone()),
-            health: Health::new(build, topology.shard_count),
+            health: Health::new(build, topology.shard_count, &options),
             is_evidence_kept: false,
             pipeline: Pipeline::new(options, incarnation),
             requests: Requests::new(base.version.height),
             deferred_requests: VecDeque::new(),
+            stop_request: None,
             is_available: false,
             ignored_message_count: 0,
         }
@@ -145,17 +146,15 @@ impl Coordinator {
         self.health.select_shards(self.get_committed_height() + 1)
     }
 
+    fn get_load(&self) -> Load {
+        self.health.detector().get_load(self.now)
+    }
+
     fn borrow_election(&mut self) -> (&mut Election, ElectionContext<'_>) {
-        // A standby whose own rounds take seconds would keep a lease no better than the leader.
-        let round_latency = Some(self.load.compute_round_latency())
-            .filter(|&latency| latency > TIMING.response_timeout && self.election.is_standby());
         let context = ElectionContext {
             now: self.now,
-            lag: (self.load.get_lag(self.now)).max(round_latency.unwrap_or_default()),
-            // On a busy host, a standby is faster than the leader only because it has no work.
-            latency: (self.measure_latency())
-                .max(TIMING.heartbeat_interval * self.load.is_host_busy(self.now).into()),
-            is_quiet: self.load.is_quiet(self.now),
+            margin: self.get_load().compute_margin(),
+            latency: self.measure_latency(),
             replicas: &mut self.replicas,
             heartbeats: &mut self.heartbeats,
             commits: &mut self.commits,
@@ -169,7 +168,6 @@ impl Coordinator {
     ) -> (&'a mut Pipeline, PipelineContext<'a>) {
         let context = PipelineContext {
             now: self.now,
-            lag: self.load.get_lag(self.now),
             epoch: self.election.epoch(),
             replicas: &self.replicas,
             health: &mut self.health,
@@ -212,7 +210,10 @@ impl Coordinator {
             && status.voting_status != VotingStatus::Loading
             && let NodeId::State { partition, .. } = from
         {
-            self.load.record_answer(self.now, partition, latency);
+            self.health
+                .detector_mut()
+                .load_estimator()
+                .record_answer(self.now, partition, latency);
         }
         let (height, sequence) = (
             self.get_committed_height(),
@@ -235,6 +236,7 @@ impl Coordinator {
             committed_height: self.get_committed_height(),
             config_revision: self.replicas.config_revision(),
             admissions: self.election.admissions(),
+            is_leader_stopping: self.stop_request.is_some(),
         };
         let partition = &mut self.replicas.partitions_mut()[usize::from(index)];
         if let Some(record) = self.reconciler.poll_record(partition, context) {
@@ -262,13 +264,10 @@ impl Coordinator {
             {
                 self.health.record_status(id, status, &self.replicas)
             }
-            (NodeId::Shard(id), Message::Probe(probe)) => {
-                let (probe, selection) = ((id, probe.sent_at), self.select_shards());
-                (self.health).record_probe_reply(self.now, probe, &selection)
-            }
-            (NodeId::Shard(id), Message::PathProbe(probe)) => {
-                (self.health).record_path_probe_reply(self.now, id, probe.sent_at)
-            }
+            (NodeId::Shard(id), Message::PathProbe(probe)) => self
+                .health
+                .detector_mut()
+                .record_probe_reply(self.now, id, probe.sent_at),
             (NodeId::State { .. }, Message::ReplicaStatus(status))
                 if self.heartbeats.is_issued(status.heartbeat) && self.replicas.contains(from) =>
             {
@@ -345,6 +344,13 @@ impl Coordinator {
                 self.election.record_stopped_nodes(nodes);
                 outbox.send_response(id, Ok(Response::Accepted))
             }
+            Request::Stop => {
+                let previous = self
+                    .stop_request
+                    .replace((id, self.now + TIMING.demotion_timeout));
+                assert!(previous.is_none(), "a node stops once");
+                self.heartbeats.request_round(self.now);
+            }
             Request::TakeOver { epoch } => {
                 self.election.record_client_report(self.now, epoch);
                 outbox.send_response(id, Ok(Response::Accepted))
@@ -361,7 +367,11 @@ impl Coordinator {
     fn handle_reachability(&mut self, peer: NodeId, is_reachable: bool) {
         tracing::info!(%peer, is_reachable, "peer reachability changed");
         match peer {
-            NodeId::Shard(id) => self.health.record_reachability(self.now, id, is_reachable),
+            NodeId::Shard(id) => {
+                self.health
+                    .detector_mut()
+                    .record_reachability(self.now, id, is_reachable)
+            }
             NodeId::State { .. } => {
                 self.replicas.record_reachability(peer, is_reachable);
                 self.heartbeats.request_round(self.now);
@@ -430,7 +440,22 @@ impl Coordinator {
             self.election.repeat_election(self.get_committed_height());
             return self.advance_state(Change::Other, outbox);
         }
+        self.answer_stop_request(outbox);
         self.send_heartbeats(outbox);
+    }
+
+    fn answer_stop_request(&mut self, outbox: &mut Outbox<Self>) {
+        let is_due = |&mut (_, deadline): &mut _| {
+            self.now >= deadline
+                || !self.election.is_active()
+                || !self
+                    .replicas
+                    .iter_partitions()
+                    .any(|it| is_change_pending(it, self.now))
+        };
+        if let Some((id, _)) = self.stop_request.take_if(is_due) {
+            outbox.send_response(id, Ok(Response::Accepted));
+        }
     }
 }
 
@@ -440,8 +465,8 @@ impl Machine for Coordinator {
     type Completion = Completion;
 
     fn handle_input(&mut self, now: Timestamp, input: Input<Self>, outbox: &mut Outbox<Self>) {
-        self.load
-            .record_wakeup(now, self.deadline.unwrap_or(now).max(self.now));
+        let estimator = self.health.detector_mut().load_estimator();
+        estimator.record_wakeup(now, self.deadline.unwrap_or(now).max(self.now));
         self.now = now;
         let mut change = Change::Other;
         match input {
@@ -494,9 +519,12 @@ mod tests {
         let mut coordinator =
             Coordinator::new(create_topology(), 0, create_genesis(), 1, build, options);
         coordinator.led_epoch = Some(EPOCH);
-        (coordinator.health).suspect_shard(Timestamp::ZERO, 3, "test");
-        assert!(!coordinator.health.is_trusted(3));
+        coordinator
+            .health
+            .detector_mut()
+            .record_failure(Timestamp::ZERO, 3, "test");
+        assert!(!coordinator.select_shards().shards.contains(&3));
         coordinator.follow_election();
-        assert!(coordinator.health.is_trusted(3));
+        assert!(coordinator.select_shards().shards.contains(&3));
     }
 }

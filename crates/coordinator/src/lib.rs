@@ -5,8 +5,8 @@
 //! | component | job |
 //! |---|---|
 //! | `election` | epochs, adoption, admission, the lease |
-//! | `health` | evidence in; usable shards and read advice out |
-//! | `load` | how late this node and the replicas run |
+//! | `detector` | latency samples and timer lag in; each shard's state and the load level out |
+//! | `health` | those states, builds and missing paths in; usable shards and read advice out |
 //! | `membership` | each partition's next record |
 //! | `pipeline` | sessions, attempts, chains and backups |
 //! | `requests` | admission, stream order, waiters and queries |
@@ -14,11 +14,11 @@
 
 mod commits;
 mod coordinator;
+mod detector;
 mod election;
 mod health;
 mod heartbeats;
 mod history;
-mod load;
 mod membership;
 mod options;
 mod pipeline;

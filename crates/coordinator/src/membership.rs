@@ -24,6 +24,7 @@ pub(crate) struct MembershipContext<'a> {
     /// The revision of this coordinator's `cluster.toml`.
     pub(crate) config_revision: u64,
     pub(crate) admissions: &'a Admissions,
+    pub(crate) is_leader_stopping: bool,
 }
 
 /// Returns whether a verified majority of each set has synced the leader's record.
@@ -44,6 +45,26 @@ pub(crate) fn is_removal_durable(partition: &Partition, index: u16, config_revis
         // The record of a deposed leader can precede the addition of the replica.
         && record.config_revision >= config_revision
         && is_record_durable(partition)
+}
+
+/// Returns whether a leader that stops now would leave behind an unfinished change, or a silent
+/// voter that it could demote. Without a leader, no other voter could then restart.
+pub(crate) fn is_change_pending(partition: &Partition, now: Timestamp) -> bool {
+    let record = partition.record();
+    let is_responsive = |replica: &Replica| {
+        replica
+            .get_recent_status(now)
+            .is_some_and(|it| !it.is_log_stalled)
+    };
+    let can_demote = |replica: &Replica| {
+        let mut remainder = record.set.clone();
+        remainder.voters.remove(&replica.index());
+        !is_responsive(replica) && remainder.is_valid()
+    };
+    partition.has_majority(is_responsive)
+        && (record.next_set.is_some()
+            || !is_record_durable(partition)
+            || partition.iter_voters().any(can_demote))
 }
 
 /// Returns whether `replica` delays a clean stop for a demotion.
@@ -212,11 +233,14 @@ impl Reconciler {
         let Some(replica) = partition.find_replica(index) else {
             return Readiness::Silent;
         };
+        // This silence is relative to a majority's, so the lag of the cluster does not add to it.
+        if self.measure_silence(partition, replica, context.now) >= TIMING.demotion_timeout {
+            return Readiness::Silent;
+        }
         let status = replica.get_recent_status(context.now);
         let Some(status) = status.filter(|status| !status.is_log_stalled) else {
-            let timeout = TIMING.demotion_timeout + replica.overload_margin();
-            // A voter that is about to stop needs the demotion now, and has not heard from it either.
-            let is_demotion_due = self.measure_silence(partition, replica, context.now) >= timeout
+            // A node that is about to stop needs the demotion now.
+            let is_demotion_due = context.is_leader_stopping
                 || partition
                     .iter_voters()
                     .any(|it| is_stopping(it, context.now));

@@ -48,7 +48,7 @@ pub struct CoordinatorOptions {
     pub min_attempt_timeout: Duration,
     /// Blocks and proposals above this height are refused.
     pub halt_height: u64,
-    /// Size of the probes that test a suspected shard's bandwidth.
+    /// Size of the probes that test a shard's bandwidth.
     pub probe_bytes: usize,
     /// Capacity of the token bucket for backups: the slices that one shard holds under a backlog.
     pub backup_burst_bytes: usize,
@@ -70,7 +70,7 @@ impl Default for CoordinatorOptions {
             request_timeout: Duration::from_secs(5),
             min_attempt_timeout: Duration::from_millis(120),
             halt_height: u64::MAX,
-            probe_bytes: 128 << 10,
+            probe_bytes: 64 << 10,
             backup_burst_bytes: 16 << 20,
         }
     }

@@ -59,11 +59,6 @@ impl Replica {
         self.responsive_at
     }
 
-    /// Returns by how much a sustained lag of the cluster extends the timeouts for its answers.
-    pub(crate) fn overload_margin(&self) -> Duration {
-        self.overload_margin
-    }
-
     pub(crate) fn status(&self) -> Option<&ReplicaStatus> {
         self.status.as_ref()
     }
@@ -303,7 +298,7 @@ impl Replicas {
     }
 
     /// Lets a status stay recent for `margin` longer than usual.
-    pub(crate) fn extend_response_window(&mut self, margin: Duration) {
+    pub(crate) fn extend_response_timeout(&mut self, margin: Duration) {
         for replica in self.partitions.iter_mut().flat_map(Partition::replicas_mut) {
             replica.overload_margin = margin;
         }

@@ -14,6 +14,16 @@ pub(crate) struct TimingConfig {
     pub(crate) answer_timeout: Duration,
     /// Interval of heartbeats to replicas, and the longest wait of a placement poll.
     pub(crate) heartbeat_interval: Duration,
+    /// A higher sustained lag is overload.
+    pub(crate) overload_lag: Duration,
+    /// Interval of heartbeats to shards and of routine probes, and the length of a first suspicion.
+    pub(crate) probe_interval: Duration,
+    /// The delay of a leader's messages at the saturation threshold: 16 MiB at 1 Gbit/s.
+    pub(crate) saturation_delay: Duration,
+    /// A leader must be slower than a standby for this long, less twice the difference.
+    pub(crate) slow_leader_timeout: Duration,
+    /// Bound on the time that lag adds to a wait, such as that before a takeover.
+    pub(crate) max_margin: Duration,
     /// The majority of a new set must have the blocks that were committed this long ago, which
     /// bounds the delay that a membership change adds to a block.
     pub(crate) max_voter_lag: Duration,
@@ -37,6 +47,11 @@ pub(crate) const TIMING: TimingConfig = TimingConfig {
     noise_floor: Duration::from_millis(8),
     answer_timeout: Duration::from_millis(20),
     heartbeat_interval: Duration::from_millis(50),
+    overload_lag: Duration::from_millis(50),
+    probe_interval: Duration::from_millis(100),
+    saturation_delay: Duration::from_millis(125),
+    slow_leader_timeout: Duration::from_millis(250),
+    max_margin: Duration::from_secs(1),
     max_voter_lag: Duration::from_millis(100),
     response_timeout: Duration::from_secs(1),
     stall_timeout: Duration::from_millis(1500),
@@ -83,6 +98,21 @@ impl TimingConfig {
                 self.replacement_timeout,
             ]),
             "a silent voter must be unresponsive, then demoted, and then replaced"
+        );
+        assert!(
+            is_ascending(&[
+                self.heartbeat_interval,
+                self.probe_interval,
+                self.slow_leader_timeout
+            ]),
+            "a verdict on a shard or a leader needs several rounds"
+        );
+        assert!(
+            is_ascending(&[
+                self.max_margin.saturating_add(LEADER_LEASE),
+                self.stall_timeout
+            ]),
+            "a takeover under lag must precede the report of a stall"
         );
         self
     }

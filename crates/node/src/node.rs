@@ -36,7 +36,7 @@ use crate::{
     process_metrics::ProcessMetrics,
     reload::Reloader,
     settings::Settings,
-    signals::stop_on_signal,
+    signals::{StoppingMachine, stop_on_signal},
     slow_blocks::SlowBlockLog,
     stopped_peers::report_stopped_nodes,
     supervisor::{bind_to_supervisor, restore_process_name},
@@ -87,9 +87,9 @@ pub fn run_node(
     raise_descriptor_limit().map_err(NodeError::Resource)?;
     let cluster = Cluster::open(directory)?;
     let node = Node::start(&cluster, node, runtime, genesis, options)?;
-    if let Some(replica) = node.replica.clone() {
+    if let Some(machine) = node.stopping_machine.clone() {
         let _context = node.api_runtime.handle.enter();
-        stop_on_signal(replica).map_err(NodeError::Resource)?;
+        stop_on_signal(machine).map_err(NodeError::Resource)?;
     }
     let error = node.wait_for_failure();
     if let NodeError::Stopped(cause) = &error
@@ -123,8 +123,8 @@ pub struct Node {
     handshake_runtime: Executor,
     _upload_runtime: Option<Executor>,
     reloader_guard: Option<mpsc::Sender<()>>,
-    /// `None` unless the node is a replica.
-    replica: Option<Arc<Driver<Replica>>>,
+    /// `None` for a shard.
+    stopping_machine: Option<StoppingMachine>,
     /// Holds the lock of the data directory, also for a node that stores nothing in it.
     _disk: Arc<FileDisk>,
 }
@@ -280,7 +280,7 @@ impl Node {
             handshake_runtime,
             _upload_runtime: upload_runtime,
             reloader_guard: None,
-            replica: None,
+            stopping_machine: None,
             _disk: disk.clone(),
         };
         let launch = Launch {
@@ -319,6 +319,7 @@ impl Node {
                     .with_stored_commit(started.resources.first_commit.stored_version),
                 )
                 .map(|driver| {
+                    started.stopping_machine = Some(StoppingMachine::Coordinator(driver.clone()));
                     drop(
                         started
                             .api_runtime
@@ -352,7 +353,8 @@ impl Node {
                 };
                 let replica = Replica::new(topology, incarnation, disk, settings.replica);
                 let driver = started.start_machine(launch, replica);
-                driver.map(|driver| started.replica = Some(driver))
+                driver
+                    .map(|driver| started.stopping_machine = Some(StoppingMachine::Replica(driver)))
             }
         }?;
         tracing::debug!(?threads, "threads started");

@@ -1,8 +1,9 @@
-//! Delays a state node's exit until its partition can continue without it.
+//! Delays a node's exit until the partitions can continue without it.
 
 use std::{io, sync::Arc, time::Duration};
 
-use kiroa_protocol::Machine;
+use kiroa_coordinator::Coordinator;
+use kiroa_protocol::{Machine, api::Request};
 use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -11,7 +12,7 @@ use tokio::{
 
 use crate::driver::Driver;
 
-/// Unless it is repairing files, a state node ends this long after a signal, even if its disk hangs.
+/// Unless it is repairing files, a node ends this long after a signal, even if its disk hangs.
 const STOP_TIMEOUT: Duration =
     kiroa_state_service::MAX_STOP_DELAY.saturating_add(Duration::from_secs(1));
 
@@ -35,8 +36,15 @@ async fn stop_replica(
     }
 }
 
-/// Delays SIGTERM and SIGINT until `replica` has stopped. Needs a current tokio runtime.
-pub(crate) fn stop_on_signal(replica: Arc<Driver<Replica>>) -> io::Result<()> {
+/// The state machine of a node that needs time to stop.
+#[derive(Clone)]
+pub(crate) enum StoppingMachine {
+    Replica(Arc<Driver<Replica>>),
+    Coordinator(Arc<Driver<Coordinator>>),
+}
+
+/// Delays SIGTERM and SIGINT until `machine` has stopped. Needs a current tokio runtime.
+pub(crate) fn stop_on_signal(machine: StoppingMachine) -> io::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     tokio::spawn(async move {
@@ -44,7 +52,15 @@ pub(crate) fn stop_on_signal(replica: Arc<Driver<Replica>>) -> io::Result<()> {
             _ = terminate.recv() => libc::SIGTERM,
             _ = interrupt.recv() => libc::SIGINT,
         };
-        stop_replica(|request| replica.send_request(request, None)).await;
+        match machine {
+            StoppingMachine::Replica(driver) => {
+                stop_replica(|request| driver.send_request(request, None)).await
+            }
+            StoppingMachine::Coordinator(driver) => {
+                let response = driver.send_request(Request::Stop, None);
+                drop(tokio::time::timeout(STOP_TIMEOUT, response).await);
+            }
+        }
         // SAFETY: neither call accesses this process's memory, and the default action ends it.
         unsafe {
             libc::signal(number, libc::SIG_DFL);

@@ -79,6 +79,9 @@ pub enum Request {
         /// The epoch of that leader.
         epoch: u64,
     },
+    /// Precedes the exit of the process; no API accepts it. Answered by [`Response::Accepted`] once a
+    /// leader has demoted the silent voters, or after 2 s.
+    Stop,
     /// Ends the current wait for those of [`ClusterStatus::awaited_nodes`] that are in `nodes`.
     /// Answered at once by [`Response::Accepted`].
     ReportStopped {

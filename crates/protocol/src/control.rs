@@ -12,7 +12,7 @@ use kiroa_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRun, Envelope, PartitionReplicas, Probe, ReadRefusal, ShardStatus, Tag};
+use crate::{BlockRun, Envelope, PartitionReplicas, ReadRefusal, ShardStatus, Tag};
 
 /// The partition that stores receipts.
 pub const RECEIPT_PARTITION: u16 = 0;
@@ -51,8 +51,6 @@ pub enum Message {
     },
     /// Shard to coordinator.
     ShardStatus(ShardStatus),
-    /// Coordinator to shard, and back.
-    Probe(Probe),
     /// Coordinator to replica, on every change and periodically.
     ReplicaHeartbeat(ReplicaHeartbeat),
     /// Replica to coordinator.
@@ -111,7 +109,6 @@ impl Message {
         FIXED_BYTES
             + match self {
                 Self::Session(envelope) => envelope.estimate_bytes(),
-                Self::Probe(probe) => probe.padding.len(),
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) => bytes.len(),
                 Self::StoreKeys(keys) => keys.as_bytes().len(),

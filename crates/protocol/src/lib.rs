@@ -50,7 +50,7 @@ pub use rules_fence::{ForeignRules, RulesClaim, RulesFence};
 pub use scheduler::RunScheduler;
 pub use session::{BlockRun, Body, Contribution, ReadId, ReadRefusal, SliceFailure};
 pub use shard_status::{
-    Build, PartitionReplicas, PathProbe, Probe, ShardStatus, SliceProgress, SliceReport,
+    Build, PartitionReplicas, PathProbe, ShardStatus, SliceProgress, SliceReport,
 };
 pub use timing::{Backoff, LatencyEstimator, TimerLag};
 pub use trace::{CriticalPath, StageSpan, Step, TraceMessage};

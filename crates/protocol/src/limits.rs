@@ -100,8 +100,7 @@ impl Message {
             },
             Self::ReplicaStatus(status) => check_replica_status(status),
             Self::PathProbe(probe) => probe.peers.len() <= MAX_LIST_LENGTH,
-            Self::Probe(_)
-            | Self::Query { .. }
+            Self::Query { .. }
             | Self::QueryReply { .. }
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }

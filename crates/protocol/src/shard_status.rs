@@ -113,15 +113,6 @@ pub enum SliceProgress {
     Finished,
 }
 
-/// Tests a shard's links and processor. The shard computes for a moment and returns it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probe {
-    /// The send time on the coordinator's clock.
-    pub sent_at: Timestamp,
-    /// Bytes that make a low rate visible.
-    pub padding: Bytes,
-}
-
 /// Tests the links that a slice needs. A shard passes a coordinator's probe on to the replicas and
 /// to `peers`, and replies once those and a majority of every partition have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +123,8 @@ pub struct PathProbe {
     pub padding: Bytes,
     /// The shards with which the receiver would exchange messages.
     pub peers: Vec<u16>,
+    /// Whether the shard first runs a job like a verification, and then one like an execution.
+    pub needs_jobs: bool,
     /// Whether the probe is on its way back.
     pub is_reply: bool,
 }

@@ -3,28 +3,23 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
-    Admitted, Backlogs, Body, Build, Envelope, Fence, Input, JobClass, LiveAttempt, LiveAttempts,
-    Machine, Message, Metrics, Outbox, PartitionReplicas, Probe, SERIAL_SLICE, ShardStatus,
-    SliceFailure, SliceProgress, SliceReport, Timestamp, get_epoch_owner,
+    Admitted, Backlogs, Body, Build, Envelope, Fence, Input, LiveAttempt, LiveAttempts, Machine,
+    Message, Metrics, Outbox, PartitionReplicas, SERIAL_SLICE, ShardStatus, SliceFailure,
+    SliceProgress, SliceReport, Timestamp, get_epoch_owner,
 };
-use kiroa_types::{
-    BuildId, ClusterMembers, Hash, NodeId, ParsedRun, Runtime, StateVersion, Topology,
-};
+use kiroa_types::{BuildId, ClusterMembers, NodeId, ParsedRun, Runtime, StateVersion, Topology};
 
 use crate::{
     ExecutorInput, ShardOptions, ShardRequest, ShardResponse,
     attempt::{Attempt, Environment, Scope, StepsCompletion},
     counters::Counters,
     intake::{Intake, RunCompletion},
-    path_probes::PathProbes,
+    path_probes::{PathProbes, ProbeCompletion},
     prefetch::HedgePolicy,
     preparation::PreparationCompletion,
     serial_host::{SerialCompletion, SerialHost},
     verification::VerifiedChunk,
 };
-
-/// A probe hashes its padding this many times, for about as long as a job of a slice takes.
-const PROBE_HASH_COUNT: usize = 16;
 
 /// Verifies and executes the slices that the coordinator assigns. It stores nothing durably.
 pub struct Shard {
@@ -38,7 +33,6 @@ pub struct Shard {
     intake: Intake,
     serial_host: SerialHost,
     members: ClusterMembers,
-    is_probe_running: bool,
     path_probes: PathProbes,
 }
 
@@ -51,7 +45,7 @@ pub(crate) enum Completion {
     Verdicts(VerifiedChunk),
     Run(RunCompletion),
     Prepared(PreparationCompletion),
-    Probe(NodeId, Probe),
+    Probe(ProbeCompletion),
 }
 
 impl Shard {
@@ -78,7 +72,6 @@ impl Shard {
             intake: Intake::new(index, runtime, topology.partitioning, options),
             serial_host: SerialHost::default(),
             members: ClusterMembers::new(topology),
-            is_probe_running: false,
             path_probes: PathProbes::default(),
         }
     }
@@ -104,16 +97,6 @@ impl Shard {
                 self.install_live_attempts(now, live_attempts, partitions, outbox);
                 if is_status_requested || is_new_epoch {
                     self.send_status(now, from, outbox);
-                }
-            }
-            Message::Probe(probe) if matches!(from, NodeId::Coordinator(_)) => {
-                if !std::mem::replace(&mut self.is_probe_running, true) {
-                    outbox.run_job(JobClass::Bulk { height: 0 }, move || {
-                        for _ in 0..PROBE_HASH_COUNT {
-                            std::hint::black_box(Hash::digest(&probe.padding));
-                        }
-                        ShardCompletion(Completion::Probe(from, probe))
-                    });
                 }
             }
             Message::PathProbe(probe) => {
@@ -254,9 +237,9 @@ impl Shard {
         outbox: &mut Outbox<Self>,
     ) {
         match completion {
-            Completion::Probe(coordinator, probe) => {
-                self.is_probe_running = false;
-                outbox.send_message(coordinator, Message::Probe(probe));
+            Completion::Probe(completion) => {
+                self.path_probes
+                    .handle_completion(completion, &self.environment, outbox)
             }
             Completion::Steps(completion) => {
                 if let Some((live, attempt)) = self.fence.get_state(&completion.tag) {

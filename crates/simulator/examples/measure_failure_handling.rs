@@ -1,6 +1,7 @@
 //! Prints the suspicions, elections and late blocks of fixed faults, to compare two builds.
 //!
 //! The arguments are the number of seeds for each row, and optionally a part of the rows' names.
+//! With 0 seeds, it prints the trace of seed 0 instead.
 //! Processor times are scaled so that a block of about 100 transactions costs what 20,000 do.
 
 use std::{process::ExitCode, time::Duration};
@@ -8,7 +9,7 @@ use std::{process::ExitCode, time::Duration};
 use kiroa_protocol::JobClass;
 use kiroa_simulator::{
     Coverage, DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, LatencyLimit, NodeSet,
-    Phase, Scenario, TrafficProfile, Workload, run_scenario,
+    Phase, Scenario, TrafficProfile, Workload, run_scenario, trace_scenario,
 };
 use kiroa_types::{NodeId, Partitioning, Topology};
 
@@ -189,7 +190,13 @@ fn main() -> ExitCode {
         .iter()
         .filter(|(name, _)| name.contains(&name_part))
     {
-        print_row(name, faults, seed_count);
+        match seed_count {
+            0 => drop(trace_scenario(
+                &build_scenario(0, faults.clone()),
+                &mut std::io::stdout(),
+            )),
+            _ => print_row(name, faults, seed_count),
+        }
     }
     ExitCode::SUCCESS
 }

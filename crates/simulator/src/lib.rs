@@ -8,6 +8,7 @@ mod checker;
 mod client;
 mod fault;
 mod network;
+mod node_log;
 mod oracle;
 mod process;
 mod queue;

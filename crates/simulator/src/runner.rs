@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, io::Write, ops::Range, panic::AssertUnwindSafe, time::Duration};
 
-use crate::{Coverage, Report, Scenario, Violation, report::violation, world::World};
+use crate::{
+    Coverage, Report, Scenario, Violation, node_log::capture_log, report::violation, world::World,
+};
 
 /// Runs `scenario` to its end or to its first violation.
 pub fn run_scenario(scenario: &Scenario) -> Report {
@@ -25,7 +27,12 @@ fn run_on_own_thread<'a>(
         .num_threads(1)
         .thread_name(move |_| format!("seed-{seed}"));
     let pool = pool.build().expect("the system can start one thread");
-    let run = AssertUnwindSafe(|| pool.install(|| World::new(scenario, trace).run_phases()));
+    let run = AssertUnwindSafe(|| {
+        pool.install(|| {
+            let _log_guard = trace.is_some().then(capture_log);
+            World::new(scenario, trace).run_phases()
+        })
+    });
     std::panic::catch_unwind(run).unwrap_or_else(|payload| {
         let message = payload
             .downcast_ref::<String>()

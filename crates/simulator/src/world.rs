@@ -494,6 +494,9 @@ impl<'a> World<'a> {
                 process.handle_completion(local_time, completion);
             }
         }
+        for line in crate::node_log::take_log().lines() {
+            self.trace_node(index, format_args!("logs {}", line.trim_start()));
+        }
         self.perform_effects(index)
     }
 

@@ -79,7 +79,7 @@ impl Coordinator {
             committed_transactions = transaction_count, "Transactions that this coordinator committed.";
             forwarded_slices = self.requests.forwarded_run_count(), "Runs passed on to shards before their block was complete, or for a sender.";
             elections = self.election.election_count(), "Elections that this coordinator started.";
-            shard_suspicions = self.health.suspicion_count(), "Times that a shard lost its weight.";
+            shard_suspicions = self.health.detector().suspicion_count(), "Times that a shard lost its weight.";
             ignored_messages = ignored_count, "Messages with an unexpected kind, sender or identifier.";
         }
         add_metrics! { add_gauge:

@@ -31,7 +31,10 @@ impl Coordinator {
     ) {
         let is_notification = matches!(
             request,
-            Request::ForwardRun { .. } | Request::TakeOver { .. } | Request::ReportStopped { .. }
+            Request::ForwardRun { .. }
+                | Request::TakeOver { .. }
+                | Request::Stop
+                | Request::ReportStopped { .. }
         );
         if is_notification || (self.deferred_requests.is_empty() && !self.needs_operator()) {
             return self.handle_request(id, request, Duration::ZERO, outbox);

@@ -5,18 +5,18 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::{Backoff, LEADER_LEASE, SLOW_LEADER_LATENCY, Timestamp};
+use kiroa_protocol::{Backoff, LEADER_LEASE, Timestamp, get_epoch_owner};
 
-use crate::{health::compute_limit, timing::TIMING};
+use crate::{detector::WindowedMax, timing::TIMING};
 
-/// If this node or the replicas ran late, its waits grow by this multiple of that lag.
-const LAG_FACTOR: u32 = 8;
+/// A coordinator is replaced once it has ended this many epochs in a row without a commit.
+const MAX_FAILED_EPOCHS: u32 = 2;
 
 /// Measures how long a condition has held without interruption.
 #[derive(Default)]
-struct Persistence(Option<Timestamp>);
+struct Debouncer(Option<Timestamp>);
 
-impl Persistence {
+impl Debouncer {
     fn has_lasted(&mut self, now: Timestamp, is_present: bool, duration: Duration) -> bool {
         self.0 = is_present.then(|| self.0.unwrap_or(now));
         self.0.is_some_and(|since| now >= since + duration)
@@ -25,35 +25,54 @@ impl Persistence {
 
 /// Accumulates the time with a condition. Time without it subtracts a quarter as much.
 #[derive(Default)]
-struct Prevalence {
+struct LeakyBucket {
     total: Duration,
     /// The time and the result of the last observation.
     last: (Timestamp, bool),
 }
 
-impl Prevalence {
-    const DECAY_DIVISOR: u32 = 4;
+impl LeakyBucket {
+    const LEAK_DIVISOR: u32 = 4;
 
-    fn has_prevailed(&mut self, now: Timestamp, is_present: bool, duration: Duration) -> bool {
+    fn is_full(&mut self, now: Timestamp, is_present: bool, capacity: Duration) -> bool {
         let (time, was_present) = std::mem::replace(&mut self.last, (now, is_present));
         self.total = match was_present {
-            true => (self.total + (now - time)).min(duration),
-            false => (self.total).saturating_sub((now - time) / Self::DECAY_DIVISOR),
+            true => (self.total + (now - time)).min(capacity),
+            false => self.total.saturating_sub((now - time) / Self::LEAK_DIVISOR),
         };
-        is_present && self.total >= duration
+        is_present && self.total >= capacity
     }
+}
+
+/// What the replicas tell a standby about the leader.
+pub(super) struct LeaderView {
+    pub(super) epoch: u64,
+    pub(super) committed_height: u64,
+    /// For each partition, whether a majority reports the lease as expired.
+    pub(super) silences: Vec<bool>,
+    pub(super) latency: Duration,
+}
+
+/// A standby's evidence against one coordinator. It outlasts that coordinator's restarts.
+#[derive(Default)]
+struct Evidence {
+    epoch: u64,
+    committed_height: u64,
+    /// The epochs that it has started since the last commit.
+    epoch_count: u32,
+    /// One for each cause. Under overload some partition has nearly always missed a heartbeat, but
+    /// none for long.
+    timers: Vec<Debouncer>,
+    /// A starved leader is prompt in some rounds.
+    slowness: LeakyBucket,
 }
 
 #[derive(Default)]
 pub(super) struct Lease {
-    impairment: Persistence,
-    /// One for a client's report, and one for each partition. Under overload some partition has
-    /// nearly always missed a heartbeat, but none for long.
-    leader_silences: Vec<Persistence>,
-    /// A starved leader is prompt in some rounds.
-    leader_slowness: Prevalence,
-    /// The highest recent latency of this coordinator as a leader, and when it had that.
-    peak_latency: (Duration, Timestamp),
+    impairment: Debouncer,
+    evidence: Evidence,
+    /// The latency of this coordinator as a leader.
+    peak_latency: WindowedMax,
     is_withheld: bool,
     /// Advances when an epoch ends by a handover or without a commit, until the next commit. The
     /// successor may fail for the same cause.
@@ -88,7 +107,7 @@ impl Lease {
     pub(super) fn update_renewal(
         &mut self,
         now: Timestamp,
-        lag: Duration,
+        margin: Duration,
         committed_height: u64,
         is_impaired: bool,
     ) -> bool {
@@ -96,16 +115,17 @@ impl Lease {
             0 => 2 * TIMING.heartbeat_interval,
             _ => (self.handover_backoff).compute_delay(2 * LEADER_LEASE, 2 * TIMING.max_backoff),
         };
-        let is_withheld = (self.impairment).has_lasted(now, is_impaired, delay + lag * LAG_FACTOR);
+        let is_withheld = (self.impairment).has_lasted(now, is_impaired, delay + margin);
         std::mem::replace(&mut self.is_withheld, is_withheld) != is_withheld
     }
 
     pub(super) fn acquire(&mut self, committed_height: u64) {
-        self.start_height = committed_height;
+        (self.start_height, self.evidence) = (committed_height, Evidence::default());
     }
 
     /// Records the end of this coordinator's epoch.
     pub(super) fn release(&mut self, committed_height: u64) {
+        self.impairment = Debouncer::default();
         if std::mem::take(&mut self.is_withheld) || committed_height == self.start_height {
             self.count_failed_handovers(committed_height);
             self.handover_backoff.advance();
@@ -113,135 +133,179 @@ impl Lease {
         }
     }
 
-    /// Forgets what was observed under the previous epoch.
-    pub(super) fn restart_timers(&mut self) {
-        (self.impairment, self.leader_silences, self.leader_slowness) = Default::default();
-    }
-
     /// Records the `latency` of this coordinator as a candidate or leader.
     pub(super) fn record_latency(&mut self, now: Timestamp, latency: Duration) {
-        let (peak, time) = self.peak_latency;
-        if latency >= peak || now >= time + TIMING.response_timeout {
-            self.peak_latency = (latency, now);
-        }
+        self.peak_latency.record_sample(now, latency);
     }
 
     pub(super) fn record_client_report(&mut self, now: Timestamp, epoch: u64) {
         self.client_report = Some((epoch, now));
     }
 
-    /// Returns whether this standby, with its `own` latency, may replace a leader that is alive but
-    /// slower. One that led recently counts its latency from then, because the load of leading may
-    /// be the cause. Below [`SLOW_LEADER_LATENCY`] the difference must be larger and last longer, and
-    /// counts only if `is_quiet`: a leader has more work, so it is always slower than a standby.
-    pub(super) fn is_replacement_due(
+    /// Returns why this standby, which has `own_latency`, may replace `leader`. Every wait grows by
+    /// `margin`, and after a failed handover the other standbys go first.
+    pub(super) fn find_takeover_cause(
         &mut self,
         now: Timestamp,
-        (lag, is_quiet): (Duration, bool),
-        (leader, own): (Duration, Duration),
-    ) -> bool {
-        let (peak, time) = self.peak_latency;
-        let peak = peak * (now < time + TIMING.max_backoff).into();
-        let (own, is_very_slow) = (own.max(peak), leader > SLOW_LEADER_LATENCY);
-        let (factor, round_count) = if is_very_slow { (1, 2) } else { (2, 5) };
-        let is_faster = leader > compute_limit(own * factor, TIMING.noise_floor)
-            && (is_quiet || (is_very_slow && own < TIMING.heartbeat_interval / 2));
-        let delay = TIMING.heartbeat_interval * round_count + lag * LAG_FACTOR;
-        self.leader_slowness.has_prevailed(now, is_faster, delay)
-    }
-
-    /// Returns whether this standby may replace the leader of `epoch`. After a failed handover the
-    /// other standbys go first, and a standby that is itself starved waits longer.
-    pub(super) fn is_takeover_due(
-        &mut self,
-        now: Timestamp,
-        lag: Duration,
-        (epoch, committed_height): (u64, u64),
-        partition_silences: &[bool],
-    ) -> bool {
-        let is_reported = (self.client_report)
-            .is_some_and(|(reported, time)| reported == epoch && now < time + LEADER_LEASE);
-        let delay = match self.count_failed_handovers(committed_height) {
+        margin: Duration,
+        own_latency: Duration,
+        leader: &LeaderView,
+    ) -> Option<&'static str> {
+        let delay = match self.count_failed_handovers(leader.committed_height) {
             0 => Duration::ZERO,
-            _ => (self.handover_backoff).compute_delay(LEADER_LEASE / 2, TIMING.max_backoff),
+            _ => self
+                .handover_backoff
+                .compute_delay(LEADER_LEASE / 2, TIMING.max_backoff),
         };
-        let delay = delay + lag * LAG_FACTOR;
-        (self.leader_silences).resize_with(partition_silences.len() + 1, Default::default);
-        let silences = [&is_reported].into_iter().chain(partition_silences);
-        (self.leader_silences.iter_mut().zip(silences))
-            .fold(false, |is_due, (timer, &is_silent)| {
-                timer.has_lasted(now, is_silent, delay) || is_due
-            })
+        let evidence = &mut self.evidence;
+        if get_epoch_owner(evidence.epoch) != get_epoch_owner(leader.epoch) {
+            *evidence = Evidence::default();
+        }
+        if std::mem::replace(&mut evidence.committed_height, leader.committed_height)
+            != leader.committed_height
+        {
+            evidence.epoch_count = 0;
+        }
+        evidence.epoch_count +=
+            u32::from(std::mem::replace(&mut evidence.epoch, leader.epoch) != leader.epoch);
+        // The load of leading may be the cause, so a former leader compares its latency from then.
+        let own_latency = own_latency.max(self.peak_latency.get_value(now));
+        let excess = leader
+            .latency
+            .saturating_sub(own_latency * 3 + TIMING.noise_floor + margin);
+        let timeout = TIMING
+            .slow_leader_timeout
+            .saturating_sub(excess * 2)
+            .max(2 * TIMING.heartbeat_interval);
+        let is_slow = evidence
+            .slowness
+            .is_full(now, !excess.is_zero(), timeout + margin);
+        let is_reported = self
+            .client_report
+            .is_some_and(|(epoch, time)| epoch == leader.epoch && now < time + LEADER_LEASE);
+        let causes = [
+            (is_reported, "a client has lost the leader"),
+            (
+                evidence.epoch_count > MAX_FAILED_EPOCHS,
+                "the leader's epochs end without a commit",
+            ),
+        ];
+        evidence
+            .timers
+            .resize_with(causes.len() + leader.silences.len(), Default::default);
+        let silences = leader
+            .silences
+            .iter()
+            .map(|&it| (it, "the lease has expired"));
+        let mut due_cause = is_slow.then_some("the leader is slow");
+        for (timer, (is_present, cause)) in evidence
+            .timers
+            .iter_mut()
+            .zip(causes.into_iter().chain(silences))
+        {
+            if timer.has_lasted(now, is_present, delay + margin) {
+                due_cause = Some(cause);
+            }
+        }
+        due_cause
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kiroa_protocol::compute_next_epoch;
+
     use super::*;
 
-    const PUNCTUAL: Duration = Duration::ZERO;
+    const NO_MARGIN: Duration = Duration::ZERO;
+    const OWN_LATENCY: Duration = Duration::from_millis(4);
 
-    /// Returns after how many milliseconds a standby with a latency of 4 ms replaces the leader.
-    fn measure_replacement_delay(lease: &mut Lease, leader_milliseconds: u64) -> Option<u64> {
-        let latencies = [leader_milliseconds, 4].map(Duration::from_millis).into();
+    fn describe_leader(latency_milliseconds: u64) -> LeaderView {
+        LeaderView {
+            epoch: 5,
+            committed_height: 0,
+            silences: vec![false; 2],
+            latency: Duration::from_millis(latency_milliseconds),
+        }
+    }
+
+    /// Returns after how many milliseconds of 20 s `lease` replaces the leader that `get_leader`
+    /// describes for each millisecond.
+    fn measure_takeover(
+        lease: &mut Lease,
+        margin: Duration,
+        get_leader: impl Fn(u64) -> LeaderView,
+    ) -> Option<u64> {
         (0..20_000).find(|&time| {
-            lease.is_replacement_due(Duration::from_millis(time), (PUNCTUAL, true), latencies)
+            let now = Duration::from_millis(time);
+            lease
+                .find_takeover_cause(now, margin, OWN_LATENCY, &get_leader(time))
+                .is_some()
         })
     }
 
     #[test]
     fn slower_leader_is_replaced_sooner_the_slower_it_is() {
-        let delays = [20, 25, 200].map(|it| measure_replacement_delay(&mut Lease::default(), it));
-        assert_eq!(delays, [None, Some(250), Some(100)]);
+        let delays = [20, 25, 200]
+            .map(|it| measure_takeover(&mut Lease::default(), NO_MARGIN, |_| describe_leader(it)));
+        assert_eq!(delays, [None, Some(240), Some(100)]);
     }
 
     #[test]
     fn leader_that_is_prompt_in_some_rounds_is_replaced_and_one_that_is_rarely_slow_is_not() {
         let is_replaced = [(4, 5), (1, 10)].map(|(slow_round_count, period)| {
-            let mut lease = Lease::default();
-            (0..100).any(|round| {
-                let leader = if round % period < slow_round_count {
+            let get_leader = |time| {
+                describe_leader(if time / 50 % period < slow_round_count {
                     40
                 } else {
                     4
-                };
-                let latencies = [leader, 4].map(Duration::from_millis).into();
-                lease.is_replacement_due(
-                    TIMING.heartbeat_interval * round,
-                    (PUNCTUAL, true),
-                    latencies,
-                )
-            })
+                })
+            };
+            measure_takeover(&mut Lease::default(), NO_MARGIN, get_leader).is_some()
         });
         assert_eq!(is_replaced, [true, false]);
     }
 
     #[test]
     fn standby_on_a_busy_host_replaces_only_a_very_slow_leader() {
-        let verdicts = [[100, 4], [400, 40], [400, 4]].map(|milliseconds| {
-            let (mut lease, latencies) =
-                (Lease::default(), milliseconds.map(Duration::from_millis));
-            [Duration::ZERO, TIMING.response_timeout]
-                .map(|now| lease.is_replacement_due(now, (PUNCTUAL, false), latencies.into()))[1]
-        });
-        assert_eq!(verdicts, [false, false, true]);
+        let margin = Duration::from_millis(128);
+        let delays = [100, 400]
+            .map(|it| measure_takeover(&mut Lease::default(), margin, |_| describe_leader(it)));
+        assert_eq!(delays, [None, Some(228)]);
     }
 
     #[test]
     fn former_leader_compares_its_latency_from_when_it_led() {
-        let delays = [40, 200].map(|leader_milliseconds| {
+        let delays = [40, 300].map(|leader_milliseconds| {
             let mut lease = Lease::default();
             lease.record_latency(Duration::ZERO, Duration::from_millis(40));
-            measure_replacement_delay(&mut lease, leader_milliseconds)
+            measure_takeover(&mut lease, NO_MARGIN, |_| {
+                describe_leader(leader_milliseconds)
+            })
         });
-        assert_eq!(delays, [Some(8250), Some(100)]);
+        assert_eq!(delays, [Some(8210), Some(100)]);
+    }
+
+    #[test]
+    fn leader_that_restarts_before_each_commit_is_replaced_whatever_the_margin() {
+        let delays = [0, 1].map(|block_count| {
+            let get_leader = |time| {
+                let epochs = std::iter::successors(Some(0), |&it| compute_next_epoch(it, 0));
+                LeaderView {
+                    epoch: epochs.take(time as usize / 300 + 2).last().unwrap(),
+                    committed_height: time / 300 * block_count,
+                    ..describe_leader(0)
+                }
+            };
+            measure_takeover(&mut Lease::default(), TIMING.max_margin, get_leader)
+        });
+        assert_eq!(delays, [Some(1600), None]);
     }
 
     fn measure_handover_delay(lease: &mut Lease, committed_height: u64) -> Duration {
         let mut times = (0..).map(Duration::from_millis);
-        let delay = times.find(|&now| lease.update_renewal(now, PUNCTUAL, committed_height, true));
+        let delay = times.find(|&now| lease.update_renewal(now, NO_MARGIN, committed_height, true));
         lease.release(committed_height);
-        lease.restart_timers();
         delay.unwrap()
     }
 
@@ -255,26 +319,33 @@ mod tests {
 
     #[test]
     fn silences_of_different_partitions_do_not_add_up() {
-        let is_due = [[0, 1], [1, 1]].map(|silent_partitions| {
-            let mut lease = Lease::default();
-            (0..100).any(|round| {
-                let silences = [0, 1].map(|it| it == silent_partitions[round as usize % 2]);
-                let now = TIMING.heartbeat_interval * round;
-                lease.is_takeover_due(now, TIMING.heartbeat_interval, (1, 0), &silences)
-            })
+        let delays = [[0, 1], [1, 1]].map(|silent_partitions| {
+            let get_leader = |time| LeaderView {
+                silences: Vec::from_iter(
+                    (0..2).map(|it| it == silent_partitions[time as usize / 50 % 2]),
+                ),
+                ..describe_leader(0)
+            };
+            measure_takeover(
+                &mut Lease::default(),
+                Duration::from_millis(400),
+                get_leader,
+            )
         });
-        assert_eq!(is_due, [false, true]);
+        assert_eq!(delays, [None, Some(400)]);
     }
 
     #[test]
     fn client_report_counts_only_for_its_epoch_and_on_a_punctual_standby() {
-        let is_due = |epoch, lag| {
+        let delays = [(5, 0), (6, 0), (5, 400)].map(|(epoch, margin_milliseconds)| {
             let mut lease = Lease::default();
-            lease.record_client_report(Duration::ZERO, 5);
-            lease.is_takeover_due(Duration::ZERO, lag, (epoch, 0), &[false])
-        };
-        assert!(is_due(5, PUNCTUAL));
-        assert!(!is_due(6, PUNCTUAL));
-        assert!(!is_due(5, TIMING.heartbeat_interval));
+            lease.record_client_report(Duration::ZERO, epoch);
+            measure_takeover(
+                &mut lease,
+                Duration::from_millis(margin_milliseconds),
+                |_| describe_leader(0),
+            )
+        });
+        assert_eq!(delays, [Some(0), None, None]);
     }
 }

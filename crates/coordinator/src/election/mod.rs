@@ -20,7 +20,7 @@ use kiroa_types::{BuildId, ClusterMembers, MembershipRecord, NodeId, SessionId, 
 pub(crate) use self::admissions::Admissions;
 use self::{
     ballot::Ballot,
-    lease::Lease,
+    lease::{LeaderView, Lease},
     prefix::{
         Logs, contains_version, describe_missing_version, find_committed_roots,
         list_adopted_builds, list_best_log_epochs, select_prefix,
@@ -70,12 +70,10 @@ pub(crate) struct WitnessReport {
 /// The other components, as an election step needs them.
 pub(crate) struct ElectionContext<'a> {
     pub(crate) now: Timestamp,
-    /// The recent lateness of this node's timers or of the replicas' answers.
-    pub(crate) lag: Duration,
+    /// The time by which the load extends a wait that blames another node.
+    pub(crate) margin: Duration,
     /// The time that this node's exchanges with the shards and replicas take.
     pub(crate) latency: Duration,
-    /// Whether `lag` has been small for a long time.
-    pub(crate) is_quiet: bool,
     pub(crate) replicas: &'a mut Replicas,
     pub(crate) heartbeats: &'a mut Heartbeats,
     pub(crate) commits: &'a mut Commits,
@@ -337,7 +335,7 @@ impl Election {
         let height = context.commits.history().committed_height();
         if self
             .lease
-            .update_renewal(context.now, context.lag, height, is_impaired)
+            .update_renewal(context.now, context.margin, height, is_impaired)
         {
             let is_withheld = self.lease.is_withheld();
             tracing::warn!(is_withheld, "changing the renewal of the lease");
@@ -391,7 +389,6 @@ impl Election {
             tracing::warn!(epoch = self.epoch, "stepping down");
             self.role = Role::Standby;
         }
-        self.lease.restart_timers();
     }
 
     /// Takes the next step of the current role, and returns the sessions that it committed.
@@ -421,33 +418,32 @@ impl Election {
                 status.voting_status != VotingStatus::Loading && status.is_leader_silent
             })
         };
-        let silences = Vec::from_iter(
-            replicas
-                .iter_partitions()
-                .map(|it| it.has_majority(reports_silence)),
-        );
-        let is_silent = silences.contains(&true);
-        let latencies = (self.find_leader_latency(now, replicas), context.latency);
-        let is_replacement_due =
-            self.lease
-                .is_replacement_due(now, (context.lag, context.is_quiet), latencies);
-        let position = (self.epoch, context.commits.history().committed_height());
-        let is_due = self
+        let leader = LeaderView {
+            epoch: self.epoch,
+            committed_height: context.commits.history().committed_height(),
+            silences: Vec::from_iter(
+                replicas
+                    .iter_partitions()
+                    .map(|it| it.has_majority(reports_silence)),
+            ),
+            latency: self.find_leader_latency(now, replicas),
+        };
+        let is_own_epoch = self.is_epoch_owner() && !self.has_rival_process;
+        let cause = self
             .lease
-            .is_takeover_due(now, context.lag, position, &silences)
-            || is_replacement_due
-            || (self.is_epoch_owner() && !self.has_rival_process);
+            .find_takeover_cause(now, context.margin, context.latency, &leader);
+        let cause = cause.or(is_own_epoch.then_some("this coordinator led the last epoch"));
         let has_quorum = |partition: &Partition| {
             let quorum = partition.find_quorum(|replica| replica.get_recent_status(now));
             quorum.is_some()
         };
-        if is_due
+        if let Some(cause) = cause
             && replicas.iter_partitions().all(has_quorum)
             && let Some(epoch) = compute_next_epoch(self.epoch, self.id)
         {
-            tracing::info!(epoch, is_silent, is_replacement_due, ?latencies, lag = ?context.lag, "starting an election");
+            tracing::info!(epoch, cause, leader_latency = ?leader.latency, latency = ?context.latency, margin = ?context.margin, "starting an election");
             (self.epoch, self.has_rival_process) = (epoch, false);
-            self.lease.acquire(position.1);
+            self.lease.acquire(leader.committed_height);
             self.wait_for_promises(None, None);
             self.election_count += 1;
             let history = context.commits.history();

@@ -155,24 +155,23 @@ impl Attempt {
         }
     }
 
-    /// Lists the first hosts that never verified a slice which a backup took over.
-    pub(super) fn iter_overtaken_shards(&self) -> impl Iterator<Item = u16> {
-        (self.assignment.backups.iter())
-            .filter(|backup| !self.verified_at.contains_key(&backup.slice))
-            .filter_map(|backup| self.assignment.iter_hosts(backup.slice).next())
+    /// Returns whether `shard` is the first host of `slice`, and has verified it.
+    pub(super) fn is_verified_by(&self, slice: u16, shard: u16) -> bool {
+        self.verified_at.contains_key(&slice)
+            && self.assignment.iter_hosts(slice).next() == Some(shard)
     }
 
     /// Returns the time that each first host took to verify its first slice, until `now` if it
-    /// has not. A slice of more than twice the mean size is not comparable.
+    /// has not. The time of a larger slice is scaled to the mean size.
     pub(super) fn measure_latencies(&self, now: Timestamp) -> BTreeMap<u16, Duration> {
-        let max_count = 2 * self.live.transaction_count / u32::from(self.live.slice_count);
+        let mean_count = f64::from(self.live.transaction_count) / f64::from(self.live.slice_count);
         let mut latencies = BTreeMap::new();
         for (slice, placement) in (0..).zip(&self.assignment.placements) {
-            if placement.transaction_count <= max_count {
-                let latency = *self.verified_at.get(&slice).unwrap_or(&now) - self.started_at;
-                let shortest = latencies.entry(placement.shard).or_insert(latency);
-                *shortest = latency.min(*shortest);
-            }
+            let relative_size = (f64::from(placement.transaction_count) / mean_count).max(1.0);
+            let latency = *self.verified_at.get(&slice).unwrap_or(&now) - self.started_at;
+            let latency = latency.div_f64(relative_size);
+            let shortest = latencies.entry(placement.shard).or_insert(latency);
+            *shortest = latency.min(*shortest);
         }
         latencies
     }

@@ -35,9 +35,9 @@ pub(crate) use self::{
 use crate::{
     Coordinator, CoordinatorOptions,
     commits::{Commits, is_executed},
+    detector::{Load, LoadLevel},
     health::Health,
     heartbeats::Heartbeats,
-    load::is_overloaded,
     replicas::Replicas,
     timing::TIMING,
 };
@@ -45,8 +45,6 @@ use crate::{
 /// The other components, as a pipeline step needs them.
 pub(crate) struct PipelineContext<'a> {
     pub(crate) now: Timestamp,
-    /// The recent lateness of this node's timers or of the replicas' answers.
-    pub(crate) lag: Duration,
     pub(crate) epoch: u64,
     pub(crate) replicas: &'a Replicas,
     pub(crate) health: &'a mut Health,
@@ -56,8 +54,12 @@ pub(crate) struct PipelineContext<'a> {
 }
 
 impl PipelineContext<'_> {
+    fn get_load(&self) -> Load {
+        self.health.detector().get_load(self.now)
+    }
+
     fn is_overloaded(&self) -> bool {
-        is_overloaded(self.lag)
+        self.get_load().level == LoadLevel::Overloaded
     }
 }
 
@@ -330,9 +332,11 @@ impl Pipeline {
             | SliceFailure::OtherBuild
             | SliceFailure::ChainBroken
             | SliceFailure::UnknownShard => {}
-            SliceFailure::InvalidInput => {
-                (context.health).suspect_shard(context.now, shard, "it refuses a slice's input")
-            }
+            SliceFailure::InvalidInput => context.health.detector_mut().record_failure(
+                context.now,
+                shard,
+                "it refuses a slice's input",
+            ),
         }
     }
 
@@ -359,12 +363,14 @@ impl Pipeline {
             .filter(|it| it.is_executed() && changed.contains(&it.id()))
         {
             if let Some(attempt) = self.attempts.get(&session.id()) {
-                self.recovery.record_execution(now, session);
+                self.recovery.record_execution(now, session, attempt);
                 self.executed_bytes += session.byte_count() as u64;
                 let pending_count = self.sessions.iter_final().count();
                 self.window
                     .record_execution(pending_count, context.is_overloaded());
-                record_evidence(attempt, pending_count > 2, context);
+                let latencies = attempt.measure_latencies(now);
+                let detector = context.health.detector_mut();
+                detector.record_block(now, attempt.started_at(), &latencies, pending_count > 2);
             }
         }
         let commit_session =
@@ -525,19 +531,6 @@ impl Pipeline {
         );
         self.attempts.collect_metrics(metrics);
         self.recovery.collect_metrics(metrics);
-    }
-}
-
-/// Gives the health model what an executed `attempt` showed about its shards.
-fn record_evidence(attempt: &Attempt, has_backlog: bool, context: &mut PipelineContext<'_>) {
-    let (now, health) = (context.now, &mut *context.health);
-    health.compare_shards(
-        now,
-        &attempt.measure_latencies(now),
-        (now - attempt.started_at()) * has_backlog.into(),
-    );
-    for shard in attempt.iter_overtaken_shards() {
-        health.suspect_shard(now, shard, "a backup overtook it");
     }
 }
 

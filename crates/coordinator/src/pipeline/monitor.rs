@@ -1,14 +1,14 @@
 //! Decides when an attempt is overdue, and whether backups or a retry should follow.
 //!
-//! Elapsed time only starts a poll. An action needs evidence: a few slices lag behind their
-//! siblings, or two polls show no progress at all.
+//! Elapsed time only starts a poll. An action needs evidence: a few slices trail their siblings, or
+//! two polls show no progress at all.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{Backoff, LatencyEstimator, SERIAL_SLICE, Timestamp};
 
 use super::stragglers::{HostEvidence, SliceEvidence};
-use crate::timing::TIMING;
+use crate::{detector::LoadLevel, timing::TIMING};
 
 /// The fixed cost of a block, in bytes.
 const BLOCK_OVERHEAD_BYTES: usize = 400 << 10;
@@ -23,14 +23,11 @@ const UNCERTAINTY_FACTOR: u32 = 8;
 pub(super) type Stragglers = BTreeMap<u16, SliceEvidence>;
 
 /// What an action depends on besides the stragglers.
-pub(super) struct Situation {
+pub(super) struct AttemptContext {
     pub(super) slice_count: usize,
     /// Whether some shard could host a backup.
     pub(super) has_spare_shard: bool,
-    /// Whether a retry would repeat a backlog of blocks.
-    pub(super) is_retry_costly: bool,
-    /// Whether lagging behind siblings is expected, so that only a lack of progress counts.
-    pub(super) is_overloaded: bool,
+    pub(super) load_level: LoadLevel,
     /// The age of the oldest bulk message in transit to or from the attempt's shards.
     pub(super) transfer_age: Option<Duration>,
 }
@@ -39,15 +36,67 @@ pub(super) struct Situation {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Action {
     Wait,
-    /// `is_blamed` is whether the hosts of `slices` are at fault and not just busy.
-    BackUp {
-        slices: Vec<u16>,
-        is_blamed: bool,
-    },
-    /// `is_blamed` is whether the stragglers' hosts should be avoided.
-    Retry {
-        is_blamed: bool,
-    },
+    /// Start a backup of each of these slices.
+    Hedge(Vec<u16>),
+    Retry,
+}
+
+/// What a poll tells the failure detector about the stragglers' hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Blame {
+    None,
+    Delay,
+    Failure,
+}
+
+pub(super) struct Decision {
+    pub(super) action: Action,
+    pub(super) blame: Blame,
+    /// Whether a straggler's host has computed since the last poll.
+    pub(super) is_advancing: bool,
+}
+
+/// Which repair fits the stragglers.
+#[derive(Clone, Copy, Debug)]
+enum Scope {
+    /// The serial executor, which has no backup and is replaced by a retry.
+    Executor,
+    /// At most a quarter of the slices, or those of one idle host.
+    Few,
+    /// More, so that only a lack of progress singles them out.
+    Many,
+    /// So many that the cause may be common to all. One backup tests that.
+    All,
+    /// No backup can help.
+    Unhedgeable,
+}
+
+impl Scope {
+    fn classify_stragglers(stragglers: &Stragglers, context: &AttemptContext) -> Self {
+        let (count, slice_count) = (stragglers.len(), context.slice_count);
+        let hosts = || stragglers.values().map(|evidence| &evidence.newest);
+        let is_active = |host: &HostEvidence| host.is_computing() || host.is_silent();
+        let can_hedge =
+            |it: &SliceEvidence| it.count_backups() < MAX_IDLE_BACKUPS || is_active(&it.newest);
+        let is_one_idle_host = hosts()
+            .all(|it| !it.is_computing() && Some(it.shard) == hosts().next().map(|it| it.shard));
+        if context.has_spare_shard && stragglers.contains_key(&SERIAL_SLICE) {
+            Self::Executor
+        } else if !context.has_spare_shard || !stragglers.values().any(can_hedge) {
+            Self::Unhedgeable
+        } else if count * 4 <= slice_count || (is_one_idle_host && count < slice_count) {
+            Self::Few
+        } else if hosts().all(HostEvidence::is_finished) {
+            // Their receiver is the cause.
+            Self::Unhedgeable
+        } else if count >= slice_count
+            || (count * 2 > slice_count && hosts().all(HostEvidence::awaits_run))
+        {
+            Self::All
+        } else {
+            Self::Many
+        }
+    }
 }
 
 /// The polls of one attempt that nothing but its own work delays.
@@ -84,7 +133,7 @@ impl Watch {
     pub(super) fn advance_poll(
         &mut self,
         now: Timestamp,
-        lag: Duration,
+        tolerance: Duration,
         revision: u64,
     ) -> Option<u64> {
         let ended_poll = self.poll_revision.take();
@@ -97,7 +146,7 @@ impl Watch {
             self.poll_revision = Some(revision);
             TIMING.answer_timeout
         };
-        self.deadline = now + delay + 2 * lag;
+        self.deadline = now + delay + tolerance;
         ended_poll
     }
 }
@@ -112,8 +161,6 @@ pub(super) struct Monitor {
     /// Paces retries, and the backups that the token bucket does not cover, until a block executes.
     backoff: Backoff,
     last_resort_at: Timestamp,
-    /// Whether the last poll found the serial executor late, and no block was on time since.
-    was_executor_late: bool,
     /// The time for which the serial executor may compute without progress: twice what the last
     /// replaced one had, until a block executes. It has no bound, so a job of any length finishes.
     serial_job_timeout: Duration,
@@ -132,7 +179,6 @@ impl Monitor {
             max_backup_credit_bytes: backup_burst_bytes as isize,
             backoff: Backoff::new(seed),
             last_resort_at: Timestamp::ZERO,
-            was_executor_late: false,
             serial_job_timeout: Duration::ZERO,
         }
     }
@@ -167,11 +213,14 @@ impl Monitor {
         now: Timestamp,
         watch: Option<Watch>,
         byte_count: usize,
+        has_backup: bool,
     ) {
-        self.was_executor_late &= watch
-            .as_ref()
-            .is_some_and(|watch| watch.stragglers.is_some());
-        let duration = watch.map_or(Duration::ZERO, |watch| now - watch.runnable_since);
+        // The wait for a backup is no execution time, and would postpone the next backup.
+        let measure_watch = |watch: Watch| match has_backup {
+            true => watch.expected_duration.min(now - watch.runnable_since),
+            false => now - watch.runnable_since,
+        };
+        let duration = watch.map_or(Duration::ZERO, measure_watch);
         (self.execution_time).record_sample(duration.div_f64(count_mebibytes(byte_count)));
         let credit = self.backup_credit_bytes + (byte_count / BACKUP_RATIO) as isize;
         self.backup_credit_bytes = credit.min(self.max_backup_credit_bytes);
@@ -206,311 +255,123 @@ impl Monitor {
         is_admitted
     }
 
-    /// Compares the `stragglers` of a poll with those of the last. Returns the action, and whether
-    /// hosts have computed since that poll.
+    /// Compares the `stragglers` of a poll with those of the last.
     pub(super) fn choose_action(
         &mut self,
         now: Timestamp,
         watch: &mut Watch,
         stragglers: Stragglers,
-        situation: Situation,
-    ) -> (Action, bool) {
+        context: &AttemptContext,
+    ) -> Decision {
         // A retry would queue its messages behind those that have been moving since the last change.
-        let is_transferring = watch.awaits_transfer(now, situation.transfer_age);
-        let previous = watch.stragglers.take();
-        let stuck_since = previous.filter(|(previous, _)| *previous == stragglers);
-        let stuck_since = stuck_since.map(|(_, since)| since);
-        let (stragglers, _) = (watch.stragglers).insert((stragglers, stuck_since.unwrap_or(now)));
-        let is_stuck = stuck_since.is_some();
-        if !is_stuck || is_transferring {
+        let is_transferring = watch.awaits_transfer(now, context.transfer_age);
+        let (previous, changed_at) = watch.stragglers.take().unzip();
+        let stalled_since = changed_at.filter(|_| previous.as_ref() == Some(&stragglers));
+        let (stragglers, _) = watch
+            .stragglers
+            .insert((stragglers, stalled_since.unwrap_or(now)));
+        let list_hosts = |stragglers: &Stragglers| {
+            Vec::from_iter(
+                stragglers
+                    .iter()
+                    .map(|(&slice, it)| (slice, it.newest.shard)),
+            )
+        };
+        let are_hosts_new = previous
+            .as_ref()
+            .is_some_and(|it| list_hosts(it) != list_hosts(stragglers));
+        if are_hosts_new && context.load_level == LoadLevel::Normal {
+            // Other hosts are late now. Only queues would justify the backoff of the earlier ones.
+            watch.poll_backoff.reset();
+            watch.deadline = watch.deadline.min(now + watch.expected_duration);
+        }
+        if stalled_since.is_none() || is_transferring {
             watch.progressed_at = now;
         }
-        let newest = || stragglers.values().map(|evidence| &evidence.newest);
-        let hosts = || stragglers.values().flat_map(SliceEvidence::iter_hosts);
-        let is_computing = newest().any(HostEvidence::is_computing);
-        let is_silent = newest().any(HostEvidence::is_silent);
-        // With few shards, one idle host can hold any share of the slices.
-        let is_one_host_idle = !is_computing
-            && stragglers.len() < situation.slice_count
-            && (newest().zip(newest().skip(1))).all(|(first, second)| first.shard == second.shard);
-        let is_minority = stragglers.len() * 4 <= situation.slice_count || is_one_host_idle;
-        // Most runs are late because of their sender.
-        let is_cause_common = stragglers.len() >= situation.slice_count
-            || (!is_minority
-                && stragglers.len() * 2 > situation.slice_count
-                && newest().all(HostEvidence::awaits_run));
-        // Many finished slices are undelivered because of their receiver.
-        let is_backup_useful = situation.has_spare_shard
-            && (is_minority || !newest().all(HostEvidence::is_finished))
-            && (stragglers.values()).any(|evidence| {
-                evidence.count_backups() < MAX_IDLE_BACKUPS || is_computing || is_silent
-            });
-        let factor = match is_computing || is_silent || stragglers.is_empty() {
-            true => UNCERTAINTY_FACTOR,
-            false => 1,
-        };
-        let timeout =
-            (self.backoff).compute_delay(watch.expected_duration * factor, TIMING.max_backoff);
-        // An executor is replaced only if another shard can take over, and a busy one gets a second poll.
-        let is_executor_late = situation.has_spare_shard && stragglers.contains_key(&SERIAL_SLICE);
-        let was_executor_late = std::mem::replace(&mut self.was_executor_late, is_executor_late);
-        let stuck_duration = now - stuck_since.unwrap_or(now);
-        let is_executor_lost = match is_computing {
-            true => is_stuck && stuck_duration >= watch.serial_job_timeout,
-            false if situation.transfer_age.is_some() && !self.is_first_try() => {
-                is_stuck && !is_transferring
+        let is_computing = stragglers.values().any(|it| it.newest.is_computing());
+        let slices = || Vec::from_iter(stragglers.keys().copied());
+        let scope = Scope::classify_stragglers(stragglers, context);
+        let (action, blame) = match (scope, stalled_since.map(|it| now - it)) {
+            (_, None) if context.load_level == LoadLevel::Overloaded => (Action::Wait, Blame::None),
+            (Scope::Few, None) => (Action::Hedge(slices()), Blame::Delay),
+            (Scope::Few | Scope::Many, Some(_)) => (Action::Hedge(slices()), Blame::Failure),
+            (Scope::All, Some(_)) => (Action::Hedge(slices()[..1].into()), Blame::None),
+            (Scope::Executor, Some(stall)) if is_computing && stall >= watch.serial_job_timeout => {
+                // A retry that the backoff postpones is chosen again, and must count once.
+                if self.serial_job_timeout == watch.serial_job_timeout {
+                    self.serial_job_timeout = 2 * stall;
+                }
+                (Action::Retry, Blame::Failure)
             }
-            false => was_executor_late || !situation.is_retry_costly,
+            (Scope::Executor, _) if is_computing => (Action::Wait, Blame::None),
+            // If a transfer delays its successor too, all links may be slow.
+            (Scope::Executor, _)
+                if !self.is_first_try()
+                    && context.transfer_age.is_some()
+                    && watch.progressed_at == now =>
+            {
+                (Action::Wait, Blame::None)
+            }
+            (Scope::Executor, _) if previous.is_some_and(|it| it.contains_key(&SERIAL_SLICE)) => {
+                (Action::Retry, Blame::Failure)
+            }
+            (Scope::Executor, _) => (Action::Wait, Blame::Delay),
+            (Scope::Unhedgeable, Some(_))
+                if self.is_retry_due(
+                    stragglers,
+                    watch.expected_duration,
+                    now - watch.progressed_at,
+                ) =>
+            {
+                // The first retry may only replace a lost message.
+                (
+                    Action::Retry,
+                    if self.is_first_try() {
+                        Blame::None
+                    } else {
+                        Blame::Failure
+                    },
+                )
+            }
+            _ => (Action::Wait, Blame::None),
         };
+        tracing::debug!(
+            ?scope,
+            ?action,
+            ?blame,
+            ?stragglers,
+            "an attempt is overdue"
+        );
+        Decision {
+            action,
+            blame,
+            is_advancing: is_computing && stalled_since.is_none(),
+        }
+    }
+
+    /// Returns whether `stragglers` that were without progress for `idle_time` need a retry.
+    fn is_retry_due(
+        &self,
+        stragglers: &Stragglers,
+        expected_duration: Duration,
+        idle_time: Duration,
+    ) -> bool {
+        let may_be_working = stragglers.is_empty()
+            || stragglers
+                .values()
+                .any(|it| it.newest.is_computing() || it.newest.is_silent());
+        let timeout = expected_duration
+            * if may_be_working {
+                UNCERTAINTY_FACTOR
+            } else {
+                1
+            };
         // A retry replaces what a host lacks. If every host computes, it would only repeat their jobs.
-        let is_retry_useful = stragglers.is_empty() || !hosts().all(HostEvidence::is_computing);
-        let action = if situation.is_overloaded && !is_stuck {
-            Action::Wait
-        } else if is_executor_late && is_executor_lost {
-            // A retry that the backoff postpones is chosen again, and must count once.
-            if is_computing && self.serial_job_timeout == watch.serial_job_timeout {
-                self.serial_job_timeout = 2 * stuck_duration;
-            }
-            Action::Retry { is_blamed: true }
-        } else if is_executor_late {
-            Action::Wait
-        } else if is_backup_useful && (is_minority || is_stuck) {
-            // If no slice advances, one backup shows whether another shard does better.
-            let count = if is_cause_common { 1 } else { stragglers.len() };
-            Action::BackUp {
-                slices: stragglers.keys().copied().take(count).collect(),
-                is_blamed: !is_cause_common && (is_stuck || !is_computing),
-            }
-        } else if is_retry_useful && is_stuck && now >= watch.progressed_at + timeout {
-            let is_blamed = !self.is_first_try();
-            Action::Retry { is_blamed }
-        } else {
-            Action::Wait
-        };
-        (action, is_computing && !is_stuck)
+        let mut hosts = stragglers.values().flat_map(SliceEvidence::iter_hosts);
+        (stragglers.is_empty() || !hosts.all(HostEvidence::is_computing))
+            && idle_time >= self.backoff.compute_delay(timeout, TIMING.max_backoff)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use kiroa_protocol::SliceProgress::{self, AwaitingProgram, AwaitingRun, Computing, Finished};
-
-    use super::*;
-
-    const MIN_TIMEOUT: Duration = Duration::from_millis(120);
-
-    fn describe_host(shard: u16, progress: SliceProgress, job_count: u64) -> HostEvidence {
-        HostEvidence {
-            shard,
-            progress: Some(progress),
-            job_count,
-        }
-    }
-
-    /// Returns the actions of three polls, a second apart, that find `straggler_count` of 16 slices.
-    fn list_actions(
-        straggler_count: u16,
-        progress: SliceProgress,
-        jobs_per_poll: u64,
-    ) -> [Action; 3] {
-        let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
-        let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
-        [0, 1, 2].map(|poll| {
-            let describe = |shard| SliceEvidence {
-                newest: describe_host(shard, progress.clone(), poll * jobs_per_poll),
-                earlier: Vec::new(),
-                is_undelivered: true,
-            };
-            let stragglers = (0..straggler_count).map(|slice| (slice, describe(slice)));
-            let now = Duration::from_secs(poll);
-            let situation = Situation {
-                slice_count: 16,
-                has_spare_shard: true,
-                is_retry_costly: false,
-                is_overloaded: false,
-                transfer_age: None,
-            };
-            (monitor.choose_action(now, &mut watch, stragglers.collect(), situation)).0
-        })
-    }
-
-    fn back_up_first(is_blamed: bool) -> Action {
-        let slices = vec![0];
-        Action::BackUp { slices, is_blamed }
-    }
-
-    #[test]
-    fn lagging_slice_gets_a_backup_at_the_first_poll() {
-        assert_eq!(list_actions(1, AwaitingRun, 0)[0], back_up_first(true));
-        assert_eq!(list_actions(1, Computing, 1)[0], back_up_first(false));
-    }
-
-    #[test]
-    fn overload_with_progress_causes_no_action() {
-        let expected = [Action::Wait, Action::Wait, Action::Wait];
-        assert_eq!(list_actions(16, Computing, 1), expected);
-    }
-
-    #[test]
-    fn attempt_without_any_progress_gets_one_backup() {
-        assert_eq!(
-            list_actions(16, Computing, 0)[..2],
-            [Action::Wait, back_up_first(false)]
-        );
-    }
-
-    #[test]
-    fn half_of_the_runs_that_stay_missing_get_backups_together() {
-        let (slices, is_blamed) = (Vec::from_iter(0..8), true);
-        assert_eq!(
-            list_actions(8, AwaitingRun, 0)[..2],
-            [Action::Wait, Action::BackUp { slices, is_blamed }]
-        );
-    }
-
-    #[test]
-    fn slices_of_one_idle_host_get_backups_at_the_first_poll() {
-        let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
-        let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
-        let evidence = SliceEvidence {
-            newest: describe_host(0, AwaitingRun, 0),
-            earlier: Vec::new(),
-            is_undelivered: true,
-        };
-        let situation = Situation {
-            slice_count: 4,
-            has_spare_shard: true,
-            is_retry_costly: false,
-            is_overloaded: false,
-            transfer_age: None,
-        };
-        let (slices, is_blamed) = (vec![0, 1, 3], true);
-        let stragglers = slices
-            .iter()
-            .map(|&slice| (slice, evidence.clone()))
-            .collect();
-        let (action, _) = monitor.choose_action(Timestamp::ZERO, &mut watch, stragglers, situation);
-        assert_eq!(action, Action::BackUp { slices, is_blamed });
-    }
-
-    #[test]
-    fn shards_are_not_blamed_for_a_slow_sender() {
-        assert_eq!(
-            list_actions(12, AwaitingRun, 0)[..2],
-            [Action::Wait, back_up_first(false)]
-        );
-    }
-
-    #[test]
-    fn lost_outputs_cause_a_retry() {
-        let expected = [Action::Wait, Action::Retry { is_blamed: false }];
-        assert_eq!(list_actions(16, Finished, 0)[..2], expected);
-    }
-
-    #[test]
-    fn stalled_backup_without_a_spare_shard_causes_a_retry_unless_every_host_computes() {
-        let retry = Action::Retry { is_blamed: false };
-        for (earlier, expected) in [(AwaitingProgram, retry), (Computing, Action::Wait)] {
-            let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
-            let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
-            let actions = [0, 1, 5].map(|timeout_count| {
-                let evidence = SliceEvidence {
-                    newest: describe_host(1, Computing, 0),
-                    earlier: vec![describe_host(0, earlier.clone(), 0)],
-                    is_undelivered: true,
-                };
-                let situation = Situation {
-                    slice_count: 2,
-                    has_spare_shard: false,
-                    is_retry_costly: false,
-                    is_overloaded: false,
-                    transfer_age: None,
-                };
-                let now = MIN_TIMEOUT * timeout_count;
-                (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
-            });
-            assert_eq!(actions, [Action::Wait, Action::Wait, expected]);
-        }
-    }
-
-    #[test]
-    fn retry_waits_for_a_transfer_that_began_before_the_last_change() {
-        assert_eq!(find_retry_poll(|now| now + Duration::from_secs(2)), None);
-        assert_eq!(find_retry_poll(|_| MIN_TIMEOUT), Some(1));
-    }
-
-    #[test]
-    fn retry_does_not_wait_for_later_messages_on_a_link_that_stays_full() {
-        assert_eq!(find_retry_poll(|_| Duration::from_secs(7)), Some(8));
-    }
-
-    /// Returns the first of 60 polls, a second apart and with equal stragglers, that causes an action.
-    fn find_retry_poll(get_transfer_age: fn(Timestamp) -> Duration) -> Option<u64> {
-        let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
-        let mut watch = monitor.start_watch(Timestamp::ZERO, 0);
-        (0..60).find(|&poll| {
-            let now = Duration::from_secs(poll);
-            let evidence = SliceEvidence {
-                newest: describe_host(0, Finished, 0),
-                earlier: Vec::new(),
-                is_undelivered: true,
-            };
-            let situation = Situation {
-                slice_count: 1,
-                has_spare_shard: false,
-                is_retry_costly: false,
-                is_overloaded: false,
-                transfer_age: Some(get_transfer_age(now)),
-            };
-            (monitor.choose_action(now, &mut watch, [(0, evidence)].into(), situation)).0
-                != Action::Wait
-        })
-    }
-
-    #[test]
-    fn serial_job_of_any_length_finishes_after_retries_of_bounded_total_length() {
-        for job_duration in [1, 10, 100].map(Duration::from_secs) {
-            let (mut monitor, mut now) = (Monitor::new(MIN_TIMEOUT, 16 << 20, 0), Timestamp::ZERO);
-            let mut watch = monitor.start_watch(now, 0);
-            while now < watch.runnable_since + job_duration {
-                assert!(
-                    now < 4 * job_duration,
-                    "no job of {job_duration:?} finishes"
-                );
-                now += MIN_TIMEOUT;
-                let evidence = SliceEvidence {
-                    newest: describe_host(0, Computing, 0),
-                    earlier: Vec::new(),
-                    is_undelivered: false,
-                };
-                let situation = Situation {
-                    slice_count: 2,
-                    has_spare_shard: true,
-                    is_retry_costly: false,
-                    is_overloaded: false,
-                    transfer_age: None,
-                };
-                let stragglers = [(SERIAL_SLICE, evidence)].into();
-                if (monitor.choose_action(now, &mut watch, stragglers, situation)).0 != Action::Wait
-                {
-                    watch = monitor.start_watch(now, 0);
-                }
-            }
-            assert!(
-                !watch.runnable_since.is_zero(),
-                "the first executor was kept"
-            );
-        }
-    }
-
-    #[test]
-    fn token_bucket_holds_backups_near_a_tenth_of_the_work() {
-        let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
-        let mut backup_count = 0;
-        for _ in 0..1000 {
-            monitor.record_execution(Timestamp::ZERO, None, 4 << 20);
-            backup_count += (0..4).filter(|_| monitor.admit_backup(1 << 20)).count();
-        }
-        assert!((400..=420).contains(&backup_count), "{backup_count}");
-    }
-}
+mod tests;

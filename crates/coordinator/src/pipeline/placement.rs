@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// With this many unexecuted final blocks, throughput matters more than one block's latency.
-pub(super) const MIN_BACKLOG_BLOCKS: usize = 4;
+const MIN_BACKLOG_BLOCKS: usize = 4;
 /// More slices than this add more messages to a block of cheap transactions than they save work.
 const MAX_COMPACT_SLICES: usize = 32;
 /// Among this many shards, the serial executor gets no slices under a backlog.
@@ -100,7 +100,8 @@ impl Placer {
                     let is_usable = health.can_execute(shard, selection.build)
                         && !health.is_removed(shard)
                         && (is_selected(&shard)
-                            || is_first_preloaded_attempt && !health.is_slow(shard));
+                            || is_first_preloaded_attempt
+                                && !health.detector().is_confirmed_slow(shard));
                     let error = ApiError::BatchUnavailable { shard, digest };
                     Some(is_usable.then_some(shard).ok_or(error)?)
                 }

@@ -15,13 +15,13 @@ use super::{
     PipelineContext,
     attempt::Attempt,
     attempts::Attempts,
-    monitor::{Action, Monitor, Situation, Stragglers, Watch},
-    placement::{MIN_BACKLOG_BLOCKS, Placer},
+    monitor::{Action, AttemptContext, Blame, Decision, Monitor, Stragglers, Watch},
+    placement::Placer,
     poll::{collect_evidence, is_output_missing, list_missing_runs, measure_transfers},
     sessions::{Session, Sessions},
     stragglers::find_stragglers,
 };
-use crate::{CoordinatorOptions, health::Selection, timing::TIMING};
+use crate::{CoordinatorOptions, detector::PeerState, health::Selection, timing::TIMING};
 
 /// The backup of a slice that advances is charged this many times its size.
 const ADVANCING_BACKUP_COST: usize = 3;
@@ -89,9 +89,16 @@ impl Recovery {
         self.failures.clear();
     }
 
-    pub(super) fn record_execution(&mut self, now: Timestamp, session: &Session) {
+    pub(super) fn record_execution(
+        &mut self,
+        now: Timestamp,
+        session: &Session,
+        attempt: &Attempt,
+    ) {
         let watch = self.watches.remove(&session.id()).map(|(_, watch)| watch);
-        (self.monitor).record_execution(now, watch, session.byte_count());
+        let has_backup = !attempt.assignment().backups.is_empty();
+        self.monitor
+            .record_execution(now, watch, session.byte_count(), has_backup);
     }
 
     /// Resets the backoff of retries, and that of the polls of `attempt`.
@@ -247,12 +254,12 @@ impl Recovery {
     }
 
     /// Starts a backup of `slice`, away from the `excluded` shards. Returns false if there can be
-    /// none. `is_affordable` is asked last, with the size of the run.
+    /// none. `has_backup_credit` is asked last, with the size of the run.
     fn start_backup(
         &mut self,
         (session, slice): (&Session, u16),
         excluded: &[u16],
-        is_affordable: impl FnOnce(&mut Monitor, usize) -> bool,
+        has_backup_credit: impl FnOnce(&mut Monitor, usize) -> bool,
         (repair, context): (&mut Repair<'_>, &mut PipelineContext<'_>),
     ) -> bool {
         let (id, block) = (session.id(), session.block());
@@ -266,7 +273,7 @@ impl Recovery {
             return false;
         };
         let byte_count = block.runs[usize::from(slice)].byte_count as usize;
-        if is_affordable(&mut self.monitor, byte_count)
+        if has_backup_credit(&mut self.monitor, byte_count)
             && let Some(attempt) = repair.attempts.modify_hosts(&id)
         {
             tracing::info!(height = id.height, slice, shard, "starting a backup slice");
@@ -302,20 +309,21 @@ impl Recovery {
                 let is_retiring = health.is_removed(*shard) || repair.selection.build != build;
                 is_alive(shard)
                     && (repair.selection.shards.contains(shard)
-                        || health.is_busy(*shard)
-                        || (is_retiring && health.is_trusted(*shard)))
+                        || health.detector().is_busy(*shard)
+                        || (is_retiring
+                            && health.detector().get_state(*shard) == PeerState::Healthy))
             };
             if hosts.is_empty() || hosts.iter().any(is_usable) {
                 continue;
             }
             let is_gone = !hosts.iter().any(is_alive);
-            let is_affordable =
+            let has_backup_credit =
                 |monitor: &mut Monitor, byte_count| is_gone || monitor.admit_backup(byte_count);
-            let is_slow = hosts
-                .iter()
-                .any(|&shard| health.has_slow_path(shard) && health.can_execute(shard, build));
+            let is_slow = hosts.iter().any(|&shard| {
+                health.detector().is_confirmed_slow(shard) && health.can_execute(shard, build)
+            });
             let has_backup = slice != SERIAL_SLICE
-                && self.start_backup((session, slice), &[], is_affordable, (repair, context));
+                && self.start_backup((session, slice), &[], has_backup_credit, (repair, context));
             if let Some(attempt) = repair.attempts.get(&session.id())
                 && is_gone
                 && !has_backup
@@ -367,9 +375,14 @@ impl Recovery {
     ) -> Option<u64> {
         let (_, watch) =
             (self.watches.get_mut(session)).filter(|(_, watch)| context.now >= watch.deadline())?;
-        let ended_poll = watch.advance_poll(context.now, context.lag, revision);
+        let ended_poll = watch.advance_poll(
+            context.now,
+            context.health.detector().compute_tolerance(context.now),
+            revision,
+        );
         if ended_poll.is_none() {
             (self.polled_shards).extend(delaying.into_iter().flat_map(Attempt::list_shards));
+            context.health.detector_mut().request_probes();
             context.heartbeats.schedule_round(context.now);
         }
         ended_poll
@@ -408,7 +421,7 @@ impl Recovery {
             })
         });
         let has_other_build = (context.health.iter_members()).any(|shard| {
-            context.health.is_trusted(shard)
+            context.health.detector().get_state(shard) == PeerState::Healthy
                 && !context.health.can_execute(shard, attempt.live().build)
         });
         // Another build costs an election, and its shards would wait for the same sender.
@@ -417,11 +430,10 @@ impl Recovery {
             && stragglers.values().all(|it| it.newest.awaits_run());
         let needs_other_build = has_other_build && !has_spare_shard;
         let transfer_age = measure_transfers(attempt, revision, context);
-        let situation = Situation {
+        let attempt_context = AttemptContext {
             slice_count: attempt.live().slice_count.into(),
             has_spare_shard: has_spare_shard || (has_other_build && !awaits_sender),
-            is_retry_costly: repair.attempts.iter().count() >= MIN_BACKLOG_BLOCKS,
-            is_overloaded: context.is_overloaded(),
+            load_level: context.get_load().level,
             transfer_age,
         };
         // A shard that restarted has lost its slices of the whole chain, and each poll would repair
@@ -429,36 +441,48 @@ impl Recovery {
         let is_chain_lost = watched.id() != session.id()
             && stragglers.values().any(|it| it.newest.lacks_assignment());
         let (now, is_first_try) = (context.now, self.monitor.is_first_try());
-        let (action, is_advancing) =
-            (self.monitor).choose_action(now, watch, stragglers, situation);
+        let Decision {
+            action,
+            blame,
+            is_advancing,
+        } = self
+            .monitor
+            .choose_action(now, watch, stragglers, &attempt_context);
         let is_chain_lost = is_chain_lost && !watch.awaits_transfer(now, transfer_age);
-        let (Action::BackUp { is_blamed, .. } | Action::Retry { is_blamed }) = action else {
-            return Ok(is_advancing && is_first_try);
+        let blame = match needs_other_build && action != Action::Wait {
+            true if awaits_sender => Blame::None,
+            // Shards of another build are selected only once these are slow.
+            true if !is_advancing => Blame::Failure,
+            _ => blame,
         };
-        // If only shards of another build remain, they are selected once these are suspected.
-        let is_suspected = match needs_other_build {
-            true => !awaits_sender && (is_blamed || !is_advancing),
-            false => is_blamed,
-        };
-        if is_suspected {
-            let is_executor_blamed = slices.contains(&SERIAL_SLICE);
-            for (slice, &shard) in slices.iter().zip(&shards) {
-                if *slice == SERIAL_SLICE || !is_executor_blamed {
-                    (context.health).suspect_shard(now, shard, "it delays a block");
+        let is_executor_blamed = slices.contains(&SERIAL_SLICE);
+        let hosts = slices
+            .iter()
+            .zip(&shards)
+            .filter(|it| *it.0 == SERIAL_SLICE || !is_executor_blamed);
+        for (&shard, &slice) in BTreeMap::from_iter(hosts.map(|(slice, shard)| (shard, slice))) {
+            let detector = context.health.detector_mut();
+            match blame {
+                Blame::Failure => detector.record_failure(now, shard, "it stalls a block"),
+                // A verification may wait in a queue, and the block's own sample measures it.
+                Blame::Delay if !is_advancing || attempt.is_verified_by(slice, shard) => {
+                    detector.record_delay(now, shard)
                 }
+                Blame::Delay | Blame::None => {}
             }
         }
         let attempt_id = attempt.live().attempt;
         let can_advance = match action {
-            Action::BackUp { slices, .. } if session.block().source == RunSource::Preloaded => {
+            Action::Wait => return Ok(is_advancing && is_first_try),
+            Action::Hedge(slices) if session.block().source == RunSource::Preloaded => {
                 let placement = attempt.assignment().placements[usize::from(slices[0])];
                 let (shard, digest) = (placement.shard, placement.run_digest);
                 return Err(ApiError::BatchUnavailable { shard, digest });
             }
-            Action::BackUp { slices, .. } => {
+            Action::Hedge(slices) => {
                 // Under overload every block has stragglers that advance, and a backup only takes
                 // their cores.
-                let is_affordable = |monitor: &mut Monitor, byte_count| match is_advancing {
+                let has_backup_credit = |monitor: &mut Monitor, byte_count| match is_advancing {
                     true => monitor.admit_backup(byte_count * ADVANCING_BACKUP_COST),
                     false => {
                         monitor.admit_backup(byte_count)
@@ -467,11 +491,16 @@ impl Recovery {
                     }
                 };
                 let start_backup = |slice| {
-                    self.start_backup((session, slice), &shards, is_affordable, (repair, context))
+                    self.start_backup(
+                        (session, slice),
+                        &shards,
+                        has_backup_credit,
+                        (repair, context),
+                    )
                 };
                 (slices.into_iter().map(start_backup)).fold(is_advancing, BitOr::bitor)
             }
-            Action::Retry { .. } | Action::Wait => false,
+            Action::Retry => false,
         };
         if !can_advance || is_chain_lost {
             let height = session.id().height;

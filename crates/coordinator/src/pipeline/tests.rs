@@ -23,7 +23,7 @@ impl Fixture {
     fn new(options: CoordinatorOptions) -> Self {
         let mut pipeline = Pipeline::new(options, 1);
         pipeline.start_epoch(EPOCH);
-        let health = Health::new(create_build(), SHARD_COUNT);
+        let health = Health::new(create_build(), SHARD_COUNT, &Default::default());
         Self { pipeline, health }
     }
 
@@ -86,7 +86,6 @@ impl Fixture {
         }
         let context = &mut PipelineContext {
             now,
-            lag: Duration::ZERO,
             epoch: EPOCH,
             replicas,
             health: &mut self.health,
@@ -238,7 +237,6 @@ impl Fixture {
         };
         let context = &mut PipelineContext {
             now: Timestamp::ZERO,
-            lag: Duration::ZERO,
             epoch: EPOCH,
             replicas: &create_replicas(Default::default()),
             health: &mut self.health,

@@ -367,6 +367,7 @@ impl Requests {
             Request::GetRecords { keys, height } => self.start_records_query(keys, height, context),
             Request::GetStatus
             | Request::TakeOver { .. }
+            | Request::Stop
             | Request::ReportStopped { .. }
             | Request::CloseStream { .. } => {
                 unreachable!("any role answers these at once")

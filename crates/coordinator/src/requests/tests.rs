@@ -43,7 +43,7 @@ struct Components {
 impl Components {
     fn new() -> Self {
         Self {
-            health: Health::new(Build::default(), 1),
+            health: Health::new(Build::default(), 1, &Default::default()),
             commits: Commits::new(create_genesis(), Default::default()),
             pipeline: Pipeline::new(CoordinatorOptions::default(), 1),
             heartbeats: Heartbeats::new(1),

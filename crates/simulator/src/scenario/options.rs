@@ -26,7 +26,7 @@ impl Default for NodeOptions {
         Self {
             coordinator: CoordinatorOptions {
                 min_slice_transactions: 1,
-                probe_bytes: 2 << 10,
+                probe_bytes: 1 << 10,
                 backup_burst_bytes: 80 << 10,
                 ..CoordinatorOptions::default()
             },

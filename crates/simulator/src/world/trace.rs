@@ -113,7 +113,6 @@ fn describe_message(message: &Message) -> String {
             )
         }
         Message::HeightRequest(_) | Message::HeightReport { .. } => format!("{message:?}"),
-        Message::Probe(probe) => format!("probe {:?}", probe.sent_at),
         Message::PathProbe(probe) => format!("path probe {:?}", probe.sent_at),
         Message::ShardHeartbeat { live_attempts, .. } => {
             format!("live attempts {}", describe_live_attempts(live_attempts))

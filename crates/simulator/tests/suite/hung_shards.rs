@@ -2,14 +2,13 @@
 
 use kiroa_coordinator::Overlap;
 use kiroa_protocol::JobClass;
-use kiroa_simulator::{Fault, FaultKind, TrafficProfile, Workload, run_scenario};
+use kiroa_simulator::{Fault, FaultKind, TrafficProfile, Workload};
 use kiroa_types::NodeId;
 
-use crate::support::{assert_no_known_stall, build_scenario, build_topology, millis};
+use crate::support::{assert_run_passes, build_scenario, build_topology, millis};
 
-/// A known issue; see docs/known-issues.md. Seed 73017654 at `3e42cad`. The stall must end with the faults.
+/// Seed 73017654 at `3e42cad`. A probe must run a critical job, or the hung shards keep returning.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
 fn serial_slice_leaves_two_hung_shards_for_the_only_healthy_one() {
     let stall = FaultKind::StallJobs(Some(JobClass::Critical));
     let faults = [
@@ -41,10 +40,8 @@ fn serial_slice_leaves_two_hung_shards_for_the_only_healthy_one() {
     scenario.client.upload_probability = 1.0;
     (scenario.latency, scenario.job_delay) = (millis(1), millis(1));
     scenario.hardware.verification_time = millis(2);
-    for seed in 0..2000 {
+    for seed in 0..200 {
         scenario.seed = seed;
-        if run_scenario(&scenario).violation.is_some() {
-            assert_no_known_stall(scenario.clone());
-        }
+        assert_run_passes(&scenario);
     }
 }

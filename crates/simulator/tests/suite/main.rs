@@ -24,4 +24,5 @@ mod schedules;
 mod seeds;
 mod slow_paths;
 mod support;
+mod takeovers;
 mod vectors;

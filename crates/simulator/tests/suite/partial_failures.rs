@@ -135,6 +135,13 @@ fn starved_shard_or_replica_costs_no_slot() {
     }
 }
 
+/// The shard still answers, and verifies its runs.
+#[test]
+fn shard_whose_execution_hangs_costs_no_slot() {
+    let kind = FaultKind::StallJobs(Some(JobClass::Critical));
+    assert_no_block_is_late(vec![build_lasting_fault(SHARD, kind)], "fault.stalled_jobs");
+}
+
 #[test]
 fn flapping_shard_or_replica_costs_no_slot() {
     for node in [SHARD, name_replica(0, 0)] {

@@ -115,13 +115,7 @@ pub(crate) fn assert_no_known_delay(
 ) {
     /// An early delay does not end the check of the bound before this many seeds.
     const MIN_SEED_COUNT: usize = 100;
-    let mut bounded_scenario = scenario.clone();
-    bounded_scenario.progress_timeout = scenario.progress_timeout.max(known_bound);
-    for phase in &mut bounded_scenario.phases {
-        if let Some(limit) = &mut phase.latency_limit {
-            limit.max_latency = known_bound;
-        }
-    }
+    let mut bounded_scenario = relax_limits(&scenario, known_bound);
     let mut first_delay = None;
     for (index, seed) in seeds.enumerate() {
         if first_delay.is_some() && index >= MIN_SEED_COUNT {
@@ -138,18 +132,33 @@ pub(crate) fn assert_no_known_delay(
     }
 }
 
-/// As [`assert_no_known_delay`], for a known issue that stops commits only while its faults last.
-pub(crate) fn assert_no_known_stall(scenario: Scenario) {
-    let mut bounded_scenario = scenario.clone();
-    for phase in &mut bounded_scenario.phases {
-        if std::mem::take(&mut phase.required_block_count) > 0 {
-            phase.duration += scenario.progress_timeout;
+/// Checks a known issue that so few seeds show that a test cannot expect one to. At most 1% of
+/// `seeds` may break the scenario's latency limit, and none `known_bound`.
+pub(crate) fn assert_delay_is_rare(
+    mut scenario: Scenario,
+    seeds: Range<u64>,
+    known_bound: Duration,
+) {
+    let (mut bounded_scenario, mut late_seeds) = (relax_limits(&scenario, known_bound), Vec::new());
+    for seed in seeds.clone() {
+        (scenario.seed, bounded_scenario.seed) = (seed, seed);
+        if run_scenario(&scenario).violation.is_some() {
+            assert_run_passes(&bounded_scenario);
+            late_seeds.push(seed);
         }
     }
-    assert_run_passes(&bounded_scenario);
-    if let Some(violation) = run_scenario(&scenario).violation {
-        panic!("within the known bound: {violation}");
+    assert!(late_seeds.len() <= seeds.count() / 100, "{late_seeds:?}");
+}
+
+fn relax_limits(scenario: &Scenario, known_bound: Duration) -> Scenario {
+    let mut bounded_scenario = scenario.clone();
+    bounded_scenario.progress_timeout = scenario.progress_timeout.max(known_bound);
+    for phase in &mut bounded_scenario.phases {
+        if let Some(limit) = &mut phase.latency_limit {
+            limit.max_latency = known_bound;
+        }
     }
+    bounded_scenario
 }
 
 pub(crate) fn assert_counters_occur(coverage: &Coverage, counters: &[&str]) {

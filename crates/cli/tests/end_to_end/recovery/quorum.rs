@@ -365,8 +365,6 @@ fn clean_restart_of_a_second_host_does_not_halt_the_cluster_but_its_copy_cannot_
     let mut fixture = Fixture::start("dense", REPLICATED);
     let host = [SURVIVORS[1], NodeId::Coordinator(0)];
     fixture.supervisor.kill_node(MISSING_NODE).unwrap();
-    // The only coordinator stops too, so no leader could demote the replica later.
-    fixture.wait_for_voters(&[0, 1]);
     fixture.submit_prefix(4);
     fixture.supervisor.stop_nodes(host).unwrap();
     let copy = fixture.stop_and_read_files(SURVIVORS[1]);

@@ -60,6 +60,46 @@ fn stopping_voter_shortens_the_timeout_of_a_silent_one() {
 }
 
 #[test]
+fn silent_voter_is_demoted_after_2_seconds_under_sustained_lag() {
+    let mut fixture = start_leader("vvv");
+    let run_late_rounds = |fixture: &mut Fixture| {
+        for _ in 0..6 {
+            let now = fixture.coordinator.now + Duration::from_millis(400);
+            fixture.send_input(now, Input::Timeout);
+        }
+    };
+    run_late_rounds(&mut fixture);
+    fixture.disconnected.insert(2);
+    run_late_rounds(&mut fixture);
+    fixture.run_milliseconds(10);
+    assert_eq!(fixture.list_voters(), [0, 1]);
+}
+
+#[test]
+fn stopping_leader_first_demotes_an_unreachable_voter_if_a_majority_answers() {
+    for (stopped_replicas, expected_voters) in [
+        (0..0, vec![0, 1, 2]),
+        (2..3, vec![0, 1]),
+        (1..3, vec![0, 1, 2]),
+    ] {
+        let mut fixture = start_leader("vvv");
+        let now = fixture.coordinator.now;
+        fixture.disconnected.extend(stopped_replicas.clone());
+        for peer in stopped_replicas.map(|replica| get_node(0, replica)) {
+            let is_reachable = false;
+            fixture.send_input(now, Input::Reachability { peer, is_reachable });
+        }
+        let request = Request::Stop;
+        fixture.send_input(now, Input::Request { id: 1, request });
+        let is_delayed = fixture.coordinator.stop_request.is_some();
+        assert_eq!(is_delayed, expected_voters.len() < 3);
+        fixture.run_milliseconds(10);
+        assert_eq!(fixture.coordinator.stop_request, None);
+        assert_eq!(fixture.list_voters(), expected_voters);
+    }
+}
+
+#[test]
 fn first_of_two_stopping_voters_is_demoted_and_not_promoted_again() {
     let mut fixture = start_leader("vvv");
     fixture.update_replica(2, |it| it.is_demotion_awaited = true);

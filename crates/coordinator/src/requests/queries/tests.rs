@@ -53,7 +53,7 @@ fn run_with_replicas(
         is_active: true,
         problem: None,
         replicas: &replicas,
-        health: &Health::new(Build::default(), 1),
+        health: &Health::new(Build::default(), 1, &Default::default()),
         commits: &mut Commits::new(create_header(1000), Default::default()),
         pipeline: &mut Pipeline::new(CoordinatorOptions::default(), 1),
         heartbeats: &mut Heartbeats::new(1),

@@ -1,0 +1,227 @@
+use super::*;
+
+fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A detector with its clock.
+struct Fixture {
+    detector: FailureDetector,
+    members: Vec<u16>,
+    now: Timestamp,
+    probe_count: usize,
+    /// The most links between shards that one round has visited.
+    max_link_count: usize,
+}
+
+impl Fixture {
+    fn new(shard_count: u16) -> Self {
+        let (mut detector, members) = (FailureDetector::new(1), Vec::from_iter(0..shard_count));
+        members.iter().for_each(|&id| detector.add_peer(id));
+        Self {
+            detector,
+            members,
+            now: Timestamp::ZERO,
+            probe_count: 0,
+            max_link_count: 0,
+        }
+    }
+
+    /// Records a block that takes a second, and in which each shard takes `get_latency` ms.
+    fn record_block(&mut self, has_backlog: bool, get_latency: impl Fn(u16) -> u64) {
+        let latencies = self
+            .members
+            .iter()
+            .map(|&id| (id, milliseconds(get_latency(id))));
+        let started_at = self.now;
+        self.now += milliseconds(1000);
+        self.detector
+            .record_block(self.now, started_at, &latencies.collect(), has_backlog);
+    }
+
+    /// Runs heartbeat rounds, in which each shard answers a probe after `get_latency` ms, or never
+    /// if that is a round or more.
+    fn run_rounds(&mut self, round_count: u32, get_latency: impl Fn(u16) -> u64) {
+        for _ in 0..round_count {
+            self.now += TIMING.heartbeat_interval;
+            let Some(mut round) = self.detector.poll_probes(self.now, &self.members) else {
+                continue;
+            };
+            let link_count =
+                (round.shards.len() - 1) * round.healthy_shards.map_or(0, |it| it.len());
+            self.max_link_count = self.max_link_count.max(link_count);
+            self.probe_count += round.shards.len();
+            round.shards.sort_by_key(|&id| get_latency(id));
+            for id in round.shards {
+                let latency = milliseconds(get_latency(id));
+                if latency < TIMING.heartbeat_interval {
+                    self.detector
+                        .record_probe_reply(self.now + latency, id, self.now);
+                }
+            }
+        }
+    }
+
+    fn list_slow_shards(&self) -> Vec<u16> {
+        let is_slow = |&id: &u16| self.detector.get_state(id) == PeerState::Slow;
+        Vec::from_iter(self.members.iter().copied().filter(is_slow))
+    }
+
+    /// Returns the rounds until shard 3, which answers after `latency` ms, returns, if at most 400.
+    fn count_rounds_until_return(&mut self, latency: u64) -> Option<u32> {
+        (1..=400).find(|_| {
+            self.run_rounds(1, |id| if id == 3 { latency } else { 3 });
+            self.list_slow_shards().is_empty()
+        })
+    }
+}
+
+#[test]
+fn peer_is_slow_after_two_of_three_samples() {
+    let mut history = SampleHistory::default();
+    let verdicts = [1, 0, 0, 1, 0, 1, 1, 0].map(|sample| {
+        history.record_sample(sample == 1);
+        u8::from(history.is_slow())
+    });
+    assert_eq!(verdicts, [0, 0, 0, 0, 0, 1, 1, 0]);
+}
+
+#[test]
+fn shard_that_lags_twice_is_slow() {
+    for shard_count in [2, 8] {
+        let mut fixture = Fixture::new(shard_count);
+        for expected in [vec![], vec![1]] {
+            fixture.record_block(false, |id| if id == 1 { 43 } else { 18 });
+            assert_eq!(fixture.list_slow_shards(), expected);
+        }
+    }
+}
+
+#[test]
+fn lag_that_most_shards_have_had_recently_is_noise() {
+    let mut fixture = Fixture::new(8);
+    for late_id in [0, 1, 2, 3, 4, 7, 7] {
+        fixture.record_block(false, |id| if id == late_id { 43 } else { 18 });
+    }
+    assert_eq!(fixture.detector.suspicion_count(), 0);
+    (0..10).for_each(|_| fixture.record_block(false, |id| if id == 7 { 43 } else { 18 }));
+    assert_eq!(fixture.list_slow_shards(), [7]);
+}
+
+#[test]
+fn no_shard_is_slow_when_all_are() {
+    for shard_count in [1, 8] {
+        let mut fixture = Fixture::new(shard_count);
+        (0..5).for_each(|_| fixture.record_block(false, |id| 500 * u64::from(id + 1)));
+        assert_eq!(fixture.detector.suspicion_count(), 0);
+    }
+}
+
+#[test]
+fn shard_that_lags_under_a_backlog_keeps_its_slices_and_returns_at_once() {
+    let mut fixture = Fixture::new(8);
+    let get_latency = |id| if id == 3 { 900 } else { 100 };
+    for _ in 0..3 {
+        (0..2).for_each(|_| fixture.record_block(true, get_latency));
+        assert!(fixture.detector.is_busy(3) && !fixture.detector.take_change());
+        assert!(fixture.count_rounds_until_return(3).unwrap() <= 3);
+        fixture.record_block(true, get_latency);
+        assert_eq!(
+            fixture.list_slow_shards(),
+            [0; 0],
+            "the block started before the return"
+        );
+    }
+    assert_eq!(fixture.detector.suspicion_count(), 0);
+}
+
+#[test]
+fn only_prompt_probes_end_a_suspicion_and_a_flapping_shard_waits_longer() {
+    let mut fixture = Fixture::new(8);
+    fixture.detector.record_failure(fixture.now, 3, "test");
+    assert_eq!(fixture.count_rounds_until_return(28), None);
+    let round_counts = [(); 4].map(|()| {
+        fixture.detector.record_failure(fixture.now, 3, "test");
+        fixture.count_rounds_until_return(4).unwrap()
+    });
+    assert!(
+        round_counts[0] <= 7 && round_counts[3] >= 14,
+        "{round_counts:?}"
+    );
+}
+
+#[test]
+fn occasional_late_probe_does_not_prevent_a_return() {
+    let mut fixture = Fixture::new(2);
+    let backoff = &mut fixture.detector.peers.get_mut(&1).unwrap().backoff;
+    (0..10).for_each(|_| backoff.advance());
+    fixture.detector.record_failure(fixture.now, 1, "test");
+    for round in 0..180 {
+        fixture.run_rounds(1, |id| if id == 1 && round % 40 < 4 { 40 } else { 3 });
+        assert!(round > 130 || fixture.list_slow_shards() == [1]);
+    }
+    assert_eq!(fixture.list_slow_shards(), [0; 0]);
+}
+
+#[test]
+fn work_returns_to_a_slow_shard_that_is_faster_than_the_control() {
+    let mut fixture = Fixture::new(2);
+    fixture.detector.record_failure(fixture.now, 0, "test");
+    fixture.run_rounds(10, |id| if id == 0 { 3 } else { 5000 });
+    assert_eq!(fixture.list_slow_shards(), [1]);
+}
+
+#[test]
+fn one_fast_shard_exposes_all_others_until_they_recover() {
+    let mut fixture = Fixture::new(12);
+    fixture.run_rounds(8, |id| if id == 11 { 5 } else { 30 });
+    assert_eq!(fixture.list_slow_shards(), Vec::from_iter(0..11));
+    assert!(fixture.detector.take_change());
+    fixture.run_rounds(12, |_| 5);
+    assert_eq!(fixture.list_slow_shards(), [0; 0]);
+}
+
+#[test]
+fn equally_slow_shards_stay_and_get_about_one_probe_in_two_rounds() {
+    let mut fixture = Fixture::new(12);
+    fixture.run_rounds(4, |_| 5);
+    fixture.run_rounds(60, |_| 40);
+    fixture.probe_count = 0;
+    fixture.run_rounds(240, |_| 40);
+    assert_eq!(fixture.detector.suspicion_count(), 0);
+    assert!(
+        (110..=140).contains(&fixture.probe_count),
+        "{}",
+        fixture.probe_count
+    );
+    assert_eq!(
+        fixture
+            .detector
+            .get_path_latency(fixture.now + milliseconds(40)),
+        milliseconds(40)
+    );
+}
+
+#[test]
+fn saturated_cluster_gets_no_probe() {
+    let mut fixture = Fixture::new(12);
+    fixture.now = TIMING.heartbeat_interval;
+    fixture
+        .detector
+        .load
+        .record_round(fixture.now, Duration::ZERO, 2, 0);
+    fixture.run_rounds(8, |id| 5 + u64::from(id) * 4);
+    assert_eq!(fixture.probe_count, 0);
+}
+
+#[test]
+fn probes_of_many_slow_shards_visit_every_healthy_one_and_at_most_128_links_in_a_round() {
+    for (shard_count, slow_count, expected_link_count) in
+        [(32, 8, 120), (66, 2, 128), (200, 1, 199)]
+    {
+        let mut fixture = Fixture::new(shard_count);
+        (0..slow_count).for_each(|id| fixture.detector.record_failure(fixture.now, id, "test"));
+        fixture.run_rounds(40, |id| if id < slow_count { 30 } else { 5 });
+        assert_eq!(fixture.max_link_count, expected_link_count);
+    }
+}

@@ -1,0 +1,199 @@
+use kiroa_protocol::SliceProgress::{self, AwaitingProgram, AwaitingRun, Computing, Finished};
+
+use super::*;
+
+const MIN_TIMEOUT: Duration = Duration::from_millis(120);
+const WAIT: (Action, Blame) = (Action::Wait, Blame::None);
+
+fn describe_slice(shard: u16, progress: SliceProgress, job_count: u64) -> SliceEvidence {
+    SliceEvidence {
+        newest: HostEvidence {
+            shard,
+            progress: Some(progress),
+            job_count,
+        },
+        earlier: Vec::new(),
+        is_undelivered: true,
+    }
+}
+
+/// A monitor with the watch of one attempt.
+struct Fixture {
+    monitor: Monitor,
+    watch: Watch,
+    context: AttemptContext,
+}
+
+impl Fixture {
+    fn new(slice_count: usize, has_spare_shard: bool) -> Self {
+        let monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
+        Self {
+            watch: monitor.start_watch(Timestamp::ZERO, 0),
+            monitor,
+            context: AttemptContext {
+                slice_count,
+                has_spare_shard,
+                load_level: LoadLevel::Normal,
+                transfer_age: None,
+            },
+        }
+    }
+
+    fn handle_poll(
+        &mut self,
+        now: Timestamp,
+        stragglers: impl IntoIterator<Item = (u16, SliceEvidence)>,
+    ) -> (Action, Blame) {
+        let stragglers = stragglers.into_iter().collect();
+        let decision = self
+            .monitor
+            .choose_action(now, &mut self.watch, stragglers, &self.context);
+        (decision.action, decision.blame)
+    }
+}
+
+/// Returns the actions of three polls, a second apart, that find `straggler_count` of 16 slices.
+fn list_actions(
+    straggler_count: u16,
+    progress: SliceProgress,
+    jobs_per_poll: u64,
+) -> [(Action, Blame); 3] {
+    let mut fixture = Fixture::new(16, true);
+    [0, 1, 2].map(|poll| {
+        let describe = |slice| {
+            (
+                slice,
+                describe_slice(slice, progress.clone(), poll * jobs_per_poll),
+            )
+        };
+        fixture.handle_poll(
+            Duration::from_secs(poll),
+            (0..straggler_count).map(describe),
+        )
+    })
+}
+
+fn hedge_first(blame: Blame) -> (Action, Blame) {
+    (Action::Hedge(vec![0]), blame)
+}
+
+#[test]
+fn lagging_slice_gets_a_backup_at_the_first_poll() {
+    assert_eq!(
+        list_actions(1, AwaitingRun, 0)[..2],
+        [Blame::Delay, Blame::Failure].map(hedge_first)
+    );
+    assert_eq!(list_actions(1, Computing, 1)[0], hedge_first(Blame::Delay));
+}
+
+#[test]
+fn overload_with_progress_causes_no_action() {
+    assert_eq!(list_actions(16, Computing, 1), [WAIT; 3]);
+}
+
+#[test]
+fn attempt_without_any_progress_gets_one_backup() {
+    assert_eq!(
+        list_actions(16, Computing, 0)[..2],
+        [WAIT, hedge_first(Blame::None)]
+    );
+}
+
+#[test]
+fn half_of_the_runs_that_stay_missing_get_backups_together() {
+    let expected = [WAIT, (Action::Hedge(Vec::from_iter(0..8)), Blame::Failure)];
+    assert_eq!(list_actions(8, AwaitingRun, 0)[..2], expected);
+}
+
+#[test]
+fn slices_of_one_idle_host_get_backups_at_the_first_poll() {
+    let stragglers = [0, 1, 3].map(|slice| (slice, describe_slice(0, AwaitingRun, 0)));
+    let decision = Fixture::new(4, true).handle_poll(Timestamp::ZERO, stragglers);
+    assert_eq!(decision, (Action::Hedge(vec![0, 1, 3]), Blame::Delay));
+}
+
+#[test]
+fn shards_are_not_blamed_for_a_slow_sender() {
+    assert_eq!(
+        list_actions(12, AwaitingRun, 0)[..2],
+        [WAIT, hedge_first(Blame::None)]
+    );
+}
+
+#[test]
+fn lost_outputs_cause_a_retry() {
+    assert_eq!(
+        list_actions(16, Finished, 0)[..2],
+        [WAIT, (Action::Retry, Blame::None)]
+    );
+}
+
+#[test]
+fn stalled_backup_without_a_spare_shard_causes_a_retry_unless_every_host_computes() {
+    for (earlier, expected) in [
+        (AwaitingProgram, (Action::Retry, Blame::None)),
+        (Computing, WAIT),
+    ] {
+        let mut fixture = Fixture::new(2, false);
+        let evidence = SliceEvidence {
+            earlier: vec![describe_slice(0, earlier, 0).newest],
+            ..describe_slice(1, Computing, 0)
+        };
+        let actions =
+            [0, 1, 5].map(|it| fixture.handle_poll(MIN_TIMEOUT * it, [(0, evidence.clone())]));
+        assert_eq!(actions, [WAIT, WAIT, expected]);
+    }
+}
+
+#[test]
+fn retry_waits_for_a_transfer_that_began_before_the_last_change() {
+    assert_eq!(find_retry_poll(|now| now + Duration::from_secs(2)), None);
+    assert_eq!(find_retry_poll(|_| MIN_TIMEOUT), Some(1));
+}
+
+#[test]
+fn retry_does_not_wait_for_later_messages_on_a_link_that_stays_full() {
+    assert_eq!(find_retry_poll(|_| Duration::from_secs(7)), Some(8));
+}
+
+/// Returns the first of 60 polls, a second apart and with equal stragglers, that causes an action.
+fn find_retry_poll(get_transfer_age: fn(Timestamp) -> Duration) -> Option<u64> {
+    let mut fixture = Fixture::new(1, false);
+    (0..60).find(|&poll| {
+        let now = Duration::from_secs(poll);
+        fixture.context.transfer_age = Some(get_transfer_age(now));
+        fixture.handle_poll(now, [(0, describe_slice(0, Finished, 0))]) != WAIT
+    })
+}
+
+#[test]
+fn serial_job_of_any_length_finishes_after_retries_of_bounded_total_length() {
+    for job_duration in [1, 10, 100].map(Duration::from_secs) {
+        let (mut fixture, mut now) = (Fixture::new(2, true), Timestamp::ZERO);
+        while now < fixture.watch.runnable_since + job_duration {
+            assert!(
+                now < 4 * job_duration,
+                "no job of {job_duration:?} finishes"
+            );
+            now += MIN_TIMEOUT;
+            if fixture.handle_poll(now, [(SERIAL_SLICE, describe_slice(0, Computing, 0))]) != WAIT {
+                fixture.watch = fixture.monitor.start_watch(now, 0);
+            }
+        }
+        assert!(
+            !fixture.watch.runnable_since.is_zero(),
+            "the first executor was kept"
+        );
+    }
+}
+
+#[test]
+fn token_bucket_holds_backups_near_a_tenth_of_the_work() {
+    let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
+    let mut backup_count = 0;
+    for _ in 0..1000 {
+        monitor.record_execution(Timestamp::ZERO, None, 4 << 20, false);
+        backup_count += (0..4).filter(|_| monitor.admit_backup(1 << 20)).count();
+    }
+    assert!((400..=420).contains(&backup_count), "{backup_count}");
+}

@@ -1,0 +1,65 @@
+//! A failed leader is replaced in bounded time, although the standby runs late.
+
+use std::time::Duration;
+
+use kiroa_protocol::Stage;
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, Scenario, Trigger};
+use kiroa_types::NodeId;
+
+use crate::support::{
+    assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+};
+
+const LEADER: NodeId = NodeId::Coordinator(0);
+const STANDBY: NodeId = NodeId::Coordinator(1);
+const FAILURE_TIME_MS: u64 = 3000;
+const PHASE_DURATION_MS: u64 = 9000;
+
+/// The standby is paused for 150 ms of every 300 ms until `lag_end_ms`. No two commits may be over
+/// `max_gap` apart.
+fn build_lagging_scenario(mut faults: Vec<Fault>, lag_end_ms: u64, max_gap: Duration) -> Scenario {
+    let pause_standby = |start| create_fault(start..start + 150, STANDBY, FaultKind::Pause);
+    faults.extend((0..lag_end_ms).step_by(300).map(pause_standby));
+    let mut scenario = build_scenario(
+        build_topology(2, 2, 2, 3),
+        millis(PHASE_DURATION_MS),
+        faults,
+    );
+    scenario.client.interval = millis(100);
+    scenario.client.leader_poll_interval = Some(millis(25));
+    scenario.phases[1].latency_limit = Some(LatencyLimit {
+        start: Duration::ZERO,
+        max_latency: max_gap,
+        is_between_commits: true,
+    });
+    scenario
+}
+
+#[test]
+fn failed_leader_is_replaced_within_2_seconds_under_sustained_lag() {
+    for kind in [FaultKind::Pause, FaultKind::Crash(DiskOutcome::Intact)] {
+        let failure = create_fault(FAILURE_TIME_MS..PHASE_DURATION_MS, LEADER, kind);
+        let scenario = build_lagging_scenario(vec![failure], PHASE_DURATION_MS, millis(2000));
+        assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+    }
+}
+
+/// The leader crashes whenever it has dispatched a block, and restarts within its lease.
+#[test]
+fn crash_looping_leader_is_replaced_by_a_standby_that_lags_or_once_did() {
+    for lag_end_ms in [FAILURE_TIME_MS, PHASE_DURATION_MS] {
+        let crash_leader = |start| {
+            let crash = create_fault(
+                start..start + 200,
+                LEADER,
+                FaultKind::Crash(DiskOutcome::Intact),
+            );
+            crash.with_trigger(Trigger::Stage(Stage::Dispatched))
+        };
+        let crashes = (FAILURE_TIME_MS..PHASE_DURATION_MS)
+            .step_by(50)
+            .map(crash_leader);
+        let scenario = build_lagging_scenario(crashes.collect(), lag_end_ms, millis(3000));
+        assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+    }
+}
