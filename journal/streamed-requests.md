@@ -65,5 +65,7 @@ together, and the link then idles for a round trip in every window. The default 
 | Identities of 12 bytes | 12% of the bytes | Whoever learns a seed could find a collision. |
 | 8 bytes for a stale identity, and a checksum | 18% of the bytes | A cell that only a fingerprint collision made stale has no earlier identity to check. |
 
+A slice of 18,750 `skewed` transactions takes 5 ms from its program to its request. That profile is flat, and was left alone.
+
 The largest remaining gain is to send a preloaded batch's identities to the executor before ordering, which would take
 2.8 of the 6 MB off the path.
