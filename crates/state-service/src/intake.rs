@@ -6,7 +6,7 @@ use kiroa_protocol::{
     Body, DigestCache, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
     PackedContribution, ReadRefusal, Timestamp,
 };
-use kiroa_types::{Hash, KeyList, NodeId, Partitioning, StateVersion, ValueList};
+use kiroa_types::{KeyList, NodeId, Partitioning, StateVersion, ValueList};
 
 use crate::{
     attempts::{Attempt, Attempts},
@@ -81,7 +81,7 @@ impl Intake {
             // The batch has no height yet, so it yields to every block and delays none.
             state.open_keys(u64::MAX, keys.clone());
         }
-        let (digest, byte_count) = (Hash::digest(keys.as_bytes()), keys.as_bytes().len());
+        let (digest, byte_count) = (keys.get_digest(), keys.as_bytes().len());
         self.stored_keys.insert_value(digest, keys, byte_count);
     }
 
