@@ -25,8 +25,11 @@ impl Scenario {
         }
         let partition_count = self.topology.partitioning.partition_count();
         traffic.idle_account_count = RECORDS_PER_PARTITION * u64::from(partition_count);
+        // An active account has two balances, and soon a nonce.
+        let active_count = 3 * traffic.account_count as u64 / u64::from(partition_count);
         let storage = &mut self.options.replica.storage;
-        storage.memory_bytes = RECORDS_PER_PARTITION * random.choose_item(&BYTES_PER_RECORD);
+        storage.memory_bytes =
+            (RECORDS_PER_PARTITION + active_count) * random.choose_item(&BYTES_PER_RECORD);
         // Each segment has a fixed cost in the index, so there must be few of them.
         storage.segment_count = storage.segment_count.or(Some(8));
         storage.max_piece_bytes = 2 << 10;
