@@ -66,6 +66,8 @@ fn restart_reads_no_records() {
 fn urgent_merges_alone_bound_the_log_and_leave_no_old_file() {
     let (disk, replica) = create_paged_replica(0);
     let Recovered { storage, store, .. } = &replica.0;
+    // The stripes stay paged, and only the growth of the log causes merges.
+    store.set_memory_limit(u64::MAX);
     for height in 1..=200 {
         replica.log_block(height).unwrap();
         while storage.is_merge_urgent(store) {
