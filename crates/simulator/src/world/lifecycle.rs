@@ -370,7 +370,11 @@ impl World<'_> {
     /// another node or history, and restarts the node.
     pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
         self.trace_node(index, format_args!("stops: {error}"));
-        let (id, has_disk_error) = (self.nodes[index].id, self.nodes[index].disk_error.is_some());
+        let node = &self.nodes[index];
+        // A failed read stops no running replica, but a clean stop reports the repair that it leaves.
+        let has_unfinished_repair =
+            !node.unreadable_bytes.is_empty() && error.contains("repair needs a peer's copy");
+        let (id, has_disk_error) = (node.id, node.disk_error.is_some() || has_unfinished_repair);
         let NodeId::State { partition, replica } = id else {
             return Err(violation!("P5", "{id} stopped: {error}"));
         };
