@@ -94,6 +94,38 @@ creates keys with a common prefix (`--prefix-bits 30`) is all in one stripe, so 
 reading, resolving and hashing: 2.25 reads and 18.7 µs a change. Evicting from the largest caches after each call
 gives 0.62 reads and 9.1 µs, and costs uniform blocks 1% (9.28 against 9.19 µs, on one core at the same time).
 
+## On a machine that ran nothing else
+
+32 EPYC cores, three runs. The host delayed the processors in the first two, so the ranges are wide.
+
+| µs of CPU a change, `paging_benchmark` as above | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| uniform | 7.1 | 11.8 | 7.4 |
+| 90% to 100,000 keys | 2.3 | 4.0 | 2.6 |
+
+A resident store of 12.5 million keys, `store_benchmark` with 15,000 changes on four threads, as the sum of the
+median wall times of reading, resolving and the root: 4.97, 16.1 and 4.69 ms before paging existed, and 4.78, 15.2
+and 5.08 ms after. The differences, -4%, -5% and +8%, are within the noise, which is too large to confirm 5%.
+
+`compare_commits kiroa` in `benchmarks/conventional` runs the real storage on four cores: direct reads, the log's
+fsync, and merges beside the blocks, which run back to back. The 200 million keys had a limit of 6 bytes each, and
+the 50 million of 8.
+
+| keys | changes x blocks | p50, ms | p99, ms | CPU, µs a change | written bytes a change | process, bytes a key |
+|---|---|---|---|---|---|---|
+| 50 million | 2,000 x 20 | 27-42 | 34-50 | 16-26 | 627 | 6.7-7.4 |
+| | 15,000 x 12 | 144-215 | 166-247 | 17-25 | 543-561 | 8.9-9.6 |
+| 200 million | 2,000 x 50 | 25-30 | 34-46 | 14-19 | 609 | 4.7-4.9 |
+| (two runs) | 15,000 x 330 | 144-180 | 176-223 | 19-21 | 590 | 7.4 |
+| (two runs) | then 15,000 x 70 | 143-188 | 216-227 | 18-23 | 594 | 7.4 |
+
+The restart after those blocks took 2.0 and 2.7 s; they are about a third of a merge cycle's log. The first run of 200
+million keys was cut off by the script's limit of 130 s. Blocks reach 80,000 to 105,000 reads a second. The CPU time is
+about twice the prototype's 9 to 12 µs; the trie has 7 of it, and the rest was not profiled.
+
+`nomt` printed no row for 50 million keys within its limit of 110 s, probably because it was still loading, so there is
+no comparison. With 3 million keys on a busy machine, both gave the same roots.
+
 ## Limits
 
 - A paged stripe does not become resident when memory is freed, until a restart.
