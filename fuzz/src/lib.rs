@@ -29,7 +29,8 @@ pub fn check_summary(bytes: &[u8]) -> bool {
     let summaries = vec![Bytes::copy_from_slice(summary); usize::from(slice_count % 4) + 1];
     let check_plan = |plan: &kiroa_planner::Plan| assert_eq!(plan.programs.len(), summaries.len());
     let mut planner = ChainPlanner::new();
-    let chain_plan = (planner.push_block(1, 0, &summaries)).map(|()| planner.plan_blocks(1).remove(0));
+    let chain_plan =
+        (planner.push_block(1, 0, &summaries)).map(|()| planner.plan_blocks(1).remove(0));
     let plan = chain_plan.or_else(|_| plan_block(&summaries, *max_hops));
     plan.inspect(check_plan).is_ok()
 }

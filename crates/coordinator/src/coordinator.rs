@@ -486,7 +486,7 @@ impl Machine for Coordinator {
                 self.election.set_members(&members);
                 self.health
                     .set_members(&members.shards, self.election.is_leading());
-                self.replicas.set_members(members);
+                self.replicas.set_members(self.now, members);
             }
             Input::Timeout => {}
         }

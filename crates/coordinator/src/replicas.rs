@@ -163,6 +163,8 @@ pub(crate) struct Replicas {
     partitioning: Partitioning,
     partitions: Vec<Partition>,
     config_revision: u64,
+    /// The first heartbeat sequence issued under `config_revision`.
+    config_sequence: u64,
 }
 
 impl Replicas {
@@ -175,19 +177,25 @@ impl Replicas {
                 targets.map(|(index, target)| Partition::new(index, target)),
             ),
             config_revision: 0,
+            config_sequence: 0,
         }
     }
 
-    pub(crate) fn set_members(&mut self, members: ClusterMembers) {
+    pub(crate) fn set_members(&mut self, now: Timestamp, members: ClusterMembers) {
         assert_eq!(
             members.targets.len(),
             self.partitions.len(),
             "the partition count has changed"
         );
         self.config_revision = members.revision;
+        self.config_sequence = to_sequence(now);
         for (partition, target) in self.partitions.iter_mut().zip(members.targets) {
             partition.set_target(target);
         }
+    }
+
+    pub(crate) fn config_sequence(&self) -> u64 {
+        self.config_sequence
     }
 
     pub(crate) fn partitioning(&self) -> Partitioning {

@@ -28,8 +28,10 @@ pub(crate) fn find_partition_problem(
             })
             .is_some(),
     };
-    // A status from before the last commit may be behind only because it is old.
+    // A status from before the last commit may be behind only because it is old. One from before
+    // the configuration may predate a copy from a replica that this configuration has dropped.
     let get_stale_height = |replica: &Replica| {
+        replica.get_status_since(replicas.config_sequence())?;
         let status = replica.get_recent_status(now).filter(|status| {
             matches!(
                 status.voting_status,

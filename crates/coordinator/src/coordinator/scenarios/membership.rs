@@ -154,6 +154,32 @@ fn partition_is_not_stale_while_a_spare_has_its_state() {
 }
 
 #[test]
+fn partition_is_not_stale_by_a_status_from_before_the_configuration() {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".e");
+    fixture.lagging.insert(1);
+    fixture.set_target(&[1]);
+    fixture.run_milliseconds(100);
+    // The revision that ends the move arrives before the successor's next status.
+    fixture.disconnected.insert(1);
+    fixture.run_milliseconds(1);
+    fixture.members.targets.fill(PartitionTarget::new([1]));
+    fixture.publish_members();
+    let problem = fixture.coordinator.find_problem();
+    assert!(
+        matches!(problem, Some(ApiError::PartitionUnavailable { .. })),
+        "{problem:?}"
+    );
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(100);
+    let problem = fixture.coordinator.find_problem();
+    assert!(
+        matches!(problem, Some(ApiError::StalePartition { .. })),
+        "{problem:?}"
+    );
+}
+
+#[test]
 fn silent_spare_is_replaced_by_another() {
     let mut fixture = start_with_voting_spare();
     fixture.disconnected.insert(4);
