@@ -1,7 +1,7 @@
-# A serial slice stays on two hung shards
+# A serial slice stayed on two hung shards
 
 - **Found by** seed 73017654 at `246bfe3`.
-- **Symptom.** Of four shards, one is cut off and the critical jobs of two hang. No block commits for 30 s.
-- **Cause.** Only the two hung shards ever compute the serial slice, and the healthy one waits for it. Why the coordinator keeps that placement is not diagnosed.
-- **Open.** No fix was tried.
-- **Test.** `serial_slice_leaves_two_hung_shards_for_the_only_healthy_one` is expected to fail.
+- **Symptom.** Of four shards, one is cut off and the critical jobs of two hang. No block committed for 30 s.
+- **Cause.** A probe ran no critical job, so each hung shard could return while the other was blamed. That is inferred from the fix.
+- **Fix.** The probe of a slow shard runs one; see [the failure detector](failure-detector.md).
+- **Test.** `serial_slice_leaves_two_hung_shards_for_the_only_healthy_one`.

@@ -1,0 +1,92 @@
+# One failure detector
+
+## Problem
+
+Seven mechanisms judged a shard: its reachability, its lag in blocks, its queue under a backlog, a computing probe with a
+control, a path probe, the blame of a poll, and a backup that overtook it. Five predicates described the load. Each had
+been added for one failure, and together they caused others:
+
+| symptom | cause |
+|---|---|
+| A takeover under lag took 8 s or more. | The wait was eight times a margin that was four times the lag. |
+| A crash-looping leader was never replaced. | Each of its epochs restarted the standby's wait. |
+| A serial slice stayed on two hung shards for 30 s. | No probe ran a critical job, so each hung shard returned while the other was blamed. |
+| One shard with hung jobs made 192 of 534 blocks late, by up to 4.4 s. | The same. A computing host was also not blamed, and the wait for each backup raised the usual block time, which postponed the next backup. |
+| A slow shard kept its work beside a paused one. | One lag of the leader counted as overload, which stopped the probes. |
+| A silent voter was not demoted within 5 s under lag. | Its status stayed recent for 5 s, and the margin was added to a silence that is already relative to the majority's. |
+| Healthy runs had 17 to 31 suspicions. | Probably the fixed tolerance: if 5% of the samples are late, two of three give 16 suspicions in 200 blocks of 16 shards. |
+
+## Design
+
+[Protocol](../docs/protocol.md#health) has the rules. The choices were:
+
+| question | choice | alternative |
+|---|---|---|
+| The reference of a probe | The first reply of its own round. | The last latency of the fastest shard, which is outdated when the leader itself becomes slow. |
+| Jobs in a probe | Only in rounds that test a return, and the control runs them too. | In every probe: busy shards would look slow. In the slow shard's alone: none would return while all jobs are slow. |
+| Noise | The tolerance includes the median of the shards' worst recent delays in blocks. | Also their delays in probes: seven slow shards of eight would excuse each other. |
+| A return | A backoff from the suspicion, then three prompt probes. | Prompt probes throughout the backoff, which needed a second rule for busy hosts. |
+| A leader's own load | It subtracts a delay that grows with the square of its recent bytes. | Three predicates. A linear delay hid a starved leader for over 2 s. |
+| Thresholds | One constant, validated at compile time. | Settings: a figure that needs raised timeouts shows a fault. |
+
+## Results
+
+`measure_failure_handling 8`, before and after, in virtual time: 8 seeds of 16 s, about 540 blocks a row, 8 shards, with 1%
+of the messages 2 s late. The second build also has other changes of the same hours, and any new message changes a seed's
+course, so small differences mean nothing.
+
+| fault | suspicions | backups | retries | elections | blocks over 300 ms | slowest, ms |
+|---|---|---|---|---|---|---|
+| no fault | 0 → 1 | 1 → 2 | 0 → 0 | 0 → 0 | 0 → 0 | 91 → 79 |
+| all at half speed | 1 → 2 | 1 → 3 | 0 → 0 | 0 → 0 | 0 → 0 | 231 → 204 |
+| all pause up to 20 ms | 12 → 3 | 4 → 2 | 0 → 0 | 0 → 0 | 0 → 0 | 185 → 181 |
+| all pause up to 60 ms | 70 → 2 | 23 → 5 | 0 → 0 | 0 → 0 | 1 → 0 | 310 → 288 |
+| all pause up to 250 ms | 211 → 84 | 109 → 70 | 10 → 4 | 0 → 0 | 162 → 142 | 1103 → 636 |
+| the same, leader killed | 183 → 66 | 101 → 70 | 5 → 4 | 8 → 8 | 165 → 177 | 1114 → 1422 |
+| the same, shard killed | 213 → 81 | 105 → 70 | 15 → 14 | 0 → 0 | 159 → 185 | 1260 → 2580 |
+| leader paused | 0 → 1 | 1 → 2 | 0 → 0 | 8 → 8 | 1 → 3 | 306 → 432 |
+| leader 100 ms late | 64 → 65 | 1 → 3 | 0 → 0 | 8 → 8 | 0 → 0 | 217 → 217 |
+| shard 25 ms late | 13 → 9 | 9 → 15 | 0 → 0 | 0 → 0 | 0 → 0 | 151 → 222 |
+| shard starved | 16 → 8 | 10 → 13 | 0 → 0 | 0 → 0 | 0 → 0 | 121 → 256 |
+| shard hung | 37 → 9 | 210 → 26 | 0 → 0 | 0 → 0 | 192 → 0 | 4422 → 241 |
+| shard cut from the client | 8 → 9 | 15 → 13 | 0 → 0 | 0 → 0 | 0 → 0 | 137 → 244 |
+| executor paused | 8 → 9 | 5 → 4 | 4 → 2 | 0 → 0 | 0 → 0 | 139 → 93 |
+| executor hung | 38 → 9 | 215 → 15 | 15 → 13 | 0 → 0 | 190 → 9 | 4750 → 494 |
+
+In the one seed that was read, every suspicion under pauses of 250 ms was the link layer's report of an unreachable shard.
+A killed shard under such pauses became worse, and so did the slowest block of some single faults; neither was diagnosed.
+The suspicion without a fault was first traced to the client's first block, whose runs have random sizes.
+
+What single changes gained:
+
+| change | gain |
+|---|---|
+| probes with jobs, and the new tolerance | hung shard: 192 to 95 late blocks; hung executor: 190 to 14; suspicions under pauses of 60 ms: 70 to 2 |
+| a verified straggler is a late sample, and a hedged block counts at most its expected time | hung shard: 95 to 0 late blocks |
+| the wait for a slow leader shrinks with its excess | leader 100 ms late: 4 to 0 late blocks |
+
+Of 1,000 seeds, 6 missed the cadence with a slow shard and a paused backup, and 6 with a leader whose only route has a low
+rate. None of 2,000 does now. Of about 2,700 random runs with lasting faults, none failed before and one did on an intermediate
+build: a leader 25 ms from a majority, whose own delay widened its tolerance.
+
+With real processes, 30 nodes on four cores of a busy machine, a crash-looping leader stopped commits for 2.7 s instead of 15
+to 20 s. A dead leader beside a standby that was paused half of the time stopped them for 1.4 s. Each is one run.
+
+## Wrong guesses
+
+- **That the code would halve.** It grew from 2,441 to about 2,700 lines without tests, and the text fell from 1,488 to 933
+  words. The verdicts merged, but nearly every branch of the old recovery answers a named scenario, and came back as a row of
+  the table in `choose_action`. `pipeline/recovery.rs` is almost unchanged. Most of it repairs runs, builds and chains, so it
+  shrinks only if a shard can fetch a missing run itself and the serial executor can have a backup.
+- **That any computing straggler is late.** With the shorter polls below, an overloaded cluster then verified each transaction
+  twice. Only one that has verified its slice counts now.
+- **That polls can always restart their backoff when other hosts are late.** Under saturation, 80 ms without a finished job
+  is no stall. They restart it only at the normal load level.
+- **That the replicas' statuses can stay recent after one pause.** A refusal then came from a replaced process.
+
+## Not done
+
+- The serial executor is still replaced by a retry, and not hedged.
+- Replicas are not peers of the detector: one of three is always outside the majority, so a backoff would exclude all.
+- Nothing was measured on a quiet machine or on separate ones, so the goals for suspicions and for peak load are unconfirmed.
+- The bound on the margin trades elections under extreme overload for the takeover time.
