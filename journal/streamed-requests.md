@@ -56,6 +56,11 @@ Grants from the executor would need no setting. They were not built: requests th
 together, and the link then idles for a round trip in every window. The default of 400 MB/s lies between the executor's
 570 MB/s and that link's 220 MB/s.
 
+## Latency
+
+The effect of groups and of pacing on a block's latency has not been measured on an idle machine or on separate ones. Both
+rest on the sizes and times above. Pacing may delay a block whose requests are large and whose links are fast, such as `chain`.
+
 ## Not adopted
 
 | idea | numbers | reason |
