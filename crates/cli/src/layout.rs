@@ -1,7 +1,11 @@
 //! The flags that describe a new cluster.
 
+use std::io::{self, Write};
+
 use anyhow::ensure;
-use kiroa_config::{ClusterSpec, DEFAULT_BASE_PORT, Hosts, Tuning, build_topology};
+use kiroa_config::{
+    ClusterConfig, ClusterSpec, DEFAULT_BASE_PORT, FailureDomain, Hosts, Tuning, build_topology,
+};
 use kiroa_harness::read_text;
 use kiroa_ledger::Ledger;
 use kiroa_types::{Hash, Header, Runtime};
@@ -24,8 +28,8 @@ pub(crate) struct LayoutArguments {
     /// The port of the first node on each host; each further node takes the next one
     #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
-    /// Host names or IP addresses, separated by commas, or @FILE with one on each line
-    /// [default: loopback]
+    /// Host names or IP addresses, separated by commas, or @FILE with one on each line.
+    /// HOST@ZONE spreads replicas and coordinators over the zones [default: loopback]
     #[arg(long, value_name = "HOSTS")]
     hosts: Option<String>,
     /// Hosts for the coordinators, instead of --hosts
@@ -58,6 +62,21 @@ pub(crate) fn read_hosts(argument: Option<&str>) -> anyhow::Result<Vec<String>> 
     let hosts: Vec<_> = hosts.map(str::to_owned).collect();
     ensure!(!hosts.is_empty(), "the host list {argument:?} is empty");
     Ok(hosts)
+}
+
+/// Names each zone whose loss would stop commits once `config` has taken effect. It is no error,
+/// because the nodes of a lost zone may have nowhere else to go.
+pub(crate) fn warn_of_critical_zones(config: &ClusterConfig) -> io::Result<()> {
+    for (domain, cause) in config.find_single_points_of_failure(&config.list_target_requirements())
+    {
+        if matches!(domain, FailureDomain::Zone(_)) {
+            writeln!(
+                io::stderr(),
+                "warning: losing {domain} would stop commits, which need {cause}"
+            )?;
+        }
+    }
+    Ok(())
 }
 
 impl LayoutArguments {

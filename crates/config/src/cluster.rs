@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AUTHORITY_NAME, ConfigError, CredentialRecord, Credentials, Holder, Identity, TargetTable,
-    Tuning, holder::check_client_name, placement::normalize_host, tls::AUTHORITY_FILE,
+    Tuning, Zones, holder::check_client_name, placement::normalize_host, tls::AUTHORITY_FILE,
 };
 
 /// The latest version of the `cluster.toml` format.
@@ -121,6 +121,8 @@ pub struct ClusterConfig {
     pub min_tolerance: u16,
     /// The address of every current node.
     pub nodes: BTreeMap<NodeId, NodeAddress>,
+    /// The zones of the hosts.
+    pub zones: Zones,
     /// Overrides of default options.
     pub tuning: Tuning,
     /// The number of changes to the nodes and credentials since the cluster's creation.
@@ -158,6 +160,8 @@ struct ConfigFile {
     tuning: Tuning,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     credentials: BTreeMap<String, CredentialRecord>,
+    #[serde(default, skip_serializing_if = "Zones::is_empty")]
+    zones: Zones,
     /// Ends with the state nodes, which are required, so a truncated file is invalid.
     nodes: BTreeMap<String, NodeAddress>,
 }
@@ -215,6 +219,7 @@ impl ClusterConfig {
                 .unwrap_or_else(|| TargetTable::create_tables(topology)),
             min_tolerance: file.min_tolerance.unwrap_or(topology.get_tolerance()),
             nodes: BTreeMap::new(),
+            zones: file.zones,
             tuning: file.tuning,
             revision: file.revision,
             credentials: file.credentials,
@@ -244,6 +249,7 @@ impl ClusterConfig {
         for (name, record) in &config.credentials {
             record.role.map(|_| check_client_name(name)).transpose()?;
         }
+        config.zones.check_hosts(config.list_hosts().into_iter())?;
         config.verify_checksum(text)?;
         Ok(config)
     }
@@ -267,6 +273,7 @@ impl ClusterConfig {
             min_tolerance: Some(self.min_tolerance),
             base: self.base,
             targets: Some(self.targets.clone()),
+            zones: self.zones.clone(),
             tuning: self.tuning.clone(),
             nodes: nodes
                 .map(|(node, address)| (node.to_string(), address.clone()))

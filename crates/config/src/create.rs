@@ -144,6 +144,7 @@ pub fn write_cluster(
         targets: TargetTable::create_tables(spec.topology),
         min_tolerance: spec.topology.get_tolerance(),
         nodes: spec.hosts.assign_addresses(spec.topology, spec.base_port)?,
+        zones: spec.hosts.collect_zones()?,
         tuning: spec.tuning.clone(),
         revision: 0,
         credentials: BTreeMap::new(),

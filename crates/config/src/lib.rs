@@ -24,6 +24,7 @@ mod targets;
 mod tls;
 mod tuning;
 mod watcher;
+mod zones;
 
 pub use cluster::{CONFIG_VERSION, Cluster, ClusterConfig, NodeAddress, build_topology};
 pub use create::{ClusterSpec, FileContent, write_cluster};
@@ -41,3 +42,4 @@ pub use targets::TargetTable;
 pub use tls::{Credentials, HTTP2_ALPN, get_server_name};
 pub use tuning::Tuning;
 pub use watcher::{DirectoryChange, DirectoryWatcher, RELOAD_INTERVAL};
+pub use zones::{FailureDomain, Requirement, Zones};

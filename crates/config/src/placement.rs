@@ -9,14 +9,14 @@ use std::{
 use kiroa_types::{NodeId, Topology};
 use rustls::pki_types::ServerName;
 
-use crate::{ConfigError, NodeAddress};
+use crate::{ConfigError, NodeAddress, Zones, zones::split_host};
 
 /// The port of the first node on each host. It is below every common ephemeral range.
 pub const DEFAULT_BASE_PORT: u16 = 7400;
 
 const LOOPBACK_HOST: &str = "127.0.0.1";
 
-/// The hosts available to each role. The default puts every node on loopback.
+/// The hosts available to each role, each as `HOST` or `HOST@ZONE`. The default puts every node on loopback.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Hosts {
     /// Hosts for every role whose own list is empty.
@@ -35,7 +35,23 @@ impl Hosts {
         self.iter_hosts().collect::<BTreeSet<_>>().len()
     }
 
-    fn iter_hosts(&self) -> impl Iterator<Item = &String> {
+    fn iter_hosts(&self) -> impl Iterator<Item = &str> {
+        self.iter_entries().map(|entry| split_host(entry).0)
+    }
+
+    /// Fails unless each host has one zone, or none has any.
+    pub(crate) fn collect_zones(&self) -> Result<Zones, ConfigError> {
+        let mut zones = Zones::default();
+        for entry in self.iter_entries() {
+            zones.add_host(entry)?;
+        }
+        zones
+            .check_hosts(self.iter_hosts())
+            .map_err(ConfigError::InvalidParameter)?;
+        Ok(zones)
+    }
+
+    fn iter_entries(&self) -> impl Iterator<Item = &String> {
         [&self.shared, &self.coordinators, &self.shards, &self.state]
             .into_iter()
             .flatten()
@@ -47,10 +63,10 @@ impl Hosts {
             NodeId::Shard(_) => &self.shards,
             NodeId::State { .. } => &self.state,
         };
+        let entries = if own.is_empty() { &self.shared } else { own };
         match self.iter_hosts().next() {
             None => vec![LOOPBACK_HOST],
-            Some(_) if own.is_empty() => self.shared.iter().map(String::as_str).collect(),
-            Some(_) => own.iter().map(String::as_str).collect(),
+            Some(_) => entries.iter().map(|entry| split_host(entry).0).collect(),
         }
     }
 
@@ -61,15 +77,15 @@ impl Hosts {
         base_port: u16,
     ) -> Result<BTreeMap<NodeId, NodeAddress>, ConfigError> {
         let reject = ConfigError::InvalidParameter;
-        check_hosts(self.iter_hosts().map(String::as_str))?;
+        check_hosts(self.iter_hosts())?;
+        let zones = self.collect_zones()?;
         let is_distributed = self.count_hosts() > 1;
-        let mut host_nodes = BTreeMap::<&str, Vec<NodeId>>::new();
+        let mut host_nodes = HostNodes::new();
         let mut addresses = BTreeMap::new();
         for node in topology.list_nodes() {
-            let list_nodes = |host: &str| host_nodes.get(host).cloned().unwrap_or_default();
             let candidates = self.list_candidates(node);
-            let host = select_host(node, &candidates, is_distributed, list_nodes)?;
-            let port = usize::from(base_port) + list_nodes(host).len();
+            let host = select_host(node, &candidates, is_distributed, &host_nodes, &zones)?;
+            let port = usize::from(base_port) + host_nodes.get(host).map_or(0, Vec::len);
             let port = u16::try_from(port)
                 .ok()
                 .filter(|_| base_port > 0)
@@ -91,19 +107,37 @@ impl Hosts {
     }
 }
 
-/// Returns the candidate with the fewest nodes of the role of `node`, then the fewest in total. If
-/// the cluster `is_distributed`, replicas of one partition never share a host.
+/// The nodes of each host.
+pub(crate) type HostNodes<'a> = BTreeMap<&'a str, Vec<NodeId>>;
+
+/// Returns the candidate with the fewest nodes of the role of `node`, then the fewest in total. A
+/// replica or a coordinator first takes the zone with the fewest nodes that could stand in for it.
+/// If the cluster `is_distributed`, replicas of one partition never share a host.
 pub(crate) fn select_host<'a>(
     node: NodeId,
     candidates: &[&'a str],
     is_distributed: bool,
-    list_nodes: impl Fn(&str) -> Vec<NodeId>,
+    host_nodes: &HostNodes<'_>,
+    zones: &Zones,
 ) -> Result<&'a str, ConfigError> {
-    let hosts = candidates.iter().map(|&host| (host, list_nodes(host)));
-    hosts
-        .filter(|(_, nodes)| !is_distributed || !holds_same_partition(nodes, node))
-        .min_by_key(|(_, nodes)| (count_same_role(nodes, node), nodes.len()))
-        .map(|(host, _)| host)
+    let mut zone_counts = BTreeMap::<_, usize>::new();
+    for (host, nodes) in host_nodes {
+        let substitutes = nodes.iter().filter(|&&other| are_substitutes(node, other));
+        *zone_counts.entry(zones.get_zone(host)).or_default() += substitutes.count();
+    }
+    let get_nodes = |host: &str| host_nodes.get(host).map_or(&[][..], Vec::as_slice);
+    let compute_rank = |&host: &&str| {
+        let zone_count = zone_counts.get(&zones.get_zone(host)).copied().unwrap_or(0);
+        let role_count = count_same_role(get_nodes(host), node);
+        match node {
+            // Any shard can do all the work, and its speed depends on its host.
+            NodeId::Shard(_) => [role_count, zone_count, get_nodes(host).len()],
+            _ => [zone_count, role_count, get_nodes(host).len()],
+        }
+    };
+    (candidates.iter().copied())
+        .filter(|host| !is_distributed || !holds_same_partition(get_nodes(host), node))
+        .min_by_key(compute_rank)
         .ok_or_else(|| {
             ConfigError::InvalidParameter(format!(
                 "no host is available for {node}: its role has {} hosts, and replicas of one partition never share a host",
@@ -159,13 +193,19 @@ fn count_same_role(nodes: &[NodeId], node: NodeId) -> usize {
         .count()
 }
 
+/// Returns whether two nodes have one role and, if they are replicas, one partition.
+fn are_substitutes(node: NodeId, other: NodeId) -> bool {
+    match (node, other) {
+        (
+            NodeId::State { partition, .. },
+            NodeId::State {
+                partition: other, ..
+            },
+        ) => partition == other,
+        _ => std::mem::discriminant(&node) == std::mem::discriminant(&other),
+    }
+}
+
 pub(crate) fn holds_same_partition(nodes: &[NodeId], node: NodeId) -> bool {
-    let get_partition = |node| match node {
-        NodeId::State { partition, .. } => Some(partition),
-        _ => None,
-    };
-    get_partition(node).is_some()
-        && nodes
-            .iter()
-            .any(|&other| get_partition(other) == get_partition(node))
+    matches!(node, NodeId::State { .. }) && nodes.iter().any(|&other| are_substitutes(node, other))
 }

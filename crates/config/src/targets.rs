@@ -19,6 +19,9 @@ pub struct TargetTable {
     pub leaving: BTreeSet<u16>,
     /// The lowest index that no replica of the partition has ever had.
     pub next_replica: u16,
+    /// The index of each leaving replica that was moved, with that of its successor.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moves: Vec<[u16; 2]>,
 }
 
 impl TargetTable {
@@ -29,6 +32,7 @@ impl TargetTable {
             spares: BTreeSet::new(),
             leaving: BTreeSet::new(),
             next_replica: topology.replica_count,
+            moves: Vec::new(),
         };
         vec![table; topology.partitioning.partition_count().into()]
     }

@@ -12,7 +12,7 @@ use anyhow::Result;
 use kiroa_config::{ClusterEditor, StatelessRole};
 use kiroa_types::NodeId;
 
-use crate::layout::read_hosts;
+use crate::layout::{read_hosts, warn_of_critical_zones};
 
 /// Add, remove and move nodes and change the replica count, also while the cluster runs
 ///
@@ -35,7 +35,7 @@ enum Role {
 
 #[derive(Debug, clap::Args)]
 struct Address {
-    /// An IP address or DNS name [default: the node's, or the cluster's only host]
+    /// An IP address or DNS name, followed by @ZONE if it is new to a cluster with zones [default: the node's, or the cluster's only host]
     #[arg(long)]
     host: Option<String>,
     /// The TCP port [default: the host's next one]
@@ -74,6 +74,15 @@ enum Action {
         #[command(flatten)]
         address: Address,
     },
+    /// Move every node of a host to another one, and print each node's old and new name
+    ///
+    /// The old host may be lost. The command can be repeated.
+    ReplaceHost {
+        /// The host as cluster.toml names it
+        old: String,
+        /// HOST or HOST@ZONE [default zone: the old host's]
+        new: String,
+    },
     /// Change the number of replicas of each partition, and print the names of the new ones
     SetReplicas {
         /// 1 to 5
@@ -83,7 +92,7 @@ enum Action {
         #[arg(long, value_name = "HOSTS")]
         hosts: Option<String>,
     },
-    /// Write a new revision to the bundles, after an edit of the tuning in cluster.toml
+    /// Write a new revision to the bundles, after an edit of the tuning or the zones in cluster.toml
     Update,
     /// Wait until every node has loaded this directory's revision and runs with its halt height, and
     /// exactly the configured replicas vote
@@ -107,6 +116,7 @@ pub(super) fn open_editor(directory: &Path) -> Result<ClusterEditor> {
 /// Writes the changes of `editor` and says what remains to be done.
 pub(super) fn commit_changes(editor: ClusterEditor) -> Result<()> {
     let cluster = editor.commit_changes()?;
+    warn_of_critical_zones(&cluster.config)?;
     let next_step = match cluster.has_host_bundles() {
         true => "copy the bundles, without data, to the hosts and clients",
         false => "nodes and clients that use this directory load it by themselves",
@@ -147,6 +157,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             let node = editor.move_node(name, address.host.as_deref(), address.port)?;
             commit_changes(editor)?;
             Ok(writeln!(io::stdout(), "{node}")?)
+        }
+        Action::ReplaceHost { old, new } => {
+            let mut editor = open_editor()?;
+            let names = editor.replace_host(&old, &new)?;
+            commit_changes(editor)?;
+            Ok(names
+                .iter()
+                .try_for_each(|(old, new)| writeln!(io::stdout(), "{old} {new}"))?)
         }
         Action::SetReplicas { count, hosts } => {
             let mut editor = open_editor()?;

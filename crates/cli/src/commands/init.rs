@@ -77,6 +77,7 @@ fn print_summary(cluster: &Cluster, spec: &ClusterSpec) -> io::Result<()> {
         spec.base_port,
         last_port.unwrap_or(spec.base_port)
     )?;
+    crate::layout::warn_of_critical_zones(&cluster.config)?;
     match spec.hosts.count_hosts() {
         0 => writeln!(output, "Start it with: kiroa up --dir {directory}")?,
         _ => writeln!(

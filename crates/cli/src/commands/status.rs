@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Result, bail};
 use kiroa_api::proto;
 use kiroa_client::{ClientOptions, ClusterStatus};
+use kiroa_config::{ClusterConfig, FailureDomain, Requirement};
 use kiroa_harness::format_voting_status;
 use kiroa_protocol::api::Standing;
 use kiroa_types::NodeId;
@@ -47,6 +48,33 @@ fn is_disk_full(reports: &Reports, replica: NodeId) -> bool {
 fn list_names(partition: u16, replicas: &BTreeSet<u16>) -> Vec<String> {
     let format_name = |&replica| NodeId::State { partition, replica }.to_string();
     replicas.iter().map(format_name).collect()
+}
+
+/// Counts only the coordinators and shards that answered, and the replicas that vote now.
+fn find_single_points_of_failure(
+    config: &ClusterConfig,
+    status: &ClusterStatus,
+    reports: &Reports,
+) -> BTreeMap<FailureDomain, String> {
+    let mut requirements = config.list_role_requirements();
+    for (partition, summary) in (0..).zip(&status.partitions) {
+        let sets = [&summary.record.set]
+            .into_iter()
+            .chain(&summary.record.next_set);
+        requirements.extend(sets.map(|set| Requirement::from_voters(partition, &set.voters)));
+    }
+    let is_available = |node: &NodeId| match node {
+        NodeId::State { .. } => (status.replicas.iter())
+            .any(|replica| replica.node == *node && replica.standing == Some(Standing::Voting)),
+        NodeId::Shard(shard) if status.usable_shards.contains(shard) => true,
+        _ => reports
+            .iter()
+            .any(|(other, report)| other == node && report.is_ok()),
+    };
+    for requirement in &mut requirements {
+        requirement.nodes.retain(is_available);
+    }
+    config.find_single_points_of_failure(&requirements)
 }
 
 fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -> Value {
@@ -215,16 +243,30 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         .retain(|replica| replica.standing != Some(Standing::Removed));
     let history_id = client.cluster().config.history_id;
     let (coordinator, mut output) = (NodeId::Coordinator(index), io::stdout());
+    let failures = find_single_points_of_failure(&client.get_config(), &status, &reports);
     match arguments.json {
         true => {
             let mut object = format_json(coordinator, &status, &reports);
             object["history_id"] = json!(history_id);
+            object["single_points_of_failure"] = (failures.iter())
+                .map(|(domain, cause)| json!({"name": domain.to_string(), "needed_for": cause}))
+                .collect();
             writeln!(output, "{object}")?
         }
         false => {
             let shard_count = client.cluster().config.list_shards().len();
             write_text(&mut output, coordinator, &status, shard_count, &reports)?;
             writeln!(output, "history id        {history_id}")?;
+            let names = Vec::from_iter(failures.keys().map(FailureDomain::to_string));
+            match (names.is_empty(), &status.problem) {
+                (_, Some(_)) => {}
+                (true, None) => writeln!(output, "single failures   none would stop commits")?,
+                (false, None) => writeln!(
+                    output,
+                    "single failures   commits would stop without any one of {}",
+                    names.join(", ")
+                )?,
+            }
             write_versions(&mut output, &reports)?;
         }
     }

@@ -11,3 +11,4 @@ mod reloading;
 mod resources;
 mod trusted_root;
 mod versions;
+mod zones;

@@ -1,5 +1,7 @@
 //! Adding, removing and moving nodes.
 
+use std::collections::BTreeMap;
+
 use kiroa_types::NodeId;
 
 use super::{ClusterEditor, reject};
@@ -42,6 +44,8 @@ impl ClusterEditor {
         let mut others = config.clone();
         others.nodes.remove(&node);
         check_hosts(others.list_hosts().into_iter().chain([host]))?;
+        let hosts = others.list_hosts().into_iter().chain([host]);
+        config.zones.check_hosts(hosts).or_else(reject)?;
         let is_local = |address: &NodeAddress| address.get_loopback_ip().is_some();
         if (others.nodes.values()).all(|other| is_local(other) != is_local(&address)) {
             return reject(format!(
@@ -71,8 +75,12 @@ impl ClusterEditor {
             .map(drop)
     }
 
-    /// Returns `host`, or the cluster's only host.
-    pub(super) fn resolve_host(&self, host: Option<&str>) -> Result<String, ConfigError> {
+    /// Records the zone of `entry`, which is `HOST` or `HOST@ZONE`, and returns its host. `None`
+    /// selects the cluster's only host.
+    pub(super) fn resolve_host(&mut self, entry: Option<&str>) -> Result<String, ConfigError> {
+        let host = entry
+            .map(|it| self.cluster.config.zones.add_host(it))
+            .transpose()?;
         match (host, &Vec::from_iter(self.cluster.config.list_hosts())[..]) {
             (Some(host), _) | (None, &[host]) => Ok(host.to_owned()),
             _ => reject("the cluster has several hosts, so the new node needs one".into()),
@@ -135,7 +143,11 @@ impl ClusterEditor {
         port: Option<u16>,
     ) -> Result<NodeId, ConfigError> {
         let previous = self.cluster.get_address(node)?.clone();
-        let host = host.unwrap_or(&previous.host);
+        let host = self
+            .cluster
+            .config
+            .zones
+            .add_host(host.unwrap_or(&previous.host))?;
         if host == previous.host && port == Some(previous.port) {
             return reject(format!("{node} already has the address {previous}"));
         }
@@ -147,5 +159,45 @@ impl ClusterEditor {
         self.revoke_credentials(&node.to_string())?;
         self.rotate_credentials(&node.to_string())?;
         Ok(node)
+    }
+
+    /// Moves every node of `old_host` to `new_entry`, which is `HOST` or `HOST@ZONE`, and returns each
+    /// node's old and new name. A host without a zone gets that of `old_host`. A repeated call changes
+    /// nothing, and returns the replicas that are still moving.
+    pub fn replace_host(
+        &mut self,
+        old_host: &str,
+        new_entry: &str,
+    ) -> Result<BTreeMap<NodeId, NodeId>, ConfigError> {
+        let zones = &mut self.cluster.config.zones;
+        let (old_host, new_host) = (zones.add_host(old_host)?, zones.add_host(new_entry)?);
+        if old_host == new_host {
+            return reject(format!("{old_host} cannot replace itself"));
+        }
+        if let (Some(zone), None) = (zones.get_zone(old_host), zones.get_zone(new_host)) {
+            zones.add_host(&format!("{new_host}@{zone}"))?;
+        }
+        let config = &self.cluster.config;
+        let is_repeated = config.list_hosts().contains(new_host)
+            && self
+                .cluster
+                .list_bundle_hosts()
+                .iter()
+                .any(|it| it == old_host);
+        let nodes = config.list_host_nodes(old_host);
+        if nodes.is_empty() && !is_repeated {
+            return reject(format!("the cluster has no node on {old_host}"));
+        }
+        let mut names = BTreeMap::new();
+        for node in nodes {
+            let is_leaving = self.cluster.config.is_leaving(node);
+            match self.move_node(node, Some(new_host), None) {
+                Ok(name) => drop(names.insert(node, name)),
+                // Another change has removed it, or has moved it elsewhere.
+                Err(_) if is_leaving => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(names)
     }
 }

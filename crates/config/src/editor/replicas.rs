@@ -1,11 +1,14 @@
 //! Changing the targets of the partitions. The leader then changes their membership records.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use kiroa_types::NodeId;
 
 use super::{ClusterEditor, reject};
-use crate::{ConfigError, placement::select_host};
+use crate::{
+    ConfigError,
+    placement::{HostNodes, select_host},
+};
 
 /// The most replicas that [`ClusterEditor::set_replica_count`] accepts.
 const MAX_TARGET_REPLICAS: u16 = 5;
@@ -32,7 +35,7 @@ impl ClusterEditor {
         Ok(replica)
     }
 
-    /// Gives each partition `replica_count` replicas. New ones are spread over `hosts`, and those on
+    /// Gives each partition `replica_count` replicas. New ones are spread over `hosts` and their zones, and those on
     /// other hosts leave first. Without `hosts`, it takes those of the state nodes if they suffice,
     /// and otherwise all hosts of the cluster.
     pub fn set_replica_count(
@@ -47,7 +50,11 @@ impl ClusterEditor {
         }
         let hosts = match hosts {
             [] => self.list_default_replica_hosts(replica_count),
-            _ => hosts.to_vec(),
+            _ => {
+                let zones = &mut self.cluster.config.zones;
+                let add_host = |entry: &String| zones.add_host(entry).map(str::to_owned);
+                hosts.iter().map(add_host).collect::<Result<_, _>>()?
+            }
         };
         for partition in 0..self.cluster.config.topology.partitioning.partition_count() {
             self.resize_partition(partition, replica_count.into(), &hosts)?;
@@ -66,7 +73,11 @@ impl ClusterEditor {
         let remaining = replicas.filter(|&node| !config.is_leaving(node));
         let mut hosts =
             BTreeSet::from_iter(remaining.map(|node| config.nodes[&node].host.as_str()));
-        if hosts.len() < replica_count.into() {
+        let count_zones = |hosts: &BTreeSet<&str>| {
+            BTreeSet::from_iter(hosts.iter().map(|host| config.zones.get_zone(host))).len()
+        };
+        let zone_count = count_zones(&config.list_hosts()).min(replica_count.into());
+        if hosts.len() < replica_count.into() || count_zones(&hosts) < zone_count {
             let remaining = config
                 .nodes
                 .iter()
@@ -84,24 +95,46 @@ impl ClusterEditor {
     ) -> Result<(), ConfigError> {
         let (config, index) = (&mut self.cluster.config, usize::from(partition));
         let table = &mut config.targets[index];
-        let mut replicas = Vec::from_iter(table.replicas.iter().copied());
-        replicas.sort_by_key(|&replica| {
-            !hosts.contains(&config.nodes[&NodeId::State { partition, replica }].host)
-        });
-        for &replica in replicas.iter().skip(replica_count) {
+        let get_host = |replica| &config.nodes[&NodeId::State { partition, replica }].host;
+        let get_zone = |replica| config.zones.get_zone(get_host(replica));
+        while table.replicas.len() > replica_count {
+            let compute_rank = |&replica: &u16| {
+                let neighbors = table
+                    .replicas
+                    .iter()
+                    .filter(|&&it| get_zone(it) == get_zone(replica));
+                (
+                    Reverse(hosts.contains(get_host(replica))),
+                    neighbors.count(),
+                    replica,
+                )
+            };
+            let replicas = table.replicas.iter().copied();
+            let replica = replicas
+                .max_by_key(compute_rank)
+                .expect("`replica_count` is positive");
             table.replicas.remove(&replica);
             table.leaving.insert(replica);
         }
+        let kept_count = table.replicas.len();
         let candidates = Vec::from_iter(hosts.iter().map(String::as_str));
         let mut all_hosts = config.list_hosts();
         all_hosts.extend(&candidates);
         let is_distributed = all_hosts.len() > 1;
-        for _ in replicas.len()..replica_count {
+        for _ in kept_count..replica_count {
             let config = &self.cluster.config;
             let replica = config.targets[index].next_replica;
             let node = NodeId::State { partition, replica };
-            let list_nodes = |host: &str| config.list_remaining_host_nodes(host);
-            let host = select_host(node, &candidates, is_distributed, list_nodes)?;
+            let hosts = config.list_hosts().into_iter();
+            let host_nodes =
+                HostNodes::from_iter(hosts.map(|it| (it, config.list_remaining_host_nodes(it))));
+            let host = select_host(
+                node,
+                &candidates,
+                is_distributed,
+                &host_nodes,
+                &config.zones,
+            )?;
             let replica = self.create_replica(partition, host, None)?;
             self.cluster.config.targets[index].replicas.insert(replica);
         }
@@ -116,7 +149,8 @@ impl ClusterEditor {
         host: Option<&str>,
         port: Option<u16>,
     ) -> Result<NodeId, ConfigError> {
-        let replica = self.create_replica(partition, &self.resolve_host(host)?, port)?;
+        let host = self.resolve_host(host)?;
+        let replica = self.create_replica(partition, &host, port)?;
         let table = &mut self.cluster.config.targets[usize::from(partition)];
         table.spares.insert(replica);
         Ok(NodeId::State { partition, replica })
@@ -157,12 +191,17 @@ impl ClusterEditor {
         let node = NodeId::State { partition, replica };
         if config.is_leaving(node) {
             // The command is repeated, as it may be after an interruption.
-            let is_successor = |&replica: &u16| {
-                let address = &config.nodes[&NodeId::State { partition, replica }];
-                address.host == host && port.is_none_or(|port| port == address.port)
+            let is_at_address = |&replica: &u16| {
+                let node = NodeId::State { partition, replica };
+                config.nodes.get(&node).is_some_and(|address| {
+                    address.host == host && port.is_none_or(|port| port == address.port)
+                }) && !config.is_leaving(node)
             };
-            let remaining = &config.targets[index].replicas | &config.targets[index].spares;
-            return match remaining.range(replica..).copied().rfind(is_successor) {
+            let earlier_move = config.targets[index]
+                .moves
+                .iter()
+                .find(|it| it[0] == replica);
+            return match earlier_move.map(|it| it[1]).filter(is_at_address) {
                 Some(successor) => Ok(successor),
                 None => reject(format!(
                     "{node} is already leaving its partition; move the replica that replaces it"
@@ -175,6 +214,7 @@ impl ClusterEditor {
         table.leaving.insert(replica);
         let successor = self.create_replica(partition, host, port)?;
         let table = &mut self.cluster.config.targets[index];
+        table.moves.push([replica, successor]);
         match is_spare {
             true => table.spares.insert(successor),
             false => table.replicas.insert(successor),
@@ -187,6 +227,7 @@ impl ClusterEditor {
     pub fn complete_replica_change(&mut self) {
         let config = &mut self.cluster.config;
         for (partition, table) in (0..).zip(&mut config.targets) {
+            table.moves.clear();
             for replica in std::mem::take(&mut table.leaving) {
                 config.nodes.remove(&NodeId::State { partition, replica });
             }
