@@ -8,10 +8,13 @@ pub(crate) fn format_unit(node: NodeId) -> String {
         "[Unit]
 Description=Kiroa node {node}
 Wants=network-online.target
-After=network-online.target
+# A replica is ready only once its peers run, so the boot must not wait for it.
+After=network-online.target multi-user.target
 StartLimitIntervalSec=0
 
 [Service]
+Type=notify
+TimeoutStartSec=infinity
 User=kiroa
 ExecStart=/usr/local/bin/kiroa node --dir /var/lib/kiroa --name {node} --log-json
 Restart=always

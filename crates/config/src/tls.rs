@@ -1,8 +1,9 @@
 //! TLS 1.3 configurations that require a certificate of the cluster on both sides.
 
-use std::{collections::BTreeMap, os::unix::fs::PermissionsExt, path::Path, sync::Arc};
+use std::{collections::BTreeMap, os::unix::fs::MetadataExt, path::Path, sync::Arc};
 
 use kiroa_types::NodeId;
+use rustix::process::{Gid, Uid, getegid, getgroups};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, aws_lc_rs, ring},
@@ -200,12 +201,28 @@ fn load_certified_key(
         })
 }
 
-/// Fails if the group or others may access the private key at `path`.
+/// Returns whether only its owner has access to a file, or root owns it and only one of
+/// `own_groups` may also read it, as in a Kubernetes Secret.
+fn is_private_file(mode: u32, owner: Uid, group: Gid, own_groups: &[Gid]) -> bool {
+    match owner.is_root() && own_groups.contains(&group) {
+        true => mode & 0o037 == 0,
+        false => mode & 0o077 == 0,
+    }
+}
+
+/// Fails if other users may access the private key at `path`.
 pub(crate) fn check_key_mode(path: &Path) -> Result<(), ConfigError> {
     let metadata = std::fs::metadata(path).map_err(ConfigError::wrap_io("read", path))?;
-    let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        let detail = format!("a private key must have mode 600, not {mode:o}");
+    let mut own_groups = getgroups()
+        .map_err(std::io::Error::from)
+        .map_err(ConfigError::wrap_io("check", path))?;
+    own_groups.push(getegid());
+    let (owner, group) = (Uid::from_raw(metadata.uid()), Gid::from_raw(metadata.gid()));
+    let mode = metadata.mode() & 0o777;
+    if !is_private_file(mode, owner, group, &own_groups) {
+        let detail = format!(
+            "a private key must have mode 600, not {mode:o}; or at most 640, if it belongs to root and a group of this process"
+        );
         return Err(ConfigError::reject_file(path, detail));
     }
     Ok(())
@@ -221,4 +238,31 @@ pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T, ConfigError> {
     let first = read_pem_sections(path)?.into_iter().next();
     first
         .ok_or_else(|| ConfigError::reject_file(path, "it has no PEM section of the expected type"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn group_may_read_only_a_key_of_root_and_only_if_the_process_is_in_it() {
+        let own_groups = [Gid::from_raw(7)];
+        for (mode, owner, group, expected) in [
+            (0o600, 5, 8, true),
+            (0o440, 0, 7, true),
+            (0o640, 0, 7, true),
+            (0o640, 5, 7, false),
+            (0o640, 0, 8, false),
+            (0o660, 0, 7, false),
+            (0o644, 0, 7, false),
+        ] {
+            let is_private = is_private_file(
+                mode,
+                Uid::from_raw(owner),
+                Gid::from_raw(group),
+                &own_groups,
+            );
+            assert_eq!(is_private, expected, "mode {mode:o} of {owner}:{group}");
+        }
+    }
 }

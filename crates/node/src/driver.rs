@@ -26,7 +26,7 @@ use kiroa_types::NodeId;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, oneshot},
+    sync::{OwnedSemaphorePermit, oneshot, watch},
 };
 
 use crate::{
@@ -62,6 +62,8 @@ pub(crate) struct Resources {
     pub(crate) first_commit: FirstCommit,
     /// The injected delays, which a shard also applies to uploads.
     pub(crate) faults: Faults,
+    /// The last result of [`Machine::is_ready`].
+    pub(crate) readiness: watch::Sender<bool>,
     pub(crate) stop_sender: mpsc::Sender<StopCause>,
 }
 
@@ -76,6 +78,7 @@ struct Core<M: Machine> {
     pending_requests: HashMap<RequestId, PendingRequest<M>>,
     next_request_id: RequestId,
     armed_deadline: Option<Timestamp>,
+    is_ready: bool,
 }
 
 impl<M: Machine> Core<M> {
@@ -106,6 +109,7 @@ impl<M: Machine> Driver<M> {
             pending_requests: HashMap::new(),
             next_request_id: 0,
             armed_deadline: None,
+            is_ready: false,
         };
         let driver = Arc::new(Self {
             core: Mutex::new(core),
@@ -239,6 +243,10 @@ impl<M: Machine> Driver<M> {
             }
         }
         self.rearm_timer(&mut core);
+        let is_ready = core.endpoint.machine().is_ready();
+        if std::mem::replace(&mut core.is_ready, is_ready) != is_ready {
+            self.resources.readiness.send_replace(is_ready);
+        }
         drop(core);
         let end = self.origin.elapsed();
         if end > start + CONTENTION_THRESHOLD {

@@ -19,6 +19,7 @@ mod pool;
 mod pools;
 mod priority;
 mod process_metrics;
+mod readiness;
 mod reload;
 mod settings;
 mod signals;

@@ -34,6 +34,7 @@ use crate::{
     pools::Pools,
     priority::Priority,
     process_metrics::ProcessMetrics,
+    readiness::{compute_probe_address, report_to_systemd, serve_probes},
     reload::Reloader,
     settings::Settings,
     signals::{StoppingMachine, stop_on_signal},
@@ -91,6 +92,8 @@ pub fn run_node(
         let _context = node.api_runtime.handle.enter();
         stop_on_signal(machine).map_err(NodeError::Resource)?;
     }
+    let readiness = node.resources.readiness.subscribe();
+    node.api_runtime.handle.spawn(report_to_systemd(readiness));
     let error = node.wait_for_failure();
     if let NodeError::Stopped(cause) = &error
         && let Some(crate::reload::Departure::NewHistory(_)) = cause.downcast_ref()
@@ -223,6 +226,11 @@ impl Node {
         // Peers and the admin need handshakes too, so only the time slice is that of deferrable work.
         let handshake_runtime = Executor::start("handshake", 1, Priority::Deferrable(0))?;
         let listener = bind_listener(address.get_listen_address(), &handshake_runtime)?;
+        let readiness = tokio::sync::watch::Sender::new(false);
+        if let Some(address) = compute_probe_address(config, node, settings.health.port_offset)? {
+            let listener = bind_listener(address, &handshake_runtime)?;
+            (handshake_runtime.handle).spawn(serve_probes(listener, readiness.subscribe()));
+        }
         let incarnation = rand::random();
         let (stop_sender, stop_receiver) = mpsc::channel();
         let is_shard = matches!(node, NodeId::Shard(_));
@@ -269,6 +277,7 @@ impl Node {
             sequencer: Default::default(),
             first_commit: FirstCommit::load_record(cluster, node),
             faults: options.faults,
+            readiness,
             stop_sender,
         };
         let mut started = Self {

@@ -28,6 +28,16 @@ pub(crate) struct Settings {
     pub(crate) storage: kiroa_storage::Options,
     pub(crate) threads: ThreadOptions,
     pub(crate) signatures: SignatureOptions,
+    pub(crate) health: HealthOptions,
+}
+
+/// The `[tuning.health]` table.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct HealthOptions {
+    /// If not 0, a node serves `/livez` and `/readyz` on its port plus this. It is off because that
+    /// port needs no credentials. Turn it on for probes that cannot present a certificate, as those
+    /// of Kubernetes (`journal/readiness.md`).
+    pub(crate) port_offset: u16,
 }
 
 /// The `[tuning.signatures]` table.
@@ -151,6 +161,7 @@ define_settings! {
     storage.max_piece_bytes: parse_number(1..=MAX_STEP_BYTES),
     storage.checkpoint_sync_bytes: parse_number(4096..=1 << 30),
     signatures.backend: parse_backend(),
+    health.port_offset: parse_number(0..=u16::MAX),
     threads.io_count: parse_number(0..=MAX_THREADS),
     threads.critical_count: parse_number(0..=MAX_THREADS),
     threads.bulk_count: parse_number(0..=MAX_THREADS),

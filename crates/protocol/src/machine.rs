@@ -31,6 +31,12 @@ pub trait Machine: Send + Sized + 'static {
     /// Returns when [`Input::Timeout`] is next due. A new machine returns zero in order to start.
     fn poll_timeout(&self) -> Option<Timestamp>;
 
+    /// Returns whether this node can stand in for another of its role, so that an operator may stop
+    /// that one. It is called after every input.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
     /// Reports the current value of every metric.
     fn collect_metrics(&self, metrics: &mut Metrics);
 }

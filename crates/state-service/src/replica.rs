@@ -65,6 +65,8 @@ pub struct Replica {
     stored_history_id: HistoryId,
     /// Every node that has been a member. A removed shard still finishes its work.
     known_nodes: BTreeSet<NodeId>,
+    /// Whether `cluster.toml` names this replica as a spare.
+    is_spare: bool,
     min_tolerance: u16,
     attachment: Attachment,
     slot: StateSlot,
@@ -101,6 +103,7 @@ impl Replica {
             configured_history_id: disk.history_id,
             stored_history_id: disk.history_id,
             known_nodes: BTreeSet::new(),
+            is_spare: false,
             min_tolerance: members.min_tolerance,
             attachment: Attachment::Coordinators,
             read_failure: None,
@@ -124,7 +127,9 @@ impl Replica {
     fn set_members(&mut self, members: &ClusterMembers) {
         self.known_nodes.extend(members.list_nodes());
         self.min_tolerance = members.min_tolerance;
-        let indexes = members.targets[usize::from(self.identity.partition)].list_replicas();
+        let target = &members.targets[usize::from(self.identity.partition)];
+        self.is_spare = target.spares.contains(&self.identity.replica);
+        let indexes = target.list_replicas();
         self.slot.set_has_peers(indexes.len() > 1);
         // The peers of an installation are its sources.
         if self.is_attached() {
@@ -562,6 +567,20 @@ impl Machine for Replica {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         self.next_pass_at
+    }
+
+    /// A spare may never vote, so it is ready once it has loaded its disk.
+    fn is_ready(&self) -> bool {
+        let record = self.slot.get_durable_record();
+        let is_voter = record.is_some_and(|record| {
+            record.next_set.is_none() && record.is_voter(self.identity.replica)
+        });
+        let is_working = match self.slot.get_voting_status() {
+            VotingStatus::Loading => false,
+            VotingStatus::Voting if is_voter => true,
+            _ => self.is_spare,
+        };
+        is_working && self.is_attached() && !self.stop.is_requested()
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

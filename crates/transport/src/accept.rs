@@ -22,7 +22,7 @@ const API_ALPNS: [&[u8]; 2] = [HTTP2_ALPN, b"http/1.1"];
 /// Bound on the connections that have not yet authenticated.
 pub(crate) const MAX_HANDSHAKES: usize = 1024;
 /// The pause after a failed `accept`, which usually means that file descriptors are exhausted.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns the address, or for IPv6 the /64 network, which one host may own whole.
 fn identify_source(address: IpAddr) -> IpAddr {

@@ -23,6 +23,7 @@ mod tests;
 mod timer;
 mod transport;
 
+pub use accept::ACCEPT_RETRY_DELAY;
 pub use budget::{Admission, ConnectionBudget, ConnectionUse};
 pub use connect::{ApiConnection, HANDSHAKE_TIMEOUT, ServerStream};
 pub use descriptors::{cap_connection_limit, scale_connection_limit};

@@ -7,6 +7,7 @@ mod logging;
 mod membership;
 mod moves;
 mod procedures;
+mod readiness;
 mod reloading;
 mod resources;
 mod trusted_root;

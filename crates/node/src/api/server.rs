@@ -158,6 +158,8 @@ impl<M: Role> ApiServer<M> {
         let _context = admin_runtime.enter();
         let service = Service::new(driver.clone(), options.history_id, options.query_timeout);
         let (reporter, health) = tonic_health::server::health_reporter();
+        let readiness = driver.resources.readiness.subscribe();
+        crate::readiness::report_to_health_service(readiness, reporter.clone());
         M::spawn_watchers(service.clone(), reporter);
         let transport =
             (options.is_fault_control_enabled).then(|| driver.resources.transport.clone());
