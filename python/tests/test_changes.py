@@ -45,6 +45,19 @@ def test_client_follows_a_new_authority_and_a_moved_coordinator(start_cluster, d
     dense.assert_results([*results, next(stream)], range(1, len(steps) + 2))
 
 
+def test_client_with_an_old_directory_learns_of_a_moved_coordinator(start_cluster, dense):
+    cluster = start_cluster()
+    directory = cluster.copy_client_directory("client")
+    client = cluster.resources.enter_context(kiroa.Client(directory, timeout=60))
+    results = [client.submit_block(dense.blocks[0])]
+    port = reserve_ports(1, cluster.resources)
+    run_command("cluster", "--dir", cluster.directory, "move", "coordinator-0", "--port", port)
+    assert cluster.processes["coordinator-0"].wait() == 1
+    cluster.start_node("coordinator-0")
+    results.append(client.submit_block(dense.blocks[1]))
+    dense.assert_results(results, range(1, 3))
+
+
 def test_revoked_client_gets_the_cause_without_retries(start_cluster, tmp_path):
     cluster = start_cluster()
     bundle = apply_change(cluster, "credentials", "add", "indexer")

@@ -119,7 +119,7 @@ pub(crate) struct Shared {
     pub(crate) preload_latency: Mutex<LatencyEstimator>,
     cluster: Cluster,
     interceptor: HistoryInterceptor,
-    directory: Arc<Directory>,
+    pub(crate) directory: Arc<Directory>,
     channels: Mutex<BTreeMap<(NodeId, Connection), CachedChannel>>,
     acknowledged_height: AtomicU64,
     /// The last and the highest block that this client committed. Its block at the next height of
@@ -174,7 +174,8 @@ impl Client {
     }
 
     pub(crate) fn list_coordinators(&self) -> Vec<u16> {
-        (self.shared.directory.get_revision().cluster.config).list_coordinators()
+        let revision = self.shared.directory.get_revision();
+        revision.coordinators.addresses.keys().copied().collect()
     }
 
     /// Lists the state nodes of `partition`, including its spares.

@@ -173,6 +173,9 @@ impl Client {
         let poll_all = async {
             let lock = &self.shared.poll_locks[usize::from(predecessor.is_some())];
             let (_guard, lost) = (lock.lock().await, LostCoordinators::default());
+            let is_leader_lost = || {
+                predecessor.is_none_or(|it| lost.lock().contains(&NodeId::Coordinator(it.index)))
+            };
             loop {
                 let indexes = self.list_coordinators();
                 let poll = |&index| Box::pin(self.poll_coordinator(index, predecessor, &lost));
@@ -184,6 +187,7 @@ impl Client {
                 tokio::select! {
                     (result, ..) = select_all(indexes.iter().map(poll)) => return result,
                     () = wait_for_change => {}
+                    never = self.discover_coordinators(is_leader_lost) => match never {},
                 }
             }
         };

@@ -24,6 +24,7 @@ mod check;
 mod client;
 mod connection;
 mod directory;
+mod discovery;
 mod error;
 mod feed;
 mod leader;

@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kiroa_api::proto::{CoordinatorAddress, CoordinatorList};
 use kiroa_config::{AUTHORITY_NAME, ClusterConfig};
 use kiroa_protocol::{
     Effect, Endpoint, Frame, Generations, Job, JobClass, Machine, Metrics, RequestId, RunScheduler,
@@ -59,6 +60,8 @@ pub(crate) struct Resources {
     /// Chooses the shards for the runs of arriving blocks; `None` if they are not forwarded.
     pub(crate) run_scheduler: Option<Mutex<RunScheduler>>,
     pub(crate) sequencer: Sequencer,
+    /// Those of the loaded `cluster.toml`, for clients that have an older one.
+    pub(crate) coordinators: Mutex<CoordinatorList>,
     pub(crate) first_commit: FirstCommit,
     /// The injected delays, which a shard also applies to uploads.
     pub(crate) faults: Faults,
@@ -185,6 +188,18 @@ impl<M: Machine> Driver<M> {
     pub(crate) fn update_membership(self: &Arc<Self>, config: &ClusterConfig) {
         let peers = self.resources.transport.list_peers();
         let members = config.list_members();
+        let coordinators = members.coordinators.iter().map(|&index| {
+            let address = &config.nodes[&NodeId::Coordinator(index)];
+            CoordinatorAddress {
+                index: index.into(),
+                host: address.host.clone(),
+                port: address.port.into(),
+            }
+        });
+        *self.resources.coordinators.lock() = CoordinatorList {
+            revision: config.revision,
+            coordinators: coordinators.collect(),
+        };
         self.process_input(|core, now| {
             core.endpoint.set_peers(&peers);
             core.endpoint.handle_membership(now, members);

@@ -275,6 +275,7 @@ impl Node {
                 .clone(),
             run_scheduler: (settings.coordinator.is_forwarding_enabled).then(Default::default),
             sequencer: Default::default(),
+            coordinators: Default::default(),
             first_commit: FirstCommit::load_record(cluster, node),
             faults: options.faults,
             readiness,

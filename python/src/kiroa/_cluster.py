@@ -245,6 +245,8 @@ class ClusterDirectory:
         # The lock protects the fields below it.
         self._lock = threading.Lock()
         self._revision = revision
+        # The latest revision number that a node has reported, with its coordinators' addresses.
+        self._reported_coordinators: tuple[int, dict[str, tuple[str, int]]] = (0, {})
         self._read_at = time.monotonic()
         self.check_history()
 
@@ -259,7 +261,21 @@ class ClusterDirectory:
         return self._revision
 
     def list_coordinators(self) -> list[str]:
-        return [node for node in self._get_revision().addresses if node.startswith("coordinator-")]
+        nodes = self._get_later_coordinators() or self._get_revision().addresses
+        return [node for node in nodes if node.startswith("coordinator-")]
+
+    def list_nodes(self) -> list[str]:
+        return list(self._get_revision().addresses)
+
+    def _get_later_coordinators(self) -> dict[str, tuple[str, int]]:
+        number, addresses = self._reported_coordinators
+        return addresses if number > self._get_revision().number else {}
+
+    def update_coordinators(self, number: int, addresses: dict[str, tuple[str, int]]) -> None:
+        """Uses the coordinators of revision `number` while the directory has an earlier one."""
+        with self._lock:
+            if number > self._reported_coordinators[0]:
+                self._reported_coordinators = number, addresses
 
     def list_replicas(self, partition: int) -> list[str]:
         """Lists the state nodes of `partition`, including its spares."""
@@ -279,7 +295,8 @@ class ClusterDirectory:
 
     def find_route(self, node: str) -> Route:
         revision = self._get_revision()
-        if node not in revision.addresses:
+        address = self._get_later_coordinators().get(node) or revision.addresses.get(node)
+        if address is None:
             raise ConfigurationError(f"cluster.toml has no node {node!r}")
         generation = revision.min_generations.get(node, 0)
         if generation or (node, 0) in revision.valid_keys:
@@ -287,7 +304,6 @@ class ClusterDirectory:
             latest = max(revision.generations.get(node, 0), generation)
             generation = presented if presented >= generation else latest
         min_authority = revision.min_generations.get(_AUTHORITY_NAME, 0)
-        address, pem_files = revision.addresses[node], revision.pem_files
         key = revision.valid_keys.get((node, generation))
         return Route(
             node,
@@ -295,7 +311,7 @@ class ClusterDirectory:
             generation,
             key,
             min_authority,
-            pem_files,
+            revision.pem_files,
             self._ping_timeout,
             self.history_id,
         )

@@ -14,6 +14,7 @@ from typing import Any, Protocol, TypeVar
 import grpc
 
 from kiroa._cluster import ClusterDirectory, NodeChannel, Route
+from kiroa._discovery import CoordinatorDiscovery
 from kiroa._errors import (
     ApiError,
     CallError,
@@ -115,6 +116,7 @@ class LeaderTracker:
         # Since when the polls of the leader have failed or shown it inactive.
         self._inactive_since = math.inf
         self._background_call: tuple[Leader, Cancellable] | None = None
+        self._discovery = CoordinatorDiscovery(cluster)
         self._is_closed = False
         self._acknowledged_height = 0
 
@@ -124,6 +126,7 @@ class LeaderTracker:
 
     def _follow_directory(self) -> None:
         """Watches added coordinators, and forgets a leader whose channel was replaced."""
+        self._discovery.advance_search(self._leader is None or self._inactive_since < math.inf)
         for node in self._cluster.list_coordinators():
             if node not in self._channels:
                 with suppress(ConfigurationError):

@@ -39,6 +39,7 @@ const QUERY_PATHS: &[&str] = &[
     "/kiroa.v1.State/GetSubtreeRoot",
     "/kiroa.v1.State/GetChanges",
     "/kiroa.v1.Diagnostics/GetDiagnostics",
+    "/kiroa.v1.Diagnostics/ListCoordinators",
     "/grpc.health.",
     "/grpc.reflection.",
     METRICS_PATH,

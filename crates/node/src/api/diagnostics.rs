@@ -12,6 +12,13 @@ use super::Service;
 
 #[tonic::async_trait]
 impl<M: Machine> Diagnostics for Service<M> {
+    async fn list_coordinators(
+        &self,
+        _: Request<proto::ListCoordinatorsRequest>,
+    ) -> Result<Response<proto::CoordinatorList>, Status> {
+        Ok(self.driver.resources.coordinators.lock().clone().into())
+    }
+
     async fn get_diagnostics(
         &self,
         request: Request<proto::GetDiagnosticsRequest>,

@@ -164,3 +164,27 @@ fn cluster_grows_to_three_replicas_moves_one_and_loses_a_host_with_late_messages
     deployment.wait_for_commits();
     deployment.verify_results();
 }
+
+#[test]
+fn client_with_an_old_bundle_learns_of_moved_and_added_coordinators() {
+    let mut deployment = Deployment::start();
+    let host = deployment.format_host(3);
+    for change in [
+        format!("move coordinator-0 --host {host}"),
+        "remove coordinator-1".to_owned(),
+        format!("add coordinator --host {host}"),
+        "remove coordinator-0".to_owned(),
+    ] {
+        deployment.run_command(&format!("cluster {change}"));
+        deployment.distribute_bundles(|bundle| bundle != "client");
+        deployment.run_command("cluster wait --timeout 120s");
+        if let Some(name) = change.strip_prefix("remove ") {
+            wait_until("the removed coordinator no longer leads", || {
+                let status = deployment.fixture.poll_status();
+                status["is_ready"] == true && status["coordinator"] != name
+            });
+        }
+        deployment.wait_for_commits();
+    }
+    deployment.verify_results();
+}
