@@ -38,17 +38,23 @@ impl DelayQueue {
         })
     }
 
+    /// Takes the `frames` that get a delay. The others stay, because the timer would cost each a
+    /// wakeup that no network causes.
     pub(crate) fn delay_frames(&self, frames: &mut Vec<(NodeId, Frame)>, counters: &Counters) {
-        let mut queue = self.queue.lock();
-        let on_time = Instant::now() + self.faults.latency;
-        for (peer, frame) in frames.drain(..) {
+        let now = Instant::now();
+        for (peer, frame) in std::mem::take(frames) {
+            let is_late = rand::random::<f64>() < self.faults.tail_probability;
+            counters.injected_tail_delays.add(is_late.into());
+            let due = now + self.faults.latency + self.faults.tail_delay * is_late.into();
+            if due == now {
+                frames.push((peer, frame));
+                continue;
+            }
+            let mut queue = self.queue.lock();
             if queue.byte_count + count_bytes(&frame) > MAX_DELAYED_BYTES {
                 counters.injected_drops.add(1);
                 continue;
             }
-            let is_late = rand::random::<f64>() < self.faults.tail_probability;
-            counters.injected_tail_delays.add(is_late.into());
-            let due = on_time + self.faults.tail_delay * is_late.into();
             if queue.frames.keys().next().is_none_or(|first| due < first.0) {
                 self.timer.set_deadline(due);
             }

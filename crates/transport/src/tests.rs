@@ -377,6 +377,20 @@ fn injected_latency_keeps_order_and_late_frames_are_overtaken() {
 }
 
 #[test]
+fn tail_delay_without_latency_holds_back_only_the_late_frames() {
+    let cluster = TestCluster::create();
+    let faults = Faults {
+        tail_delay: Duration::from_secs(3000),
+        tail_probability: 0.5,
+        ..Faults::default()
+    };
+    let (dialer, listener) = cluster.connect_pair(faults);
+    (0..200).for_each(|sequence| dialer.send_frame(LISTENER, build_frame(Control, sequence, 8)));
+    let sequences = Vec::from_iter((0..50).map(|_| listener.receive_sequence()));
+    assert!(sequences.is_sorted() && sequences[49] > 49, "{sequences:?}");
+}
+
+#[test]
 fn blocked_peer_loses_frames_in_one_direction_without_a_reconnect() {
     let cluster = TestCluster::create();
     let (dialer, listener) = cluster.connect_pair(Faults::default());

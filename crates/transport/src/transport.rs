@@ -570,12 +570,14 @@ impl Transport {
                 self.counters.injected_stalls.add(1);
                 sleep(remainder).await;
             }
-            match &self.delay_queue {
-                _ if slot.is_inbound_blocked.load(Ordering::Relaxed) => {
-                    self.counters.injected_drops.add(frames.len())
-                }
-                Some(delay_queue) => delay_queue.delay_frames(&mut frames, &self.counters),
-                None => handler.handle_frames(&mut frames),
+            if slot.is_inbound_blocked.load(Ordering::Relaxed) {
+                self.counters.injected_drops.add(frames.drain(..).len());
+            }
+            if let Some(delay_queue) = &self.delay_queue {
+                delay_queue.delay_frames(&mut frames, &self.counters);
+            }
+            if !frames.is_empty() {
+                handler.handle_frames(&mut frames);
             }
             frames.clear();
         }
