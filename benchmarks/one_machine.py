@@ -11,6 +11,7 @@ import json
 import shlex
 import subprocess
 import sys
+from typing import Any
 
 COMMON_FLAGS = (
     "--json --workload skewed --accounts 10000000 --replicas 3 --coordinators 2"
@@ -49,7 +50,7 @@ def abbreviate_node(node: str) -> str:
     return node
 
 
-def format_report(name: str, report: dict) -> str:
+def format_report(name: str, report: Any) -> str:
     latency, roles = report["latency_ms"], report["roles"]
     cpu_us = [roles[role]["cpu_us_per_transaction"] for role in ("coordinator", "shard", "state")]
     block_count, traffic = report["block_count"], report["traffic"]
