@@ -72,8 +72,13 @@ build: a leader 25 ms from a majority, whose own delay widened its tolerance.
 With real processes, 30 nodes on four cores of a busy machine, a crash-looping leader stopped commits for 2.7 s instead of 15
 to 20 s. A dead leader beside a standby that was paused half of the time stopped them for 1.4 s. Each is one run.
 
+With 64 shards and two coordinators on two cores of that machine, the goodput was equal (50,000 to 55,000 a second, two runs each).
+
 ## Wrong guesses
 
+- **That a short margin is enough under any overload.** Those 64 shards had an election in 2 of 8 runs. In the one that was
+  logged, the standby's own rounds took 723 ms and its margin was four times their excess over the lease, 1.7 s. It is now
+  16 times that excess. That step was not measured with real processes.
 - **That the code would halve.** It grew from 2,441 to about 2,700 lines without tests, and the text fell from 1,488 to 933
   words. The verdicts merged, but nearly every branch of the old recovery answers a named scenario, and came back as a row of
   the table in `choose_action`. `pipeline/recovery.rs` is almost unchanged. Most of it repairs runs, builds and chains, so it
@@ -89,4 +94,4 @@ to 20 s. A dead leader beside a standby that was paused half of the time stopped
 - The serial executor is still replaced by a retry, and not hedged.
 - Replicas are not peers of the detector: one of three is always outside the majority, so a backoff would exclude all.
 - Nothing was measured on a quiet machine or on separate ones, so the goals for suspicions and for peak load are unconfirmed.
-- The bound on the margin trades elections under extreme overload for the takeover time.
+- A takeover still takes up to 9 s while the standby's own rounds take 800 ms or more.

@@ -153,7 +153,10 @@ impl Coordinator {
     fn borrow_election(&mut self) -> (&mut Election, ElectionContext<'_>) {
         let context = ElectionContext {
             now: self.now,
-            margin: self.get_load().compute_margin(),
+            margin: match self.election.is_standby() {
+                true => self.get_load().compute_takeover_margin(),
+                false => self.get_load().compute_margin(),
+            },
             latency: self.measure_latency(),
             replicas: &mut self.replicas,
             heartbeats: &mut self.heartbeats,

@@ -47,11 +47,17 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    /// Returns the time by which a wait that blames another node grows. An election takes several
-    /// rounds, so if those outlast the lease, a longer wait costs little.
+    /// Returns the time by which a wait that blames another node grows.
     pub(crate) fn compute_margin(&self) -> Duration {
-        let margin = (self.lag * LAG_FACTOR).min(TIMING.max_margin);
-        margin.max(self.round_latency.saturating_sub(LEADER_LEASE) * 4)
+        (self.lag * LAG_FACTOR).min(TIMING.max_margin)
+    }
+
+    /// As [`Self::compute_margin`], for a standby. If its own rounds outlast the lease, it would keep
+    /// one no better than the leader, and its election would take seconds anyway.
+    pub(crate) fn compute_takeover_margin(&self) -> Duration {
+        let excess = self.round_latency.saturating_sub(LEADER_LEASE);
+        self.compute_margin()
+            .max((excess * 16).min(TIMING.max_backoff))
     }
 
     /// Returns for how much longer than usual a replica's status stays recent. Under lasting
@@ -213,10 +219,10 @@ mod tests {
     }
 
     #[test]
-    fn margin_exceeds_a_second_only_while_rounds_do() {
+    fn margin_exceeds_a_second_only_while_rounds_outlast_the_lease() {
         let loads = list_loads([3000; 6].into_iter().chain([0; 4]));
-        let margins = [5, 9].map(|it| loads[it].compute_margin().as_millis());
-        assert_eq!(margins, [10_800, 1000]);
+        let margins = [5, 9].map(|it| loads[it].compute_takeover_margin().as_millis());
+        assert_eq!(margins, [8000, 1000]);
     }
 
     #[test]
