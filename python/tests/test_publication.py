@@ -15,13 +15,13 @@ def test_publication_copies_a_revocation_that_keeps_the_size_and_time_of_its_fil
     directory, host_directory = tmp_path / "cluster", tmp_path / "host"
     run_command("init", "--dir", directory, "--genesis", dense.genesis_path, "--hosts", HOSTS)
     bundle = directory / "bundles/hosts/127.0.0.2"
-    sizes = []
+    source_path, published_path = bundle / "cluster.toml", host_directory / "cluster.toml"
+    subprocess.run(["rsync", *arguments, host_directory], cwd=bundle, check=True)
     for change in ["rotate query", "revoke --previous query"] * 2:
         run_command("credentials", "--dir", directory, *change.split())
-        # As after several changes within one second.
-        os.utime(bundle / "cluster.toml", (0, 0))
+        # As after changes within one second whose key fingerprints have equally many digits.
+        os.truncate(published_path, source_path.stat().st_size)
+        for path in (source_path, published_path):
+            os.utime(path, (0, 0))
         subprocess.run(["rsync", *arguments, host_directory], cwd=bundle, check=True)
-        published = (host_directory / "cluster.toml").read_text()
-        assert published == (bundle / "cluster.toml").read_text()
-        sizes.append(len(published))
-    assert sizes[-1] == sizes[-2], "rsync would copy the file because of its size"
+        assert published_path.read_text() == source_path.read_text()
