@@ -17,8 +17,10 @@ blocks committed; with the same zone paused, blocks kept committing.
 The request is a TLS handshake with the ALPN `kiroa/dial` and no data. It adds half to the handshakes of a node's start. Only
 a refusal backs off beyond 1 s: a silent host may be a network partition, whose end no node reports.
 
-The case of 226 nodes is not confirmed. Its one run, in a development build on four cores of a machine with a load average above
-400, had only 72 of 96 replicas voting after 120 s, before any fault. Whether the requests to dial slowed that start is unknown.
+With 226 nodes, a development build on four cores of a machine with a load average above 400 had only 72 of 96 replicas voting
+after 120 s, before any fault. A release build of `59e7a6b` on 32 cores was healthy after 5.4 s, and committed 28 of 28 blocks
+with a zone killed, the slowest in 38 ms, on 10.3 cores and with 3,497 refused dials a second. That is one run, and it was not
+limited to five cores.
 The run with 114 nodes was not repeated without the change.
 
 ## Two assumptions about Linux
