@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kiroa_api::proto::{CoordinatorAddress, CoordinatorList};
 use kiroa_config::{AUTHORITY_NAME, ClusterConfig};
 use kiroa_protocol::{
     Effect, Endpoint, Frame, Generations, Job, JobClass, Machine, Metrics, RequestId, RunScheduler,
@@ -26,7 +27,7 @@ use kiroa_types::NodeId;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, oneshot},
+    sync::{OwnedSemaphorePermit, oneshot, watch},
 };
 
 use crate::{
@@ -59,9 +60,13 @@ pub(crate) struct Resources {
     /// Chooses the shards for the runs of arriving blocks; `None` if they are not forwarded.
     pub(crate) run_scheduler: Option<Mutex<RunScheduler>>,
     pub(crate) sequencer: Sequencer,
+    /// Those of the loaded `cluster.toml`, for clients that have an older one.
+    pub(crate) coordinators: Mutex<CoordinatorList>,
     pub(crate) first_commit: FirstCommit,
     /// The injected delays, which a shard also applies to uploads.
     pub(crate) faults: Faults,
+    /// The last result of [`Machine::is_ready`].
+    pub(crate) readiness: watch::Sender<bool>,
     pub(crate) stop_sender: mpsc::Sender<StopCause>,
 }
 
@@ -76,6 +81,7 @@ struct Core<M: Machine> {
     pending_requests: HashMap<RequestId, PendingRequest<M>>,
     next_request_id: RequestId,
     armed_deadline: Option<Timestamp>,
+    is_ready: bool,
 }
 
 impl<M: Machine> Core<M> {
@@ -106,6 +112,7 @@ impl<M: Machine> Driver<M> {
             pending_requests: HashMap::new(),
             next_request_id: 0,
             armed_deadline: None,
+            is_ready: false,
         };
         let driver = Arc::new(Self {
             core: Mutex::new(core),
@@ -181,6 +188,18 @@ impl<M: Machine> Driver<M> {
     pub(crate) fn update_membership(self: &Arc<Self>, config: &ClusterConfig) {
         let peers = self.resources.transport.list_peers();
         let members = config.list_members();
+        let coordinators = members.coordinators.iter().map(|&index| {
+            let address = &config.nodes[&NodeId::Coordinator(index)];
+            CoordinatorAddress {
+                index: index.into(),
+                host: address.host.clone(),
+                port: address.port.into(),
+            }
+        });
+        *self.resources.coordinators.lock() = CoordinatorList {
+            revision: config.revision,
+            coordinators: coordinators.collect(),
+        };
         self.process_input(|core, now| {
             core.endpoint.set_peers(&peers);
             core.endpoint.handle_membership(now, members);
@@ -227,6 +246,16 @@ impl<M: Machine> Driver<M> {
         let mut core = self.core.lock();
         let now = self.origin.elapsed();
         handle_input(&mut core, now);
+        // A machine defers work to the end of a batch of inputs with a timeout that is already due.
+        // Here it needs no wakeup, and its messages carry the batch's acknowledgements.
+        if core
+            .endpoint
+            .machine()
+            .poll_timeout()
+            .is_some_and(|time| time <= now)
+        {
+            core.endpoint.handle_timeout(now);
+        }
         while let Some(effect) = core.endpoint.poll_effect() {
             match effect {
                 Effect::Transmit { peer, frame } => batch.queue_frame(peer, frame),
@@ -239,6 +268,10 @@ impl<M: Machine> Driver<M> {
             }
         }
         self.rearm_timer(&mut core);
+        let is_ready = core.endpoint.machine().is_ready();
+        if std::mem::replace(&mut core.is_ready, is_ready) != is_ready {
+            self.resources.readiness.send_replace(is_ready);
+        }
         drop(core);
         let end = self.origin.elapsed();
         if end > start + CONTENTION_THRESHOLD {
