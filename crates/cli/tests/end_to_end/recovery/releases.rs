@@ -103,28 +103,51 @@ fn interrupt_migration(fixture: &mut Fixture, node: NodeId) -> Vec<Files> {
     results
 }
 
-#[test]
-fn cluster_of_each_release_continues_after_a_power_loss_at_each_write_of_the_migration() {
-    let clusters = RELEASES.map(|release| (release, "used", LAYOUT));
-    for (release, name, layout) in
-        clusters
-            .into_iter()
-            .chain([("3e42cad", "replicated", REPLICATED)])
-    {
-        let (mut index, mut case_count) = (0, 1);
-        while index < case_count {
-            let mut fixture = Fixture::create("tiny", layout);
-            fixture.adopt_stored_cluster(&get_release_path(release, name));
-            for node in fixture.cluster.config.list_state_nodes() {
-                let cases = interrupt_migration(&mut fixture, node);
-                case_count = case_count.max(cases.len());
-                fixture.stop_and_replace_files(node, &cases[index % cases.len()]);
-            }
-            fixture.assert_chain_continues();
-            index += 1;
+/// Starts the stored cluster `name` of `release` once for each state that a power loss during its
+/// migration can leave.
+fn assert_migration_survives_power_losses(release: &str, name: &str, layout: &str) {
+    let create_fixture = || {
+        let mut fixture = Fixture::create("tiny", layout);
+        fixture.adopt_stored_cluster(&get_release_path(release, name));
+        fixture
+    };
+    // Every fixture has the stored cluster's id, so the cases of one fit all.
+    let mut fixture = create_fixture();
+    let nodes = Vec::from_iter(fixture.cluster.config.list_state_nodes());
+    let node_cases = Vec::from_iter(
+        nodes
+            .iter()
+            .map(|&node| interrupt_migration(&mut fixture, node)),
+    );
+    let case_count = node_cases.iter().map(Vec::len).max().unwrap();
+    assert!(case_count > 2, "no crash fell between two writes");
+    for index in 0..case_count {
+        let mut fixture = create_fixture();
+        for (&node, cases) in nodes.iter().zip(&node_cases) {
+            fixture.stop_and_replace_files(node, &cases[index % cases.len()]);
         }
-        assert!(case_count > 2, "no crash fell between two writes");
+        fixture.assert_chain_continues();
     }
+}
+
+#[test]
+fn cluster_of_adf248b_continues_after_a_power_loss_at_each_write_of_the_migration() {
+    assert_migration_survives_power_losses("adf248b", "used", LAYOUT);
+}
+
+#[test]
+fn cluster_of_d1c0908_continues_after_a_power_loss_at_each_write_of_the_migration() {
+    assert_migration_survives_power_losses("d1c0908", "used", LAYOUT);
+}
+
+#[test]
+fn cluster_of_3e42cad_continues_after_a_power_loss_at_each_write_of_the_migration() {
+    assert_migration_survives_power_losses("3e42cad", "used", LAYOUT);
+}
+
+#[test]
+fn replicas_of_3e42cad_continue_after_a_power_loss_at_each_write_of_the_migration() {
+    assert_migration_survives_power_losses("3e42cad", "replicated", REPLICATED);
 }
 
 #[test]
