@@ -45,6 +45,27 @@ An installation commits only up to the highest watermark that a replica already 
   the first coordinator derives its epoch.
 - An export after a recovery needs a coordinator to include the last blocks.
 
+## A lagging voter keeps its blocks
+
+A voter that lacked the last selected block first truncated its log to its watermark and dropped its record, and then copied
+from the sources. Its uncommitted blocks may be acknowledged ones, so until the copy ended a source's disk was their only copy.
+A review found that. No drawn seed had: the source must lose its disk within the few milliseconds of the copy. A directed scenario
+that cuts the voter off loses block 19.
+
+| option | result |
+|---|---|
+| Keep the blocks that agree with the plan | Necessary. Alone it is not enough: a log without a record ranks below a shorter one that has a record. |
+| Rank a log without a record first if it conflicts | Sound for one repetition, but the next first record then has no rank to inherit. |
+| Copy under the old history id, and install afterwards | Catch-up would cross histories, and the replica would load its state twice. |
+| **Keep the blocks, with an interim record that has the log's own rank** | Chosen. The selection needs no new rule. |
+
+## Evidence that arrives late
+
+A node that was just started refuses connections like a stopped one, so a survey waits 2 s. It measured that time at the end of a
+round, and one paused node makes a round last 2 s. A coordinator that was starting then first spoke in the second survey, and the
+command stopped with "the cluster has changed". The time is now taken at the start of the round. `--yes --accept-data-loss` also
+accepts an objection that appears later, since that answer preceded all evidence. A lower height or tolerance still stops the command.
+
 ## What stays
 
 A replica never undoes a commit. If one partition's survivor lacks a block whose header another partition has logged,

@@ -15,6 +15,6 @@ mod survey;
 pub use cluster::{ExportOptions, ExportSource, Recovery, RecoveryError, wait_for_leader};
 pub use error::{Objection, PlanError};
 pub use export_plan::{ExportPlan, plan_export};
-pub use plan::{PartitionPlan, Plan, plan_recovery};
+pub use plan::{Consent, PartitionPlan, Plan, plan_recovery};
 pub use selection::get_durable_height;
 pub use survey::{KnownVersion, Survey};

@@ -13,8 +13,7 @@ use kiroa_types::{BuildId, Header, HistoryId, MembershipRecord, NodeId, StateVer
 
 use crate::{
     Objection, PlanError, Survey,
-    selection::{BestLog, Selection, find_root, get_log_epoch},
-    survey::get_committed_header,
+    selection::{Selection, find_root, get_log_epoch},
 };
 
 /// The start of a new history.
@@ -33,6 +32,15 @@ pub struct Plan {
     adopted: Vec<(StateVersion, BuildId)>,
 }
 
+/// The objections that an operator has accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consent {
+    /// Those of the plan that was shown.
+    ShownObjections,
+    /// Any, because the answer preceded the evidence.
+    AnyObjection,
+}
+
 /// One partition's part of a [`Plan`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PartitionPlan {
@@ -41,8 +49,16 @@ pub struct PartitionPlan {
     /// Indexes of the voters that hold the version. The others copy it from them.
     pub sources: BTreeSet<u16>,
     target: CommittedHeader,
-    /// The surveyed incarnation of each voter.
-    incarnations: BTreeMap<u16, u64>,
+    voters: BTreeMap<u16, Voter>,
+}
+
+/// What a survey has found on one voter of a first record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Voter {
+    incarnation: u64,
+    /// The height up to which its log has the chain.
+    shared_height: u64,
+    log_epoch: Option<u64>,
 }
 
 /// Plans a history that starts at the last block which every partition of `survey` can supply.
@@ -52,9 +68,9 @@ pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError>
     let selection = Selection::new(survey)?;
     let committed = selection.committed;
     check_watermarks(survey, &selection)?;
-    let logs = selection.best_logs.iter().zip(survey.partitions());
+    let plans = survey.partitions().iter().enumerate();
     let plans =
-        logs.map(|(log, replicas)| PartitionPlan::new(&selection, log, replicas, tolerance));
+        plans.map(|(index, replicas)| PartitionPlan::new(&selection, index, replicas, tolerance));
     let partitions = Vec::from_iter(plans);
     if let Some(index) = partitions.iter().position(|it| it.sources.is_empty()) {
         return Err(PlanError::StalledLog(NodeId::State {
@@ -108,15 +124,14 @@ fn check_watermarks(survey: &Survey, selection: &Selection<'_>) -> Result<(), Pl
 impl PartitionPlan {
     fn new(
         selection: &Selection<'_>,
-        best_log: &BestLog<'_>,
+        partition: usize,
         replicas: &BTreeMap<u16, ReplicaEvidence>,
         tolerance: u16,
     ) -> Self {
         let header = selection.committed;
-        // A logged outcome may be that of a build which did not commit, and a committed one is not.
-        let mut all_evidence = replicas.values();
-        let committer = all_evidence.find(|it| get_committed_header(it) == Some(header));
-        let subtree_root = find_root(committer.unwrap_or(best_log.evidence), header.version)
+        let start_height = selection.get_header().version.height;
+        let subtree_root = selection
+            .find_subtree_root(partition, header)
             .expect("the best log holds the selected version");
         let (mut voters, empty_replicas): (Vec<_>, Vec<_>) = replicas
             .iter()
@@ -131,33 +146,36 @@ impl PartitionPlan {
             tolerance: tolerance.min(voters.len() as u16 / 2),
         };
         let sources = voters.iter().filter(|(_, evidence)| {
-            let mut computed_headers = selection.computed_headers.iter();
             find_root(evidence, header.version) == Some(subtree_root)
-                && computed_headers.all(|(it, _)| best_log.is_shared_with(evidence, it.version))
+                && selection.find_shared_height(partition, evidence) == Some(start_height)
         });
         Self {
             // A repetition must rank an installed log like the one that it was adopted from.
             record: MembershipRecord {
-                sequence: get_log_epoch(best_log.evidence).unwrap_or(0),
-                ..MembershipRecord::new(0, selection.get_header().version.height, set)
+                sequence: get_log_epoch(selection.best_logs[partition].evidence).unwrap_or(0),
+                ..MembershipRecord::new(0, start_height, set)
             },
             sources: sources.map(|&(&replica, _)| replica).collect(),
             target: CommittedHeader {
                 header,
                 subtree_root,
             },
-            incarnations: BTreeMap::from_iter(
-                voters
-                    .iter()
-                    .map(|&(&replica, it)| (replica, it.incarnation)),
-            ),
+            voters: BTreeMap::from_iter(voters.iter().map(|&(&replica, evidence)| {
+                let shared_height = selection.find_shared_height(partition, evidence);
+                let voter = Voter {
+                    incarnation: evidence.incarnation,
+                    shared_height: shared_height.unwrap_or(0),
+                    log_epoch: get_log_epoch(evidence),
+                };
+                (replica, voter)
+            })),
         }
     }
 }
 
 impl Plan {
     /// Describes a part of this plan that an operator who has accepted `confirmed` has not accepted.
-    pub fn find_unconfirmed_change(&self, confirmed: &Self) -> Option<String> {
+    pub fn find_unconfirmed_change(&self, confirmed: &Self, consent: Consent) -> Option<String> {
         // Which node reports a loss may change.
         let is_accepted = |objection: &Objection| {
             confirmed.objections.iter().any(|it| match (objection, it) {
@@ -177,6 +195,7 @@ impl Plan {
             ))
         } else {
             let objection = self.objections.iter().find(|it| !is_accepted(it));
+            let objection = objection.filter(|_| consent == Consent::ShownObjections);
             objection.map(Objection::to_string)
         }
     }
@@ -191,8 +210,8 @@ impl Plan {
     pub fn list_voters(&self) -> Vec<(NodeId, u64)> {
         let mut voters = Vec::new();
         for (partition, plan) in (0..).zip(&self.partitions) {
-            for (&replica, &incarnation) in &plan.incarnations {
-                voters.push((NodeId::State { partition, replica }, incarnation));
+            for (&replica, voter) in &plan.voters {
+                voters.push((NodeId::State { partition, replica }, voter.incarnation));
             }
         }
         voters
@@ -207,15 +226,21 @@ impl Plan {
         let mut stages = [Vec::new(), Vec::new()];
         for (partition, plan) in (0..).zip(&self.partitions) {
             assert!(plan.record.set.is_valid(), "{:?}", plan.record);
-            for (&replica, &incarnation) in &plan.incarnations {
+            for (&replica, voter) in &plan.voters {
                 let installation = Installation {
-                    incarnation,
+                    incarnation: voter.incarnation,
                     history_id,
                     target: plan.target,
                     adopted: self.adopted.clone(),
                     headers: self.headers.clone(),
                     record: plan.record.clone(),
                     sources: plan.sources.clone(),
+                    shared_height: voter.shared_height,
+                    interim_record: voter.log_epoch.map(|log_epoch| MembershipRecord {
+                        sequence: log_epoch.min(plan.record.sequence),
+                        required_height: voter.shared_height,
+                        ..plan.record.clone()
+                    }),
                 };
                 let stage = usize::from(!plan.sources.contains(&replica));
                 stages[stage].push((NodeId::State { partition, replica }, installation));

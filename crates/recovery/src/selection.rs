@@ -89,12 +89,6 @@ impl<'a> BestLog<'a> {
         })
     }
 
-    /// Returns whether `evidence` has this log's outcome for the uncommitted `version`.
-    pub(crate) fn is_shared_with(&self, evidence: &ReplicaEvidence, version: StateVersion) -> bool {
-        let blocks = find_block(self.evidence, version).zip(find_block(evidence, version));
-        blocks.is_some_and(|(expected, block)| has_same_outcome(block, expected))
-    }
-
     fn find_outcome(
         &self,
         replicas: &BTreeMap<u16, ReplicaEvidence>,
@@ -202,6 +196,40 @@ impl<'a> Selection<'a> {
             None if height == self.committed.version.height => Some(self.committed),
             None => self.survey.find_committed_header(height),
         }
+    }
+
+    /// Returns the root of `partition` at `header`, which is on the chain.
+    pub(crate) fn find_subtree_root(
+        &self,
+        partition: usize,
+        header: Header,
+    ) -> Option<SubtreeRoot> {
+        // A logged outcome may be that of a build which did not commit, and a committed one is not.
+        let replicas = self.survey.partitions()[partition].values();
+        let mut committed_headers = replicas.flat_map(|evidence| &evidence.headers);
+        match committed_headers.find(|committed| committed.header == header) {
+            Some(committed) => Some(committed.subtree_root),
+            None => find_root(self.best_logs[partition].evidence, header.version),
+        }
+    }
+
+    /// Returns the height up to which `evidence` of `partition` has the chain and its outcomes, or
+    /// `None` without state.
+    pub(crate) fn find_shared_height(
+        &self,
+        partition: usize,
+        evidence: &ReplicaEvidence,
+    ) -> Option<u64> {
+        let is_shared = |block: &&DurableBlock| {
+            self.find_header(block.version.height)
+                .is_some_and(|header| {
+                    header.version == block.version
+                        && self.find_subtree_root(partition, header) == Some(block.subtree_root)
+                        && (partition > 0 || header.receipts_root == block.receipts_root)
+                })
+        };
+        let shared_count = evidence.blocks.iter().take_while(is_shared).count();
+        Some(evidence.headers.last()?.get_height() + shared_count as u64)
     }
 
     /// A version whose header no replica could supply counts as contained.

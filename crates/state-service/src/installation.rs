@@ -25,8 +25,9 @@ pub(crate) fn list_durable_blocks(chain: &Chain) -> Vec<DurableBlock> {
     chain.iter_logged().map_while(describe_block).collect()
 }
 
-/// Returns the entries that end the log of a source at the start of `installation`, and any other
-/// at its watermark. Returns `None` if `chain` contradicts `installation`.
+/// Returns the entries that end the log after the last block that it shares with `installation`,
+/// and commit its target on a source.
+/// Returns `None` if `chain` contradicts `installation`.
 pub(crate) fn list_installation_entries(
     chain: &Chain,
     installation: &Installation,
@@ -46,16 +47,16 @@ pub(crate) fn list_installation_entries(
             entries.push(LogEntry::Commit(last));
         }
     }
-    if !is_source {
-        let is_consistent = last == target || last.get_height() < target.get_height();
-        return is_consistent.then(|| vec![LogEntry::TruncateAbove(last.get_height())]);
-    }
+    let end_height = installation.shared_height.max(last.get_height());
     for &(version, build) in &installation.adopted {
-        let block = blocks.iter().find(|block| block.version == version)?;
-        if !block.builds.contains(&build) {
-            entries.push(LogEntry::Build(version, build));
+        if version.height <= end_height {
+            let block = blocks.iter().find(|block| block.version == version)?;
+            if !block.builds.contains(&build) {
+                entries.push(LogEntry::Build(version, build));
+            }
         }
     }
-    entries.push(LogEntry::TruncateAbove(installation.get_start().height));
-    (last == target).then_some(entries)
+    entries.push(LogEntry::TruncateAbove(end_height));
+    let is_behind = !is_source && last.get_height() < target.get_height();
+    (last == target || is_behind).then_some(entries)
 }

@@ -181,9 +181,10 @@ impl Log {
                 batch.leading_entries.push(LogEntry::Build(version, build));
                 versions.push(version);
             }
+            // Epoch 0 is an installation, whose interim record precedes its `start`.
             let is_aligned = self
                 .durable_record()
-                .is_some_and(|record| record.epoch == leader.record.epoch);
+                .is_some_and(|record| record.epoch > 0 && record.epoch == leader.record.epoch);
             while let Some(version) = select_block(chain, is_aligned.then_some(attempts)) {
                 batch.blocks.push(chain.push_logged(version));
                 versions.push(version);
@@ -239,11 +240,11 @@ impl Log {
             || leader
                 .admission
                 .is_some_and(|admission| admission.committed_height <= watermark_height);
+        let get_order = |record: &MembershipRecord| (record.get_position(), record.required_height);
         // Without the blocks up to `required_height`, new voters could form a quorum that lacks
         // committed blocks (P3). Those up to `start` precede every record of the epoch.
         has_caught_up
-            && self.durable_record().map(MembershipRecord::get_position)
-                < Some(leader.record.get_position())
+            && self.durable_record().map(get_order) < Some(get_order(&leader.record))
             && leader.record.required_height <= watermark_height.max(leader.start.height)
     }
 

@@ -42,6 +42,11 @@ pub struct Installation {
     pub record: MembershipRecord,
     /// Indexes of the replicas whose logs hold them. They are installed before the others.
     pub sources: BTreeSet<u16>,
+    /// The height up to which this replica's log already has those versions and their outcomes.
+    pub shared_height: u64,
+    /// The record of a replica outside `sources` while it copies. It keeps the rank of that replica's
+    /// log, in case the sources are lost. It precedes `record` in its sequence or required height.
+    pub interim_record: Option<MembershipRecord>,
 }
 
 impl Installation {

@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
-use kiroa_recovery::{Objection, Plan, Recovery, Survey, get_durable_height, wait_for_leader};
+use kiroa_recovery::{
+    Consent, Objection, Plan, Recovery, Survey, get_durable_height, wait_for_leader,
+};
 use kiroa_types::NodeId;
 
 /// Continue with the replicas that remain, as a new history
@@ -202,8 +204,18 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     write_plan(output, &plan)?;
     ask_for_confirmation(&arguments, &plan.objections)?;
     let target_tolerance = recovery.get_target_tolerance();
-    let result = recovery.start_history(&plan).await;
+    let consent = match arguments.yes && arguments.accept_data_loss {
+        true => Consent::AnyObjection,
+        false => Consent::ShownObjections,
+    };
+    let result = recovery.start_history(&plan, consent).await;
+    let shown_objections = plan.objections;
     let (history_id, plan) = result.context("the recovery has not finished; run it again")?;
+    for objection in &plan.objections {
+        if !shown_objections.contains(objection) {
+            writeln!(output, "warning: {objection}")?;
+        }
+    }
     let height = plan.header.version.height;
     writeln!(output, "History {history_id} starts at height {height}.")?;
     let cluster = Cluster::open(directory)?;

@@ -12,7 +12,7 @@ use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
 use super::surveyor::{POLL_INTERVAL, Surveyor, send_recovery_request};
-use crate::{Plan, PlanError, RecoveryError, Survey, plan_recovery};
+use crate::{Consent, Plan, PlanError, RecoveryError, Survey, plan_recovery};
 
 /// Limit on the wait for a majority of each partition to start.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -107,12 +107,16 @@ impl Recovery {
     }
 
     /// Returns a plan whose voters were all detached when they gave their evidence.
-    async fn detach_voters(&self, confirmed: &Plan) -> Result<Plan, RecoveryError> {
+    async fn detach_voters(
+        &self,
+        confirmed: &Plan,
+        consent: Consent,
+    ) -> Result<Plan, RecoveryError> {
         loop {
             let surveyor = self.create_surveyor(Duration::ZERO);
             let survey = surveyor.survey_cluster(|| {}).await?;
             let plan = self.create_plan(&survey)?;
-            if let Some(change) = plan.find_unconfirmed_change(confirmed) {
+            if let Some(change) = plan.find_unconfirmed_change(confirmed, consent) {
                 return Err(RecoveryError::Changed(change));
             }
             let mut voters = plan.list_voters();
@@ -169,12 +173,17 @@ impl Recovery {
     }
 
     /// Installs a new history, and then writes its id to `cluster.toml` and the bundles. Returns that
-    /// id and the executed plan, which has at least the blocks of `confirmed` and no other objection.
+    /// id and the executed plan, which has at least the blocks of `confirmed`, and only objections
+    /// that `consent` covers.
     ///
     /// After a failure or an interruption, replicas may be detached until a repetition succeeds.
-    pub async fn start_history(self, confirmed: &Plan) -> Result<(HistoryId, Plan), RecoveryError> {
+    pub async fn start_history(
+        self,
+        confirmed: &Plan,
+        consent: Consent,
+    ) -> Result<(HistoryId, Plan), RecoveryError> {
         let mut editor = self.open_editor()?;
-        let plan = self.detach_voters(confirmed).await?;
+        let plan = self.detach_voters(confirmed, consent).await?;
         let history_id = self.client.history_id().derive_child(rand::random());
         // Each stage repeats the earlier ones, so that it notices the loss of a source.
         let mut installations = Vec::new();

@@ -194,13 +194,15 @@ impl Surveyor<'_> {
     ) -> Result<Survey, RecoveryError> {
         let start = Instant::now();
         loop {
+            // A silent node prolongs a round, but the others have answered at its beginning.
+            let elapsed = start.elapsed();
             let mut survey = survey_nodes(self.client, self.excluded_nodes).await?;
             let loading_node = survey.iter_replicas().find_map(|(node, evidence)| {
                 (evidence.voting_status == VotingStatus::Loading).then_some(node)
             });
             let mut partitions = 0..survey.partitions().len() as u16;
             let is_complete = loading_node.is_none()
-                && partitions.all(|it| self.has_enough_replicas(&survey, it, start.elapsed()));
+                && partitions.all(|it| self.has_enough_replicas(&survey, it, elapsed));
             if is_complete || start.elapsed() >= self.timeout {
                 if let Some(node) = loading_node {
                     return Err(RecoveryError::Loading(node));

@@ -271,6 +271,42 @@ fn installed_log_keeps_the_rank_of_the_log_that_it_adopted_p3() {
 }
 
 #[test]
+fn lagging_voter_keeps_its_shared_blocks_and_its_rank_p3() {
+    for (lagging, expected_height) in [
+        (create_log(4, "ab", 0), 2),
+        (create_log(4, "abx", 0), 2),
+        (create_rebuilt_log(4), 1),
+    ] {
+        let plan = create_plan(&[&[create_log(5, "abcd", 0), lagging]]).unwrap();
+        let [_, installations] = plan.list_installations(HISTORY_ID.derive_child([1; 16]));
+        let installation = &installations[0].1;
+        let record = installation.interim_record.as_ref().unwrap();
+        assert_eq!(
+            (installation.shared_height, record.sequence),
+            (expected_height, 4)
+        );
+    }
+}
+
+#[test]
+fn later_objection_stops_a_recovery_unless_every_objection_is_accepted() {
+    let mut survey = create_survey(&[&[create_log(1, "ab", 2)]]);
+    let confirmed = plan_recovery(&survey, 1).unwrap();
+    let lost_version = list_headers("abc")[3].version;
+    survey.known_versions = vec![KnownVersion::new(SHARD, lost_version)];
+    let plan = plan_recovery(&survey, 1).unwrap();
+    let change = plan.find_unconfirmed_change(&confirmed, Consent::ShownObjections);
+    assert!(change.unwrap().contains("height 3"));
+    assert_eq!(
+        plan.find_unconfirmed_change(&confirmed, Consent::AnyObjection),
+        None
+    );
+    let shorter = create_plan(&[&[create_log(1, "a", 1)]]).unwrap();
+    let change = shorter.find_unconfirmed_change(&confirmed, Consent::AnyObjection);
+    assert_eq!(change.unwrap(), "the replicas now end at height 1");
+}
+
+#[test]
 fn blocks_of_another_history_never_count_whatever_their_epoch() {
     let current_id = HISTORY_ID.derive_child([1; 16]);
     let sibling_id = HISTORY_ID.derive_child([2; 16]);

@@ -91,6 +91,30 @@ fn recovery_that_a_power_loss_interrupts_is_repeated_and_keeps_every_commit() {
     assert!(repetition_count > SEED_COUNT);
 }
 
+/// The lagging voter acknowledged its last blocks, but never heard that they committed. The third
+/// replica lacks them, and its log has the same epoch.
+#[test]
+fn p3_lagging_voter_keeps_its_blocks_when_the_source_of_a_recovery_loses_its_disk() {
+    let [source, lagging, absent] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let lags = [100, 2, 4, 6].into_iter().cycle();
+    for (cut_time, lag) in (100..160).step_by(3).zip(lags) {
+        let faults = vec![
+            create_fault(cut_time - lag..1000, absent, FaultKind::isolate_nodes()),
+            create_fault(cut_time..900, lagging, FaultKind::isolate_nodes()),
+            create_fault(200..1000, NodeSet::Coordinators, POWER_LOSS),
+            create_fault(500..800, [source, lagging], FaultKind::Recover),
+            create_fault(850..900, source, FaultKind::Crash(DiskOutcome::Wiped)),
+            create_fault(1000..1300, NodeSet::All, FaultKind::Recover),
+        ];
+        let scenario = build_scenario(build_topology(1, 1, 1, 3), millis(1300), faults);
+        let coverage = assert_scenario_passes(scenario, &["recovery.interrupted"]);
+        assert_eq!(
+            coverage.get_count("check.recovery_keeps_commits"),
+            SEED_COUNT
+        );
+    }
+}
+
 #[test]
 fn partition_that_loses_a_majority_of_its_disks_continues_after_a_recovery() {
     let majority = [name_replica(0, 0), name_replica(0, 1)];

@@ -1,8 +1,9 @@
 //! The replica's steps of a recovery.
 //!
-//! A source installs the new history in one write. Any other replica first drops its record and its
-//! uncommitted blocks under the new id, and then follows the installation as it would a new
-//! leader: it catches up from the sources, and logs the record last.
+//! A source installs the new history in one write. Any other replica first moves to the new id with
+//! the blocks that it shares with the installation, which may be their only second copy (P3). It then
+//! follows the installation as it would a new leader: it catches up from the sources, and logs the
+//! first record last.
 
 use kiroa_protocol::{JobClass, Outbox, RECENT_HEADER_COUNT, ReadRefusal, Timestamp, VotingStatus};
 
@@ -147,7 +148,10 @@ impl Replica {
         let is_source = installation.sources.contains(&self.identity.replica);
         match list_installation_entries(state.chain(), installation, is_source) {
             Some(entries) => {
-                let record = is_source.then(|| installation.record.clone());
+                let record = match is_source {
+                    true => Some(installation.record.clone()),
+                    false => installation.interim_record.clone(),
+                };
                 let install = self.slot.begin_installation(history_id, entries, record);
                 run_job(outbox, JobClass::Background, || Event::Loaded(install()));
             }

@@ -26,6 +26,8 @@ fn create_installation(cluster: &mut Cluster) -> Installation {
         headers: vec![target.header],
         record: MembershipRecord::new(0, target.get_height(), VoterSet::new(0..3)),
         sources: [0].into(),
+        shared_height: 0,
+        interim_record: None,
     }
 }
 
