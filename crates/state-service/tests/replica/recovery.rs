@@ -72,6 +72,24 @@ fn history_is_installed_on_a_source_and_on_a_lagging_and_an_empty_replica() {
     }
 }
 
+#[test]
+fn p3_lagging_replica_has_its_interim_record_until_it_has_copied_the_blocks() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.nodes[1].is_isolated = true;
+    cluster.commit_blocks(5);
+    cluster.nodes[1].is_isolated = false;
+    let mut installation = create_installation(&mut cluster);
+    let interim_record = MembershipRecord::new(0, 0, VoterSet::new(0..3));
+    installation.interim_record = Some(interim_record.clone());
+    // The source serves no block before its own installation.
+    for (index, expected_record) in [(1, &interim_record), (0, &installation.record)] {
+        install_history(&mut cluster, index, &installation);
+        cluster.advance_time(2000);
+        let evidence = send_step(&mut cluster, 1, RecoveryRequest::GetEvidence);
+        assert_eq!(evidence.record.as_ref(), Some(expected_record));
+    }
+}
+
 /// Until the publication, a replica of the old history can still reach the installed one.
 #[test]
 fn p3_replica_serves_catch_up_only_to_peers_with_the_history_on_its_disk() {
