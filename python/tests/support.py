@@ -67,7 +67,7 @@ def reserve_ports(port_count: int, resources: ExitStack) -> int:
                 for port in range(base_port, base_port + port_count):
                     udp_socket = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
                     udp_socket.bind(("127.0.0.1", port))
-                    socket.create_server(("127.0.0.1", port)).close()
+                    socket.create_server(("", port)).close()
             except OSError:
                 continue
             resources.push(sockets.pop_all())

@@ -46,7 +46,9 @@ pub(crate) struct Layout {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
     pub(crate) replicas: u16,
     /// The port of the first node, on a loopback address that is unique to this process
-    #[arg(long, default_value_t = 14000)]
+    // Above the ports that tests reserve, and below the ephemeral ones. A unique address is not
+    // enough, because a node that listens on the wildcard address needs its port on all of them.
+    #[arg(long, default_value_t = 31_000)]
     pub(crate) base_port: u16,
 }
 

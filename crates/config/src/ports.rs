@@ -22,12 +22,17 @@ pub struct PortReservation {
 impl PortReservation {
     /// Reserves `port_count` ports at a random position.
     pub fn new(port_count: usize) -> io::Result<Self> {
+        Self::reserve_within(BASE_PORTS, port_count)
+    }
+
+    fn reserve_within(base_ports: Range<u16>, port_count: usize) -> io::Result<Self> {
         let reserve_port = |port| {
             let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| socket)
+            // A node may listen on any address, and the wildcard conflicts with each of them.
+            TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).map(|_| socket)
         };
         let mut attempts =
-            std::iter::repeat_with(|| rand::random_range(BASE_PORTS)).take(MAX_ATTEMPTS);
+            std::iter::repeat_with(|| rand::random_range(base_ports.clone())).take(MAX_ATTEMPTS);
         let reservation = attempts.find_map(|base_port| {
             let sockets = (base_port..).take(port_count).map(reserve_port);
             Some(Self {
@@ -37,8 +42,20 @@ impl PortReservation {
         });
         reservation.ok_or_else(|| {
             io::Error::other(format!(
-                "found no {port_count} consecutive free ports in {BASE_PORTS:?}"
+                "found no {port_count} consecutive free ports in {base_ports:?}"
             ))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn port_with_a_listener_on_another_loopback_address_is_not_reserved() {
+        let listener = TcpListener::bind("127.0.0.2:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        PortReservation::reserve_within(port..port + 1, 1).unwrap_err();
     }
 }

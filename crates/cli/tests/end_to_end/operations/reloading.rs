@@ -265,7 +265,7 @@ fn publish_to_nat_bundle(fixture: &Fixture, node: NodeId) {
 fn start_behind_nat(fixture: &Fixture, node: NodeId) -> Process {
     let mut command = create_command(&format!("node --name {node} --dir"));
     command.arg(create_nat_bundle(fixture, node));
-    Process(command.stderr(Stdio::null()).spawn().unwrap())
+    Process(command.spawn().unwrap())
 }
 
 /// A unit restarts the node at its new port while the files of the move are still arriving.
@@ -382,7 +382,10 @@ async fn client_without_a_revocation_does_not_confirm_the_address_of_a_replica()
                 .generation,
         };
         let mut service = StateClient::new(client.get_channel(replica).unwrap());
-        service.recover(request).await.unwrap();
+        // Only the node gives a status without a source; any other is a failed connection.
+        while let Err(status) = service.recover(request.clone()).await {
+            assert!(std::error::Error::source(&status).is_some(), "{status}");
+        }
     };
     let check_connections = async {
         fetch_evidence(&outdated_client).await;
