@@ -73,6 +73,18 @@ fn bench_verifies_every_root_and_reports_every_shard_with_and_without_its_cache(
     assert!(page.contains("5 of 5 roots") && !page.contains("injected faults"));
 }
 
+/// A shard that is suspected during a whole run gets no work, so one run must use both.
+#[test]
+fn bench_gives_work_to_every_shard() {
+    let directory = TempDir::new().unwrap();
+    wait_until("both shards get work in one run", || {
+        let output = run_successfully(&mut create_bench(directory.path(), "--blocks 20"));
+        let report = parse_lines(&output).remove(0);
+        assert_eq!(report["verified_block_count"], 20);
+        (0..2).all(|index| report["shards"][index]["prefetched_keys"].as_u64().unwrap() > 0)
+    });
+}
+
 #[test]
 fn bench_fails_when_a_root_differs_from_the_expected_file() {
     let directory = TempDir::new().unwrap();

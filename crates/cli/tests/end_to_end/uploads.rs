@@ -1,6 +1,7 @@
 //! Runs that go straight from clients to shards, `kiroa feed` and `kiroa replay`.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{BufRead, BufReader},
     net::TcpListener,
@@ -148,6 +149,35 @@ async fn batches_that_several_senders_preloaded_commit_as_one_block() {
         json!(commit.result.header.state_root),
         fixture.vector.expected[1]["state_root"]
     );
+}
+
+/// A block with a batch on a suspected shard is sent whole, so only the root is required of each.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn block_with_a_batch_on_each_of_three_shards_commits_by_reference() {
+    let block_flags = format!("{BLOCK_FLAGS} --batches 3");
+    let mut fixture = start_cluster_with_blocks(50, &block_flags, "--shards 3 --partitions 2");
+    let options = ClientOptions {
+        preload_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&fixture.cluster.directory, options).unwrap();
+    let (submissions, mut commits) = client.start_submitter(SubmitOptions::default());
+    for (height, block) in (1..).zip(fixture.vector.blocks.clone()) {
+        fixture.wait_until_healthy();
+        let submission = client.preload_block(block, &[0, 1, 2]).await;
+        let references = submission.references.iter().flatten();
+        let shards = BTreeSet::from_iter(references.map(|reference| reference.shard));
+        submissions.send(submission).await.unwrap();
+        let commit = commits.recv().await.unwrap().unwrap();
+        assert_eq!(
+            json!(commit.result.header.state_root),
+            fixture.vector.expected[height]["state_root"]
+        );
+        if commit.is_preloaded && shards.len() == 3 {
+            return;
+        }
+    }
+    panic!("no block committed by reference to three shards");
 }
 
 /// P4.

@@ -197,6 +197,19 @@ fn old_host_of_a_sole_replica_elects_no_coordinator_that_lacks_the_move() {
 }
 
 #[test]
+fn sole_replica_moves_before_its_first_start() {
+    let mut fixture = Fixture::create("tiny", &format!("{LAYOUT} 1"));
+    fixture.change_cluster("move state-0-0");
+    fixture
+        .supervisor
+        .start_nodes(fixture.list_nodes())
+        .unwrap();
+    fixture.wait_for_change();
+    fixture.wait_for_voters(&[1]);
+    fixture.submit_prefix(1);
+}
+
+#[test]
 fn successor_refuses_a_copy_of_the_old_replicas_directory() {
     let mut fixture = start_cluster(1);
     fixture.complete_change("move state-0-0");
