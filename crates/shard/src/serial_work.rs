@@ -126,8 +126,11 @@ impl SerialWork {
         exchange: &mut Exchange,
         scope: &mut Scope<'_>,
     ) {
-        assert!(self.is_running, "a result needs a running group");
-        self.is_running = false;
+        // P5: the heartbeats decide how long this state lives. If one omits the attempt and the next
+        // lists it again, the job belongs to the earlier state.
+        if !std::mem::take(&mut self.is_running) {
+            return;
+        }
         self.job_count += 1;
         let Ok(replies) = result else {
             return self.fail_work(SliceFailure::InvalidInput, scope);

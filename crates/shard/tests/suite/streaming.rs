@@ -71,3 +71,23 @@ fn later_slices_delay_their_requests_until_a_timeout() {
     cluster.advance_time(25);
     cluster.finish_attempt("paced requests");
 }
+
+#[test]
+fn p5_serial_job_that_outlives_the_state_of_its_attempt_is_ignored() {
+    let mut cluster = start_contended_block(u64::MAX);
+    // Shard 4 has no slice, so its only jobs are those of the serial executor.
+    while !cluster.jobs.iter().any(|job| job.0 == 4) {
+        assert!(cluster.run_random_step());
+    }
+    let attempts = std::mem::take(&mut cluster.live_attempts.attempts);
+    cluster.packets.clear();
+    cluster.queue_live_attempts(false);
+    cluster.live_attempts.attempts = attempts;
+    cluster.queue_live_attempts(false);
+    for packet in std::mem::take(&mut cluster.packets) {
+        cluster.deliver_packet(packet);
+    }
+    cluster.run_until_idle();
+    cluster.start_attempt(4);
+    cluster.finish_attempt("an attempt that was listed again");
+}
