@@ -19,6 +19,9 @@ use crate::{
     report::{CheckResult, require, violation},
 };
 
+/// The end of the error with which the rules fence stops a node.
+const FOREIGN_RULES_ADVICE: &str = "start this node with a program that has the chain's rules";
+
 impl Node {
     pub(super) fn new(id: NodeId) -> Self {
         Self {
@@ -368,18 +371,28 @@ impl World<'_> {
     pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
         self.trace_node(index, format_args!("stops: {error}"));
         let (id, has_disk_error) = (self.nodes[index].id, self.nodes[index].disk_error.is_some());
+        let is_removal = error == ReplicaError::Removed.to_string();
+        // Nodes are assumed not to lie, so one that is told of its removal, or of a commit under other
+        // rules, must exit. A corrupted frame can say either.
+        if self.has_corrupted_frame && (is_removal || error.contains(FOREIGN_RULES_ADVICE)) {
+            self.checker.coverage.count_event("stop.corrupted_frame");
+            self.crash_node(index, DiskOutcome::Intact, millis(10));
+            return Ok(());
+        }
         let NodeId::State { partition, replica } = id else {
             return Err(violation!("P5", "{id} stopped: {error}"));
         };
-        if error == ReplicaError::Removed.to_string() {
+        if is_removal {
             return self.handle_removal(index, partition, replica);
         }
         // A replaced history may have been beyond its tolerance.
-        let is_unchecked = self.checker.is_beyond_tolerance || !self.has_latest_history(index);
+        let has_old_history = !self.has_latest_history(index);
+        let is_unchecked = self.checker.is_beyond_tolerance || has_old_history;
         let replica = self.checker.get_replica_mut(id);
         let counter = if replica.is_foreign && (replica.is_faulty || !has_disk_error) {
             replica.disk.wipe_contents();
-            (replica.is_foreign, replica.promised_epoch) = (false, 0);
+            // With an outdated cluster.toml, the node binds the empty disk to the replaced history.
+            (replica.is_foreign, replica.promised_epoch) = (has_old_history, 0);
             "stop.foreign_disk"
         } else if has_disk_error {
             "stop.disk_error"

@@ -128,3 +128,23 @@ fn partition_that_loses_a_majority_of_its_disks_continues_after_a_recovery() {
     let coverage = assert_scenario_passes(scenario, &["run.beyond_tolerance"]);
     assert_eq!(coverage.get_count("run.recovered"), SEED_COUNT);
 }
+
+/// Replica 0 is emptied while its host has the first recovery's `cluster.toml`, but not the second's.
+#[test]
+fn replica_that_copies_a_replaced_history_stops_again_and_joins_the_latest() {
+    let exclude_nodes = |nodes: Vec<_>| NodeSet::Complement(NodeSet::List(nodes).into());
+    let old_side = vec![Coordinator(0), name_replica(0, 0), name_replica(0, 2)];
+    let faults = vec![
+        create_fault(0..1000, name_replica(0, 0), POWER_LOSS),
+        create_fault(
+            100..300,
+            exclude_nodes(vec![name_replica(0, 0)]),
+            FaultKind::Recover,
+        ),
+        create_fault(800..3000, exclude_nodes(old_side), FaultKind::Recover),
+    ];
+    let scenario = build_scenario(build_topology(1, 1, 1, 3), millis(4000), faults);
+    let coverage = assert_scenario_passes(scenario, &["recovery.published"]);
+    // Replica 2 stops once in each run.
+    assert!(coverage.get_count("stop.foreign_disk") > 2 * SEED_COUNT);
+}
