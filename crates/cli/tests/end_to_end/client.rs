@@ -29,6 +29,7 @@ use tokio::{
 
 use crate::{
     fixture::{Fixture, TIMEOUT, create_command, run_successfully},
+    proxy::create_proxied_bundle,
     uploads::{create_listener, open_cut_off_client},
 };
 
@@ -99,27 +100,14 @@ async fn references_to_other_content_are_refused_after_the_earlier_results() {
     assert_eq!(header.block_hash, valid.block.compute_hash());
 }
 
-/// Opens a client that reaches `coordinator` through a proxy. `forward_bytes` serves each pair of
-/// an inbound and an outbound connection.
+/// Opens a client that reaches `coordinator` through a proxy that runs `forward_bytes`.
 fn open_client_with_proxy<F: Future<Output = ()> + Send + 'static>(
     fixture: &Fixture,
     coordinator: NodeId,
-    forward_bytes: impl Fn(TcpStream, TcpStream) -> F + Send + 'static,
+    forward_bytes: impl Fn(TcpStream, TcpStream) -> F + Clone + Send + 'static,
 ) -> Client {
-    let port = fixture.cluster.config.nodes[&coordinator].port;
-    let listeners = [create_listener(coordinator)];
-    let client = open_cut_off_client(fixture, &listeners);
-    let [(_, listener)] = listeners;
-    listener.set_nonblocking(true).unwrap();
-    let listener = TcpListener::from_std(listener).unwrap();
-    tokio::spawn(async move {
-        while let Ok((inbound, _)) = listener.accept().await {
-            if let Ok(outbound) = TcpStream::connect(("127.0.0.1", port)).await {
-                tokio::spawn(forward_bytes(inbound, outbound));
-            }
-        }
-    });
-    client
+    let bundle = create_proxied_bundle(fixture, &[coordinator], forward_bytes);
+    Client::open(bundle, ClientOptions::default()).unwrap()
 }
 
 /// Opens a client whose proxy forwards nothing on the connections that it accepted before the time

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,14 +17,11 @@ use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
 use kiroa_types::{NodeId, Value};
 use tempfile::TempDir;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     fixture::{Fixture, Vector, create_command, run_successfully},
-    uploads::{create_cut_off_bundle, create_listener},
+    proxy::create_proxied_bundle,
 };
 
 const CLUSTER: &str = "--shards 2 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true";
@@ -214,21 +212,16 @@ fn start_layout_with_blocks(init_flags: &str, block_flags: &str) -> Fixture {
     fixture
 }
 
-/// Forwards each connection of `listener` to `port`, and its responses at 100 KB/s. `max_byte_count`
-/// is the most that one connection has returned.
-async fn run_slow_proxy(
-    listener: std::net::TcpListener,
-    port: u16,
-    max_byte_count: Arc<AtomicUsize>,
-) -> std::io::Result<()> {
-    listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
-    loop {
-        let (mut requests, mut client) = listener.accept().await?.0.into_split();
-        let (mut responses, mut node) = TcpStream::connect(("127.0.0.1", port)).await?.into_split();
+/// Returns a client bundle that gets the responses of `state-0-0` at 100 KB/s. `max_byte_count` is
+/// the most that one connection has returned.
+fn create_slow_bundle(fixture: &Fixture, max_byte_count: Arc<AtomicUsize>) -> PathBuf {
+    let nodes = ["state-0-0".parse().unwrap()];
+    create_proxied_bundle(fixture, &nodes, move |inbound, outbound| {
+        let (mut requests, mut client) = inbound.into_split();
+        let (mut responses, mut node) = outbound.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node).await });
         let max_byte_count = max_byte_count.clone();
-        tokio::spawn(async move {
+        async move {
             let (mut buffer, mut byte_count) = ([0; 8192], 0);
             while let Ok(length @ 1..) = responses.read(&mut buffer).await
                 && client.write_all(&buffer[..length]).await.is_ok()
@@ -237,29 +230,18 @@ async fn run_slow_proxy(
                 max_byte_count.fetch_max(byte_count, Relaxed);
                 tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
             }
-        });
-    }
+        }
+    })
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn feed_returns_a_block_whose_transfer_outlasts_the_timeout() {
     let fixture = start_with_blocks(1, "--block-count 2 --transactions 20000");
-    let node = NodeId::State {
-        partition: 0,
-        replica: 0,
-    };
-    let listeners = [create_listener(node)];
     let options = ClientOptions {
         timeout: Duration::from_secs(5),
         ..ClientOptions::default()
     };
-    let slow_client = Client::open(create_cut_off_bundle(&fixture, &listeners), options).unwrap();
-    let [(_, listener)] = listeners;
-    tokio::spawn(run_slow_proxy(
-        listener,
-        fixture.cluster.config.nodes[&node].port,
-        Arc::default(),
-    ));
+    let slow_client = Client::open(create_slow_bundle(&fixture, Arc::default()), options).unwrap();
     let read_block = async |client: Client| {
         let mut feed = Box::pin(client.stream_changes(1));
         feed.next().await.unwrap().unwrap()
@@ -281,15 +263,8 @@ fn count_record_bytes(block: &BlockChanges) -> usize {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn subscriber_with_a_backlog_leaves_a_slow_replica() {
     let fixture = start_with_blocks(3, "--block-count 200 --transactions 200");
-    let node = NodeId::State {
-        partition: 0,
-        replica: 0,
-    };
-    let listeners = [create_listener(node)];
-    let bundle = create_cut_off_bundle(&fixture, &listeners);
-    let ([(_, listener)], slow_byte_count) = (listeners, Arc::<AtomicUsize>::default());
-    let port = fixture.cluster.config.nodes[&node].port;
-    tokio::spawn(run_slow_proxy(listener, port, slow_byte_count.clone()));
+    let slow_byte_count = Arc::<AtomicUsize>::default();
+    let bundle = create_slow_bundle(&fixture, slow_byte_count.clone());
     // Each feed starts at a random replica.
     let feeds = (0..12).map(async |_| {
         let client = Client::open(&bundle, ClientOptions::default()).unwrap();

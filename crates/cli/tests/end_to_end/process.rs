@@ -1,4 +1,4 @@
-//! Child processes, and waiting with a timeout. `lifecycle.rs` also includes this module.
+//! Child processes, and waiting with a timeout.
 
 use std::{
     fs,

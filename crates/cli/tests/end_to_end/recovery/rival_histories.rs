@@ -13,13 +13,13 @@ use kiroa_config::Cluster;
 use kiroa_types::NodeId;
 use tokio::{
     io::{copy, copy_bidirectional, sink},
-    net::{TcpListener, TcpStream},
     sync::watch,
 };
 
 use super::{Files, REPLICATED, name_replica};
 use crate::{
     fixture::{Fixture, Process, TIMEOUT, assert_refused, create_command, wait_until},
+    proxy::create_proxied_bundle,
     snapshot::{ExportedFile, create_export_command},
     uploads::{create_cut_off_bundle, create_listener},
 };
@@ -206,31 +206,30 @@ fn feed_waits_at_a_height_that_only_the_old_history_has() {
     assert_feed_waits(fixture, 4, TIMEOUT);
 }
 
-/// Forwards each connection of `listener` to `port`. After a change of `resets`, it closes each
-/// earlier connection at the client's next use, or with `is_silent` discards its bytes.
-async fn run_resetting_proxy(
-    listener: std::net::TcpListener,
-    port: u16,
+/// Returns a client bundle that reaches `CURRENT_REPLICAS` through a proxy. After a change of `resets`,
+/// it closes each earlier connection at the client's next use, or with `is_silent` discards its bytes.
+fn create_resetting_bundle(
+    fixture: &Fixture,
     resets: watch::Sender<()>,
     is_silent: bool,
-) -> std::io::Result<()> {
-    listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
-    loop {
-        let mut inbound = listener.accept().await?.0;
-        let mut outbound = TcpStream::connect(("127.0.0.1", port)).await?;
-        let mut resets = resets.subscribe();
-        tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                _ = resets.changed() => match is_silent {
-                    true => drop(copy(&mut inbound, &mut sink()).await),
-                    false => drop(inbound.peek(&mut [0]).await),
-                },
-                _ = copy_bidirectional(&mut inbound, &mut outbound) => {}
+) -> PathBuf {
+    create_proxied_bundle(
+        fixture,
+        &CURRENT_REPLICAS,
+        move |mut inbound, mut outbound| {
+            let mut resets = resets.subscribe();
+            async move {
+                tokio::select! {
+                    biased;
+                    _ = resets.changed() => match is_silent {
+                        true => drop(copy(&mut inbound, &mut sink()).await),
+                        false => drop(inbound.peek(&mut [0]).await),
+                    },
+                    _ = copy_bidirectional(&mut inbound, &mut outbound) => {}
+                }
             }
-        });
-    }
+        },
+    )
 }
 
 #[test]
@@ -245,22 +244,9 @@ fn peers_whose_connections_are_silent_are_asked_on_new_ones() {
 
 fn check_feed_after_connection_loss(is_silent: bool) {
     let histories = TwoHistories::start(4);
-    let fixture = &histories.fixture;
-    let listeners = CURRENT_REPLICAS.map(create_listener);
-    let (bundle, resets) = (
-        create_cut_off_bundle(fixture, &listeners),
-        watch::Sender::new(()),
-    );
+    let resets = watch::Sender::new(());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        for (node, listener) in listeners {
-            let port = fixture.cluster.config.nodes[&node].port;
-            tokio::spawn(run_resetting_proxy(
-                listener,
-                port,
-                resets.clone(),
-                is_silent,
-            ));
-        }
+        let bundle = create_resetting_bundle(&histories.fixture, resets.clone(), is_silent);
         // Each feed starts at a random replica.
         let clients = [(); 16].map(|()| Client::open(&bundle, ClientOptions::default()).unwrap());
         for client in &clients {
