@@ -26,6 +26,8 @@ fn create_installation(cluster: &mut Cluster) -> Installation {
         headers: vec![target.header],
         record: MembershipRecord::new(0, target.get_height(), VoterSet::new(0..3)),
         sources: [0].into(),
+        shared_height: 0,
+        interim_record: None,
     }
 }
 
@@ -67,6 +69,24 @@ fn history_is_installed_on_a_source_and_on_a_lagging_and_an_empty_replica() {
             assert_eq!(evidence.headers.last(), Some(&installation.target));
             assert!(evidence.is_detached);
         }
+    }
+}
+
+#[test]
+fn p3_lagging_replica_has_its_interim_record_until_it_has_copied_the_blocks() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.nodes[1].is_isolated = true;
+    cluster.commit_blocks(5);
+    cluster.nodes[1].is_isolated = false;
+    let mut installation = create_installation(&mut cluster);
+    let interim_record = MembershipRecord::new(0, 0, VoterSet::new(0..3));
+    installation.interim_record = Some(interim_record.clone());
+    // The source serves no block before its own installation.
+    for (index, expected_record) in [(1, &interim_record), (0, &installation.record)] {
+        install_history(&mut cluster, index, &installation);
+        cluster.advance_time(2000);
+        let evidence = send_step(&mut cluster, 1, RecoveryRequest::GetEvidence);
+        assert_eq!(evidence.record.as_ref(), Some(expected_record));
     }
 }
 
