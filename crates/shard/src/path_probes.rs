@@ -56,9 +56,12 @@ impl PathProbes {
             }
             _ if probe.is_reply => {
                 let record_reply = |_: &_, (pending, repliers): &mut (PathProbe, BTreeSet<_>)| {
-                    pending.sent_at == probe.sent_at
-                        && repliers.insert(from)
-                        && is_complete(pending, repliers, environment)
+                    if pending.sent_at != probe.sent_at {
+                        return false;
+                    }
+                    // A repeated reply completes the probe if the voters have changed since the first.
+                    repliers.insert(from);
+                    is_complete(pending, repliers, environment)
                 };
                 for (coordinator, (probe, _)) in self.pending.extract_if(.., record_reply) {
                     outbox.send_message(coordinator, probe.into_reply());
