@@ -10,6 +10,6 @@
 
 **Rejected.** A limit that fits 256 MiB, 2.7 million accesses, would refuse blocks that earlier builds committed on a few partitions. A limit on the changed bytes is known only after execution, when replicas may have logged a part.
 
-**Tests.** `crates/node/tests/large_blocks.rs`, and one unit test for each buffer. With 2^24 distinct keys, 1.6 GB, the first of those tests passed once in 142 s on a busy machine, with 22 GB for five nodes and the client.
+**Tests.** `crates/node/tests/api/large_blocks.rs`, and one unit test for each buffer. With 2^24 distinct keys, 1.6 GB, the first of those tests passed once in 142 s on a busy machine, with 22 GB for five nodes and the client.
 
 **Cost.** A block of 2^24 to 2^26 accesses, which a large layout could commit, is now refused. The chain planner's window still holds only 2^27 accesses, which a long backlog of a compact runtime's blocks with over 4 million each could exceed; that was not tried.

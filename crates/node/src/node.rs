@@ -116,6 +116,7 @@ pub fn raise_descriptor_limit() -> io::Result<()> {
 }
 
 /// A node that runs on its own threads within this process, until it is dropped.
+/// Jobs that are running then still finish, and keep the data directory locked until they do.
 /// [`run_node`] is the usual way to run one.
 pub struct Node {
     resources: Arc<Resources>,

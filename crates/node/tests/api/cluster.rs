@@ -1,20 +1,21 @@
 //! A cluster whose nodes run in this process, with a runtime other than the ledger.
 
-use std::{future::ready, sync::Arc};
+use std::{collections::BTreeMap, future::ready, sync::Arc};
 
 use futures::stream;
 use hyper_util::rt::TokioIo;
 use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
 use kiroa_client::{Client, ClientError, ClientOptions};
 use kiroa_config::{
-    ClientRole, Cluster, ClusterSpec, HTTP2_ALPN, Hosts, Identity, PortReservation, Tuning,
+    ClientRole, Cluster, ClusterSpec, HTTP2_ALPN, Identity, PortReservation, Tuning,
     build_topology, get_server_name,
 };
 use kiroa_node::{Node, NodeOptions, create_cluster};
 use kiroa_protocol::api::BlockContent;
+use kiroa_storage::FileDisk;
 use kiroa_types::{
-    AccessMode, AccessSets, Block, BlockContext, GenesisSource, Hash, Header, NodeId, Partitioning,
-    RecordSink, Runtime, TransactionState, encode_batch,
+    AccessMode, AccessSets, Block, BlockContext, Hash, NodeId, Runtime, Topology, TransactionState,
+    encode_batch,
 };
 use tempfile::TempDir;
 use tokio::{
@@ -27,7 +28,7 @@ use tonic::{
     transport::{Channel, Endpoint},
 };
 
-use crate::retry::retry_call;
+use crate::retry::{retry_call, wait_until};
 
 pub(crate) const COORDINATOR: NodeId = NodeId::Coordinator(0);
 pub(crate) const SHARD: NodeId = NodeId::Shard(0);
@@ -36,8 +37,8 @@ pub(crate) const STATE: NodeId = NodeId::State {
     replica: 0,
 };
 
-/// Each transaction adds 1 to the counter that its first byte names. Genesis is empty.
-pub(crate) struct Counters;
+/// Each transaction adds 1 to the counter that its first byte names.
+struct Counters;
 
 pub(crate) fn derive_key(transaction: &[u8]) -> Hash {
     Hash::digest(transaction.get(..1).unwrap_or_default())
@@ -71,19 +72,13 @@ impl Runtime for Counters {
     }
 }
 
-impl GenesisSource for Counters {
-    fn estimate_record_count(&self) -> u64 {
-        0
-    }
-
-    fn emit_records(&self, _: Partitioning, _: u16, _: &RecordSink<'_>) {}
-}
-
 pub(crate) struct TestCluster {
     pub(crate) cluster: Cluster,
     pub(crate) admin: Client,
     pub(crate) query: Client,
-    pub(crate) nodes: Vec<Node>,
+    runtime: Arc<dyn Runtime>,
+    options: NodeOptions,
+    nodes: BTreeMap<NodeId, Node>,
     _directory: TempDir,
     _ports: PortReservation,
 }
@@ -99,30 +94,24 @@ impl TestCluster {
         tuning: Tuning,
     ) -> Self {
         let topology = build_topology(1, 2, 2, replica_count).unwrap();
+        Self::start_runtime(Arc::new(Counters), topology, options, tuning).await
+    }
+
+    /// Starts a cluster with an empty genesis.
+    pub(crate) async fn start_runtime(
+        runtime: Arc<dyn Runtime>,
+        topology: Topology,
+        options: NodeOptions,
+        tuning: Tuning,
+    ) -> Self {
         let ports = PortReservation::new(topology.list_nodes().count()).unwrap();
         let directory = TempDir::new().unwrap();
+        let root = kiroa_reference::compute_genesis_root(&BTreeMap::new());
         let spec = ClusterSpec {
-            runtime: Counters.name().to_owned(),
-            topology,
-            hosts: Hosts::default(),
-            base_port: ports.base_port,
-            base: Header::from_genesis_root(kiroa_reference::compute_genesis_root(&Counters)),
-            genesis_digest: Hash::ZERO,
-            genesis_file: None,
             tuning,
+            ..ClusterSpec::new(&*runtime, topology, ports.base_port, root)
         };
         let cluster = create_cluster(directory.path(), &spec).unwrap();
-        let start_node = |node| {
-            Node::start(
-                &cluster,
-                node,
-                Arc::new(Counters),
-                Some(Arc::new(Counters)),
-                options,
-            )
-            .unwrap()
-        };
-        let nodes = spec.topology.list_nodes().map(start_node).collect();
         let [admin, query] = [ClientRole::Admin, ClientRole::Query].map(|role| {
             Client::open(
                 directory.path(),
@@ -133,15 +122,37 @@ impl TestCluster {
             )
             .unwrap()
         });
-        admin.wait_until_ready().await.unwrap();
-        Self {
+        let mut started = Self {
             cluster,
             admin,
             query,
-            nodes,
+            runtime,
+            options,
+            nodes: BTreeMap::new(),
             _directory: directory,
             _ports: ports,
+        };
+        for node in topology.list_nodes() {
+            started.start_node(node);
         }
+        started.admin.wait_until_ready().await.unwrap();
+        started
+    }
+
+    pub(crate) fn start_node(&mut self, node: NodeId) {
+        let (runtime, genesis) = (self.runtime.clone(), Arc::new(BTreeMap::new()));
+        let started = Node::start(&self.cluster, node, runtime, Some(genesis), self.options);
+        self.nodes.insert(node, started.unwrap());
+    }
+
+    /// Returns once the jobs of `node` have ended too. They hold the lock of its data directory.
+    pub(crate) async fn stop_node(&mut self, node: NodeId) {
+        self.nodes.remove(&node).unwrap();
+        let directory = self.cluster.get_data_directory(node);
+        wait_until("the data directory is unlocked", async || {
+            FileDisk::open(&directory).is_ok()
+        })
+        .await;
     }
 
     pub(crate) async fn get_committed_height(&self) -> u64 {

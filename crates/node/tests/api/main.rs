@@ -4,19 +4,18 @@ mod admission;
 mod cluster;
 mod forwarding;
 mod isolation;
+mod large_blocks;
 mod limits;
 mod memory;
 mod result_streams;
 mod retry;
-
-use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kiroa_api::proto::{
     self, admin_client::AdminClient, shard_client::ShardClient, state_client::StateClient,
 };
 use kiroa_config::{ClientRole, Cluster, Identity, Tuning};
-use kiroa_node::{Node, NodeOptions};
+use kiroa_node::NodeOptions;
 use kiroa_types::{NodeId, limits::MAX_BLOCK_BYTES};
 use tonic::Code;
 use tonic_health::pb::{
@@ -29,8 +28,8 @@ use tonic_reflection::pb::v1::{
 
 use crate::{
     cluster::{
-        COORDINATOR, Counters, SHARD, STATE, TestCluster, connect_coordinator, derive_key,
-        encode_block, get_diagnostics, submit_blocks, wrap_bytes,
+        COORDINATOR, SHARD, STATE, TestCluster, connect_coordinator, derive_key, encode_block,
+        get_diagnostics, submit_blocks, wrap_bytes,
     },
     retry::{TIMEOUT, expect_refusal, retry_call, wait_until},
 };
@@ -306,13 +305,9 @@ async fn receipts_come_from_any_replica_that_retains_them() {
             .len(),
         300
     );
-    let mut node_ids = cluster.cluster.config.topology.list_nodes();
-    let index = node_ids.position(|node| node == STATE).unwrap();
-    let node = cluster.nodes.remove(index);
-    tokio::task::spawn_blocking(|| drop(node)).await.unwrap();
+    cluster.stop_node(STATE).await;
     std::fs::remove_dir_all(cluster.cluster.get_data_directory(STATE)).unwrap();
-    let (runtime, options) = (Arc::new(Counters), NodeOptions::default());
-    let _node = Node::start(&cluster.cluster, STATE, runtime, None, options).unwrap();
+    cluster.start_node(STATE);
     wait_until("the replica has the state", async || {
         cluster.query.get_subtree_root(STATE, 300).await.is_ok()
     })

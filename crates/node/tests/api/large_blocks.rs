@@ -1,16 +1,17 @@
 //! Blocks of a custom runtime whose few bytes declare millions of accesses.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use kiroa_client::{Client, ClientOptions};
-use kiroa_config::{Cluster, ClusterSpec, PortReservation, build_topology};
-use kiroa_node::{Node, NodeOptions, create_cluster};
+use kiroa_config::{Tuning, build_topology};
+use kiroa_node::NodeOptions;
 use kiroa_types::{
-    AccessMode, AccessSets, Block, BlockContext, Hash, NodeId, Runtime, TransactionState,
-    encode_batch, limits::MAX_BLOCK_ACCESSES,
+    AccessMode, AccessSets, Block, BlockContext, Hash, Runtime, TransactionState, encode_batch,
+    limits::MAX_BLOCK_ACCESSES,
 };
-use tempfile::TempDir;
+
+use crate::cluster::TestCluster;
 
 /// Only a hung test reaches it.
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -78,91 +79,59 @@ fn create_block(height: u64, stride: u32, access_count: usize) -> Block {
     Block::from_batches(context, &[encode_batch(&transactions)]).unwrap()
 }
 
-struct TestCluster {
-    client: Client,
-    nodes: BTreeMap<NodeId, Node>,
-    cluster: Cluster,
-    _directory: TempDir,
-    _ports: PortReservation,
+/// Returns a healthy cluster, and a client whose timeout allows for these blocks.
+async fn start_cluster(shard_count: u16, replica_count: u16) -> (TestCluster, Client) {
+    let topology = build_topology(1, shard_count, 1, replica_count).unwrap();
+    let mut tuning = Tuning::default();
+    tuning
+        .apply_assignment("storage.is_feed_enabled=true")
+        .unwrap();
+    let runtime = Arc::new(RangeWriter);
+    let cluster =
+        TestCluster::start_runtime(runtime, topology, NodeOptions::default(), tuning).await;
+    let options = ClientOptions {
+        timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(&cluster.cluster.directory, options).unwrap();
+    wait_until_healthy(&client).await;
+    (cluster, client)
 }
 
-impl TestCluster {
-    async fn start(shard_count: u16, replica_count: u16) -> Self {
-        let topology = build_topology(1, shard_count, 1, replica_count).unwrap();
-        let ports = PortReservation::new(topology.list_nodes().count()).unwrap();
-        let directory = TempDir::new().unwrap();
-        let root = kiroa_reference::compute_genesis_root(&BTreeMap::new());
-        let mut spec = ClusterSpec::new(&RangeWriter, topology, ports.base_port, root);
-        (spec.tuning.apply_assignment("storage.is_feed_enabled=true")).unwrap();
-        let cluster = create_cluster(directory.path(), &spec).unwrap();
-        let options = ClientOptions {
-            timeout: TIMEOUT,
-            ..ClientOptions::default()
-        };
-        let mut started = Self {
-            client: Client::open(directory.path(), options).unwrap(),
-            nodes: BTreeMap::new(),
-            cluster,
-            _directory: directory,
-            _ports: ports,
-        };
-        topology
-            .list_nodes()
-            .for_each(|node| started.start_node(node));
-        started.wait_until_healthy().await;
-        started
-    }
-
-    fn start_node(&mut self, node: NodeId) {
-        let (genesis, options) = (Arc::new(BTreeMap::new()), NodeOptions::default());
-        let started = Node::start(
-            &self.cluster,
-            node,
-            Arc::new(RangeWriter),
-            Some(genesis),
-            options,
-        );
-        self.nodes.insert(node, started.unwrap());
-    }
-
-    async fn wait_until_healthy(&self) {
-        let shard_count = self.client.topology().shard_count;
-        let poll_status = async {
-            while !(self.client.get_status().await).is_ok_and(|it| it.1.is_healthy(shard_count)) {
-                tokio::time::sleep(Duration::from_millis(50)).await;
-            }
-        };
-        tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
-    }
+async fn wait_until_healthy(client: &Client) {
+    let shard_count = client.topology().shard_count;
+    let poll_status = async {
+        while !(client.get_status().await).is_ok_and(|it| it.1.is_healthy(shard_count)) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
 }
 
 #[tokio::test]
 async fn block_that_changes_over_256_mebibytes_commits_and_reaches_a_lagging_replica_and_the_feed()
 {
     const KEY_COUNT: usize = (256 << 20) / 97 + 10_000;
-    let mut cluster = TestCluster::start(1, 3).await;
+    let (mut cluster, client) = start_cluster(1, 3).await;
     let lagging = "state-0-2".parse().unwrap();
-    cluster.nodes.remove(&lagging);
-    let result = (cluster
-        .client
-        .commit_block(create_block(1, 1, KEY_COUNT))
-        .await)
-        .unwrap();
-    let changes = pin!(cluster.client.stream_changes(1)).next().await;
+    cluster.stop_node(lagging).await;
+    let block = create_block(1, 1, KEY_COUNT);
+    let result = client.commit_block(block).await.unwrap();
+    let changes = pin!(client.stream_changes(1)).next().await;
     let changes = changes.unwrap().unwrap();
     assert_eq!(
         (changes.header, changes.records.len()),
         (result.header, KEY_COUNT)
     );
     cluster.start_node(lagging);
-    cluster.wait_until_healthy().await;
+    wait_until_healthy(&client).await;
 }
 
 #[tokio::test]
 async fn every_layout_refuses_the_same_number_of_accesses() {
     for shard_count in [1, 3] {
-        let cluster = TestCluster::start(shard_count, 1).await;
-        let commit_block = |count| cluster.client.commit_block(create_block(1, 0, count));
+        let (_cluster, client) = start_cluster(shard_count, 1).await;
+        let commit_block = |count| client.commit_block(create_block(1, 0, count));
         let error = commit_block(MAX_BLOCK_ACCESSES + 1).await.unwrap_err();
         let expected = "16777217 accesses, above the limit of 16777216";
         assert!(error.to_string().contains(expected), "{error}");
