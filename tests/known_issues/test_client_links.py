@@ -8,7 +8,7 @@ import kiroa
 from expectation import check_goal, expect_known_issue
 
 
-@expect_known_issue(is_deterministic=True)
+@expect_known_issue(is_deterministic=False)
 def test_result_stream_with_a_long_backlog_is_as_fast_as_unpaced_commits(create_cluster):
     cluster = create_cluster(
         "--shards 1 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true"

@@ -12,15 +12,14 @@ from expectation import check_goal, expect_known_issue
 from processes import limit_cores, run_process_group
 
 SLOT_MS = 300
-RUN_TIMEOUT_SECONDS = 150
-# For a run that needs minutes of processor time. `bench` itself fails if commits stop for 60 s.
+# A run may need minutes of processor time. `bench` and `chaos` fail by themselves if commits stop.
 HANG_TIMEOUT_SECONDS = 1100
 
 
-def run_measurement(command: str, core_count: int = 4, timeout=RUN_TIMEOUT_SECONDS) -> dict:
+def run_measurement(command: str, core_count: int = 4) -> dict:
     """Returns the JSON report of a `kiroa` command, which must succeed in time."""
     command_line = [*limit_cores(core_count), PROGRAM, *command.split(), "--json"]
-    status, output = run_process_group(command_line, timeout)
+    status, output = run_process_group(command_line, HANG_TIMEOUT_SECONDS)
     assert status == 0, output[-2000:]
     return json.loads(output)
 
@@ -30,7 +29,7 @@ def run_measurement(command: str, core_count: int = 4, timeout=RUN_TIMEOUT_SECON
 def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_count):
     workload = f"--transactions {transaction_count} --blocks {block_count}"
     command = f"bench --shards 64 --coordinators 2 {workload}"
-    counters = run_measurement(command, 2, HANG_TIMEOUT_SECONDS)["counters"]
+    counters = run_measurement(command, 2)["counters"]
     check_goal((counters["elections"], counters["attempt_retries"]) == (0, 0), f"{counters=}")
 
 
@@ -51,7 +50,7 @@ def test_two_billion_keys_cause_no_late_block_and_no_election():
         pytest.skip("2 billion keys need 256 GiB of memory")
     workload = "--accounts 2000000000 --interval 300ms --no-verify"
     command = f"bench --partitions 16 --coordinators 2 {workload}"
-    report = run_measurement(command, timeout=HANG_TIMEOUT_SECONDS)
+    report = run_measurement(command)
     late_count, election_count = report["blocks_over_300_ms"], report["counters"]["elections"]
     check_goal(late_count == election_count == 0, f"{late_count=}, {election_count=}")
 

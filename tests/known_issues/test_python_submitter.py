@@ -1,7 +1,8 @@
 """The issue of a generator that Python cannot interrupt."""
 
-import queue
-import time
+from threading import Event
+
+from support import TIMEOUT_SECONDS
 
 from expectation import check_goal, expect_known_issue
 
@@ -10,11 +11,18 @@ from expectation import check_goal, expect_known_issue
 def test_ended_submitter_takes_no_block_from_a_generator(create_cluster, dense):
     cluster = create_cluster("--shards 1 --partitions 1")
     cluster.start_all_nodes()
-    client, source = cluster.open_client(3), queue.Queue()
-    source.put(dense.blocks[0])
-    results = client.submit_blocks(block for block in iter(source.get, None))
+    is_waiting, is_released, is_taken = Event(), Event(), Event()
+
+    def generate_blocks():
+        yield dense.blocks[0]
+        is_waiting.set()
+        is_released.wait()
+        is_taken.set()
+        yield dense.blocks[1]
+
+    results = cluster.open_client().submit_blocks(generate_blocks())
     next(results)
+    assert is_waiting.wait(TIMEOUT_SECONDS)
     results.close()
-    source.put(dense.blocks[1])
-    time.sleep(1)
-    check_goal(source.qsize() == 1, "the ended submitter took a block")
+    is_released.set()
+    check_goal(not is_taken.wait(TIMEOUT_SECONDS), "the ended submitter took a block")

@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from support import PROGRAM, Cluster, run_command, start_process
@@ -31,7 +32,9 @@ def test_unpaced_whole_blocks_cause_no_election(tmp_path, resources):
         if not node.startswith("state"):
             host_cores = cores[:2] if int(node[-1]) % 2 == 0 else cores[-2:]
             for thread in Path(f"/proc/{process.pid}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), host_cores)
+                # The thread may have ended since the listing.
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), host_cores)
     client = cluster.open_client()
     initial_epoch = client.get_status().epoch
     command = [PROGRAM.with_name("kiroa-checker"), "record", "--dir", cluster.directory, *files]
