@@ -32,8 +32,6 @@ use crate::{
 
 /// Bound on the number of requests that are served at once.
 const MAX_SERVED_REQUESTS: usize = 8;
-/// The id of every request for a repair, which is independent of the outstanding one.
-const REPAIR_REQUEST_ID: u64 = 0;
 /// Bounds of the time for which a replica waits for the late contributions of a committed block.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(2);
 const MAX_FETCH_DELAY: Duration = Duration::from_millis(20);
@@ -83,6 +81,8 @@ pub(crate) struct CatchUp {
     epoch: u64,
     peers: Peers,
     transfer: Transfer,
+    /// The id of every request for a repair. Those of `peers` begin above it.
+    repair_id: u64,
     /// The other replicas.
     repair_peers: Vec<NodeId>,
     /// The indexes in `repair_peers` for the next request for headers, for blocks and for a segment.
@@ -106,6 +106,7 @@ impl CatchUp {
             identity: *identity,
             max_reply_bytes: options.catch_up_reply_bytes,
             epoch: 0,
+            repair_id: incarnation,
             repair_peers: Vec::new(),
             repair_indexes: [0; 3],
             peers: Peers::new(Vec::new(), incarnation, options.peer_timeout),
@@ -253,6 +254,9 @@ impl CatchUp {
                 self.serve_peer(peer, id, target, body, state.as_deref())
             }
             Ok(CatchUpMessage::Delayed { id }) => self.peers.expire_request(now, peer, id),
+            // P5: nothing is taken from a reply that this process did not ask for, not even its rules.
+            Ok(CatchUpMessage::Reply { id, .. })
+                if id != self.repair_id && !self.peers.is_reply_awaited(peer, id) => {}
             Ok(CatchUpMessage::Reply { id, reply, source }) => {
                 if let Some(source) = &source
                     && !rules_fence.admit_claim(peer, source.into())?
@@ -271,7 +275,7 @@ impl CatchUp {
                         .set_empty(peer, matches!(reply, Err(Refusal::Empty)));
                     self.counters.byte_count += bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
-                } else if let (REPAIR_REQUEST_ID, Some(state)) = (id, state)
+                } else if let Some(state) = state.filter(|_| id == self.repair_id)
                     && let Ok(Reply::Piece(piece)) = reply
                 {
                     state.accept_repair(piece);
@@ -471,7 +475,7 @@ impl CatchUp {
             return;
         };
         *index = (*index + 1) % self.repair_peers.len();
-        let (id, body) = (REPAIR_REQUEST_ID, Request::Piece(request));
+        let (id, body) = (self.repair_id, Request::Piece(request));
         let message = CatchUpMessage::Request {
             id,
             history_id: self.history_id,

@@ -203,6 +203,12 @@ impl Peers {
         )
     }
 
+    /// Returns whether request `id` to `peer` is outstanding or overdue.
+    pub(super) fn is_reply_awaited(&self, peer: NodeId, id: u64) -> bool {
+        let mut requests = self.outstanding.iter().chain(&self.overdue);
+        requests.any(|request| (request.peer, request.id) == (peer, id))
+    }
+
     /// Ends the outstanding request and returns its target, if the reply `id` answers it. The reply
     /// to an overdue request does so too if `is_useful` accepts that request's piece.
     pub(super) fn accept_reply(

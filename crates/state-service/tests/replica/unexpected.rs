@@ -6,7 +6,7 @@ use kiroa_protocol::{
     Body, HeartbeatId, JobClass, LiveAttempts, Message, Phase, Query, ReadId, ReadRefusal,
     ReplicaHeartbeat, SliceFailure, VotingStatus,
 };
-use kiroa_types::{Hash, KeyList, NodeId, StateVersion};
+use kiroa_types::{Hash, KeyList, NodeId, Rules, StateVersion};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -137,4 +137,19 @@ fn p5_unexpected_messages_do_no_harm_in_any_voting_status() {
         cluster.run_heartbeats(500);
         (0..3).for_each(|index| cluster.assert_current(index));
     }
+}
+
+#[test]
+fn p5_rules_in_a_reply_without_a_request_stop_no_replica() {
+    const REPLY_VARIANT: u32 = 1;
+    let mut cluster = Cluster::create_voting(3);
+    let source = Some((Rules::default().with_version(50, 2), 100_u64, 100_u64));
+    for id in [0, u64::MAX / 2] {
+        let reply = (REPLY_VARIANT, id, Err::<(), u32>(0), &source);
+        let bytes = postcard::to_stdvec(&reply).unwrap();
+        cluster.send_message(get_node_id(1), 0, Message::CatchUp(bytes.into()));
+    }
+    cluster.commit_blocks(3);
+    cluster.run_heartbeats(10);
+    cluster.assert_current(0);
 }
