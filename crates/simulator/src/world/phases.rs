@@ -86,20 +86,26 @@ impl World<'_> {
         if self.has_corrupted_frame || !(self.recovery.is_unfinished || is_beyond_tolerance) {
             return Ok(());
         }
-        // A flipped bit in a paged segment destroys records, and no other copy may have remained.
+        // A flipped bit in a paged segment destroys records, and no other copy may have remained. Such
+        // a recovery cannot finish, but it must still give no wrong state.
         let is_paged = self.scenario.options.replica.storage.memory_bytes < u64::MAX;
-        if is_beyond_tolerance && is_paged && self.checker.replicas.values().any(|it| it.is_corrupt)
-        {
-            return Ok(());
-        }
+        let may_lack_records = is_beyond_tolerance
+            && is_paged
+            && self.checker.replicas.values().any(|it| it.is_corrupt);
         let (start, timeout) = (self.now, self.scenario.progress_timeout);
         self.start_recovery(NodeSet::All, self.now + Fault::WHOLE_PHASE);
         let has_ended = self.run_until(timeout, |world| {
             let is_refused = world.now > start + millis(200) && world.recovery.plan_error.is_some();
             !world.recovery.is_running() || (is_beyond_tolerance && is_refused)
         })?;
+        if may_lack_records {
+            self.checker.coverage.count_event(match has_ended {
+                true => "recovery.ended_beside_damage",
+                false => "recovery.blocked_by_damage",
+            });
+        }
         require!(
-            has_ended,
+            has_ended || may_lack_records,
             "progress",
             "a recovery has not finished {timeout:?} after healing: {:?}",
             self.recovery.plan_error
