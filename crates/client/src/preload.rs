@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kiroa_api::proto::{self, shard_client::ShardClient};
 use kiroa_protocol::api::{ApiError, BatchReference};
 use kiroa_types::{Block, Hash, NodeId, limits::MAX_SLICES};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, ClientError, client::Connection, nodes::call_node, task::run_in_task};
 
@@ -19,7 +19,7 @@ const MIN_REPEAT_DELAY: Duration = Duration::from_millis(10);
 /// A block to submit, with the location of its batches if they are preloaded.
 #[derive(Clone, Debug)]
 pub struct Submission {
-    /// The whole block. It is uploaded or sent if `references` is `None`, and sent if a shard has lost a batch.
+    /// The whole block. It is uploaded or sent if `references` is `None`, and replaces a lost batch.
     pub block: Block,
     /// One reference for each batch of `block`, in order. Others are refused with
     /// `ApiError::InvalidRequest`, before anything is sent.
@@ -141,26 +141,53 @@ impl Client {
         })
     }
 
-    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`. If the
-    /// block has over 256 batches or a shard does not take one, the result submits the whole block.
+    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`. A batch
+    /// that takes twice as long as half of the others, or whose call fails, also goes to a shard that
+    /// has answered. If the block has over 256 batches or no shard takes one of them, the result
+    /// submits the whole block.
     pub async fn preload_block(&self, block: Block, shards: &[u16]) -> Submission {
-        let batch_count = block.iter_batches().len();
-        if shards.is_empty() || !(1..=MAX_SLICES).contains(&batch_count) {
+        let batches = Vec::from_iter(block.iter_batches());
+        if shards.is_empty() || !(1..=MAX_SLICES).contains(&batches.len()) {
             return block.into();
         }
+        let (height, started_at) = (block.context().height, Instant::now());
+        let start_call = |(index, shard): (usize, u16)| {
+            let (client, batch) = (self.clone(), batches[index].clone());
+            run_in_task(async move { (index, client.preload_batch(shard, batch).await) })
+        };
         // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
-        let height = block.context().height;
-        let first_index = (height as usize).wrapping_mul(batch_count) % shards.len();
-        let calls = (block.iter_batches())
-            .zip(shards.iter().cycle().skip(first_index))
-            .map(|(batch, &shard)| {
-                let client = self.clone();
-                run_in_task(async move { client.preload_batch(shard, batch).await })
-            });
-        let references = try_join_all(calls)
-            .await
-            .inspect_err(|cause| tracing::debug!(height, %cause, "preloading failed"))
-            .ok();
+        let first_index = (height as usize).wrapping_mul(batches.len()) % shards.len();
+        let first_shards = shards.iter().copied().cycle().skip(first_index);
+        let calls = (0..batches.len()).zip(first_shards).map(start_call);
+        let mut calls = FuturesUnordered::from_iter(calls);
+        let mut references = vec![None; batches.len()];
+        let (mut prompt_shards, mut deadline, mut has_moved) = (Vec::new(), None, false);
+        while references.contains(&None) {
+            let result = match deadline.filter(|_| !has_moved) {
+                Some(deadline) => timeout_at(deadline, calls.next()).await.unwrap_or(None),
+                None => calls.next().await,
+            };
+            match result {
+                Some((index, Ok(reference))) => {
+                    prompt_shards.push(references[index].get_or_insert(reference).shard);
+                    if 2 * prompt_shards.len() >= batches.len() {
+                        let delay = started_at.elapsed().max(MIN_REPEAT_DELAY);
+                        deadline.get_or_insert(Instant::now() + delay);
+                    }
+                }
+                Some((index, Err(cause))) => {
+                    tracing::debug!(height, index, %cause, "preloading a batch failed")
+                }
+                None if has_moved => break,
+                None => {
+                    let indexes = (0..batches.len()).filter(|&it| references[it].is_none());
+                    let shards = prompt_shards.iter().copied().cycle();
+                    calls.extend(indexes.zip(shards).map(start_call));
+                    has_moved = true;
+                }
+            }
+        }
+        let references = references.into_iter().collect();
         Submission { block, references }
     }
 }

@@ -18,9 +18,9 @@ use futures::future::try_join_all;
 use kiroa_api::proto;
 use kiroa_protocol::{
     BlockRun,
-    api::{ApiError, BlockContent, ManifestRun, Placement},
+    api::{ApiError, BatchReference, BlockContent, ManifestRun, Placement},
 };
-use kiroa_types::{Block, Hash, Run};
+use kiroa_types::{Block, BlockError, Hash, Run, RunDescriptor};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -179,6 +179,35 @@ impl Sender {
         Some(state.blocks.get(&get_key(block))?.manifest.clone())
     }
 
+    /// Keeps the batches of `block`, which `references` locate, as its runs. Its manifest then lets
+    /// the coordinator request a single batch for another shard.
+    fn hold_batches(
+        &self,
+        block: &Block,
+        references: &[BatchReference],
+    ) -> Result<Vec<ManifestRun>, BlockError> {
+        let runs = block.iter_batches().map(Run::from_batch);
+        let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        let describe_batch = |(run, batch): (&Run, &BatchReference)| {
+            let descriptor = RunDescriptor::from_batch_digest(batch.digest, batch.transaction_count);
+            Ok(ManifestRun {
+                descriptor: descriptor?,
+                byte_count: run.count_bytes() as u32,
+                shard: Some(batch.shard),
+            })
+        };
+        let manifest = runs.iter().zip(references).map(describe_batch);
+        let manifest = manifest.collect::<Result<Vec<_>, BlockError>>()?;
+        let held = HeldBlock {
+            bytes: block.as_bytes().clone(),
+            runs,
+            manifest: manifest.clone(),
+            held_since: Instant::now(),
+        };
+        self.state.lock().hold_block(get_key(block), held);
+        Ok(manifest)
+    }
+
     /// Starts the uploads of `block` and returns its manifest, or `None` if too few shards are
     /// reachable.
     async fn upload_block(self: &Arc<Self>, block: &Block) -> Option<Vec<ManifestRun>> {
@@ -264,6 +293,21 @@ impl Client {
     pub(crate) fn is_run_in_transit(&self, cause: &ClientError) -> bool {
         matches!(*cause, ClientError::Api(ApiError::RunUnavailable { height, .. })
             if self.start_sender().is_some_and(|sender| sender.is_uploading(height)))
+    }
+
+    /// As [`Self::prepare_block`], for a final block. Its preloaded batches stay available, so a
+    /// failed shard costs one upload instead of the whole block.
+    pub(crate) async fn prepare_final_block(
+        &self,
+        submission: &Submission,
+    ) -> Result<proto::Block, ApiError> {
+        let Submission { block, references } = submission;
+        let references = references.as_ref().filter(|it| !it.is_empty());
+        let Some((sender, references)) = self.start_sender().zip(references) else {
+            return Ok(self.prepare_block(submission).await);
+        };
+        let (context, runs) = (*block.context(), sender.hold_batches(block, references)?);
+        Ok(BlockContent::Manifest { context, runs }.into())
     }
 
     /// Returns the form in which `submission` goes to the coordinator, after starting any uploads.
