@@ -189,7 +189,8 @@ impl Sender {
         let runs = block.iter_batches().map(Run::from_batch);
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
         let describe_batch = |(run, batch): (&Run, &BatchReference)| {
-            let descriptor = RunDescriptor::from_batch_digest(batch.digest, batch.transaction_count);
+            let descriptor =
+                RunDescriptor::from_batch_digest(batch.digest, batch.transaction_count);
             Ok(ManifestRun {
                 descriptor: descriptor?,
                 byte_count: run.count_bytes() as u32,

@@ -60,7 +60,10 @@ fn is_consistent(assignment: &Assignment, live: &LiveAttempt) -> bool {
         && end == Some(live.transaction_count)
         && assignment.context.height == live.session.height
         && assignment.chain.map(|chain| chain.id) == live.chain_id
-        && (assignment.backups.iter()).all(|backup| backup.slice < live.slice_count)
+        && (assignment.backups.iter()).all(|backup| {
+            backup.slice < live.slice_count
+                || (backup.slice == SERIAL_SLICE && live.chain_id.is_some())
+        })
 }
 
 impl Intake {
@@ -144,7 +147,9 @@ impl Intake {
             partitioning: topology.partitioning,
             placements: assignment.placements.clone(),
         });
-        if assignment.is_host(SERIAL_SLICE, self.shard) && attempt.exchange.assignment().is_none() {
+        if assignment.is_host(SERIAL_SLICE, self.shard)
+            && !attempt.exchange.is_host(SERIAL_SLICE, self.shard)
+        {
             attempt.serial_work = SerialWork::new(context.clone());
         }
         let are_runs_awaited = assignment.are_runs_awaited;

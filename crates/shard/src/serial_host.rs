@@ -40,6 +40,8 @@ struct HostedChain {
     /// From the read version of the last started block to its base version, and to the version that
     /// it produces once a job has its last request.
     versions: VecDeque<StateVersion>,
+    /// The attempt of that block.
+    tag: Option<Tag>,
 }
 
 impl HostedChain {
@@ -57,6 +59,7 @@ impl HostedChain {
             return false;
         };
         self.versions.drain(..start);
+        self.tag = Some(live.get_tag());
         true
     }
 }
@@ -83,8 +86,10 @@ impl SerialHost {
     ) {
         let (mut jobs, mut blocked) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (live, attempt) in fence.iter_states_mut() {
-            let key = get_chain_key(live)
-                .filter(|key| !attempt.serial_work.is_finished() && !blocked.contains(key));
+            // A backup hosts only some blocks of its chain. One without an assignment may be among them.
+            let is_pending =
+                attempt.exchange.assignment().is_none() || attempt.serial_work.is_pending();
+            let key = get_chain_key(live).filter(|key| is_pending && !blocked.contains(key));
             let Some(key) = key else { continue };
             let scope = &mut Scope {
                 now,
@@ -136,8 +141,15 @@ impl SerialHost {
         let chain = self.chains.entry(key).or_insert_with(|| HostedChain {
             executor: Some(Box::default()),
             versions: VecDeque::new(),
+            tag: None,
         });
-        if group.is_first() && !chain.begin_block(scope.live) {
+        // A backup can get an earlier block between two groups of a later one, and has then dropped
+        // the later one's cells (P1).
+        let is_next = match group.is_first() {
+            true => chain.begin_block(scope.live),
+            false => chain.tag == Some(scope.live.get_tag()),
+        };
+        if !is_next {
             attempt
                 .serial_work
                 .fail_work(SliceFailure::ChainBroken, scope);

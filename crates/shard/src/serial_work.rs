@@ -67,9 +67,14 @@ impl SerialWork {
     }
 
     /// Returns whether every reply is sent. The exchange retains them for backups.
-    pub(crate) fn is_finished(&self) -> bool {
+    fn is_finished(&self) -> bool {
         let slice_count = self.context.as_ref().map(|it| it.placements.len());
         !self.is_running && slice_count == Some(self.next_slice)
+    }
+
+    /// Returns whether this shard has the work, and has neither finished nor failed it.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.context.is_some() && !self.is_finished()
     }
 
     pub(crate) fn describe_progress(&self, exchange: &Exchange) -> Option<SliceProgress> {

@@ -43,22 +43,28 @@ async fn commit_block(client: &Client, submission: Submission) -> Commit {
 
 /// The only shard stays in use on a slow host. The simulator's `preloading` tests have several.
 #[tokio::test]
-async fn preloaded_block_commits_by_reference_and_whole_after_its_shards_lose_the_batches() {
+async fn preloaded_block_commits_by_reference_and_after_its_shards_lose_the_batches() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
-    let options = ClientOptions {
-        preload_timeout: TIMEOUT,
-        ..ClientOptions::default()
-    };
-    let client = Client::open(&fixture.cluster.directory, options).unwrap();
-    for (index, are_batches_lost) in [false, true].into_iter().enumerate() {
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    for (index, (is_direct_upload_enabled, are_batches_lost)) in cases.into_iter().enumerate() {
+        let options = ClientOptions {
+            preload_timeout: TIMEOUT,
+            is_direct_upload_enabled,
+            ..ClientOptions::default()
+        };
+        let client = Client::open(&fixture.cluster.directory, options).unwrap();
         let block = fixture.vector.blocks[index].clone();
         let submission = client.preload_block(block, &[0]).await;
         assert!(submission.references.is_some());
         if are_batches_lost {
             fixture.supervisor.restart_node(NodeId::Shard(0)).unwrap();
         }
+        // A client with uploads supplies only the lost batches, and another sends the whole block.
         let commit = commit_block(&client, submission).await;
-        assert_eq!(commit.is_preloaded, !are_batches_lost);
+        assert_eq!(
+            commit.is_preloaded,
+            is_direct_upload_enabled || !are_batches_lost
+        );
         fixture.assert_height(index + 1);
     }
 }

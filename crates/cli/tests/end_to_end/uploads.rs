@@ -162,7 +162,7 @@ async fn batches_that_several_senders_preloaded_commit_as_one_block() {
     );
 }
 
-/// A block with a batch on a suspected shard is sent whole, so only the root is required of each.
+/// A late batch moves to another shard, so only the root is required of each block.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn block_with_a_batch_on_each_of_three_shards_commits_by_reference() {
     let block_flags = format!("{BLOCK_FLAGS} --batches 3");
@@ -189,6 +189,27 @@ async fn block_with_a_batch_on_each_of_three_shards_commits_by_reference() {
         }
     }
     panic!("no block committed by reference to three shards");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batch_of_a_silent_shard_is_preloaded_on_one_that_answers() {
+    let block_flags = format!("{BLOCK_FLAGS} --batches 3");
+    let fixture = start_cluster_with_blocks(1, &block_flags, "--shards 3 --partitions 1");
+    let listeners = [create_listener(NodeId::Shard(1))];
+    let options = ClientOptions {
+        preload_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let client = Client::open(create_cut_off_bundle(&fixture, &listeners), options).unwrap();
+    let block = fixture.vector.blocks[0].clone();
+    let submission = client.preload_block(block, &[0, 1, 2]).await;
+    let references = submission.references.as_ref().unwrap();
+    assert!(references.iter().all(|it| it.shard != 1), "{references:?}");
+    let header = client.commit_block(submission).await.unwrap().header;
+    assert_eq!(
+        json!(header.state_root),
+        fixture.vector.expected[1]["state_root"]
+    );
 }
 
 /// P4.

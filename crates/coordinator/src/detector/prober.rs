@@ -14,6 +14,8 @@ use crate::timing::TIMING;
 const MAX_ROUND_PROBES: usize = 8;
 /// Bound on the links between shards that one round visits, unless a single probe visits more.
 const MAX_ROUND_LINKS: usize = 128;
+/// Healthy shards get one probe a round on average, after a burst of this many for each.
+const BURST_PROBES_PER_SHARD: u32 = 3;
 
 /// A shard's last probe.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +41,8 @@ pub(crate) struct ProbeRound {
 #[derive(Default)]
 pub(super) struct PathProber {
     next_round_at: Timestamp,
+    /// When the probes of healthy shards so far would have ended, at one in each round.
+    budget_used_until: Timestamp,
     /// The shard that replied first in the last round. It takes part in the next.
     fastest: Option<u16>,
     /// The references of the last two rounds without jobs, newest first.
@@ -47,10 +51,10 @@ pub(super) struct PathProber {
 
 impl Peer {
     /// Returns when its next probe is due, among `peer_count` shards.
-    fn get_probe_time(&self, peer_count: u32) -> Timestamp {
+    fn get_probe_time(&self, peer_count: u32, timeout: Duration) -> Timestamp {
         let (samples, sent_at) = (self.probe_samples, self.probe.sent_at);
         match self.suspicion {
-            _ if self.probe.is_unanswered => sent_at + TIMING.response_timeout,
+            _ if self.probe.is_unanswered => sent_at + timeout,
             Some(suspicion) if samples.is_slow() || samples.is_clean() => {
                 let time = sent_at + 2 * TIMING.probe_interval;
                 match samples.is_clean() {
@@ -59,7 +63,8 @@ impl Peer {
                 }
             }
             None if samples.is_clean() && self.probe.is_current => {
-                sent_at + TIMING.probe_interval * peer_count
+                // The controls of the routine rounds count as probes too.
+                sent_at + TIMING.probe_interval * (peer_count + peer_count / 4)
             }
             _ => sent_at,
         }
@@ -105,10 +110,12 @@ impl FailureDetector {
                 self.record_probe_sample(now, id, true);
             }
         }
+        // A new probe discards the reply to the last, so overload must not outlast this timeout.
+        let timeout = TIMING.response_timeout + load.compute_status_margin();
         let describe_peer = |&id: &u16| {
             let peer = &self.peers[&id];
             (
-                peer.get_probe_time(members.len() as u32),
+                peer.get_probe_time(members.len() as u32, timeout),
                 peer.get_state(),
                 id,
             )
@@ -119,8 +126,10 @@ impl FailureDetector {
             let entries = queue.iter().filter(|it| it.1 == state && it.0 <= max_time);
             Vec::from_iter(entries.map(|&(.., id)| id))
         };
+        let burst = TIMING.heartbeat_interval * BURST_PROBES_PER_SHARD * members.len() as u32;
+        let has_budget = self.prober.budget_used_until <= now + burst;
         let &(_, state, _) = queue.iter().find(|&&(time, state, _)| match state {
-            PeerState::Healthy => time <= now && load.level == LoadLevel::Normal,
+            PeerState::Healthy => time <= now && load.level == LoadLevel::Normal && has_budget,
             PeerState::Slow => time <= now,
             PeerState::Unreachable => false,
         })?;
@@ -141,6 +150,10 @@ impl FailureDetector {
             .min_by_key(|it| self.peers[it].probe.is_unanswered)
             .copied();
         shards.extend(control);
+        if !is_full {
+            let cost = TIMING.heartbeat_interval * shards.len() as u32;
+            self.prober.budget_used_until = self.prober.budget_used_until.max(now) + cost;
+        }
         for id in &shards {
             self.peers.get_mut(id).expect("a member is a peer").probe = Probe {
                 sent_at: now,
@@ -166,7 +179,9 @@ impl FailureDetector {
         let limit = probe
             .reference
             .map(|it| self.compute_limit(now, it) + queue_time);
-        limit.is_some_and(|limit| now - probe.sent_at > limit)
+        // Under overload the scheduler decides which reply is first, so any reply is on time.
+        self.get_load(now).level < LoadLevel::Overloaded
+            && limit.is_some_and(|limit| now - probe.sent_at > limit)
     }
 
     /// Records that shard `id` answered the probe that was sent at `sent_at`.

@@ -21,7 +21,7 @@ impl Fixture {
         Self {
             detector,
             members,
-            now: Timestamp::ZERO,
+            now: TIMING.heartbeat_interval,
             probe_count: 0,
             max_link_count: 0,
         }
@@ -67,11 +67,16 @@ impl Fixture {
         Vec::from_iter(self.members.iter().copied().filter(is_slow))
     }
 
-    /// Returns the rounds until shard 3, which answers after `latency` ms, returns, if at most 400.
-    fn count_rounds_until_return(&mut self, latency: u64) -> Option<u32> {
-        (1..=400).find(|_| {
+    /// Returns the time from now to the round in which shard 3, which answers after `latency` ms,
+    /// returns. It gives up after 20 s.
+    fn measure_return(&mut self, latency: u64) -> Option<Duration> {
+        let started_at = self.now;
+        self.now -= TIMING.heartbeat_interval;
+        (0..400).find_map(|_| {
             self.run_rounds(1, |id| if id == 3 { latency } else { 3 });
-            self.list_slow_shards().is_empty()
+            self.list_slow_shards()
+                .is_empty()
+                .then(|| self.now - started_at)
         })
     }
 }
@@ -124,7 +129,7 @@ fn shard_that_lags_under_a_backlog_keeps_its_slices_and_returns_at_once() {
     for _ in 0..3 {
         (0..2).for_each(|_| fixture.record_block(true, get_latency));
         assert!(fixture.detector.is_busy(3) && !fixture.detector.take_change());
-        assert!(fixture.count_rounds_until_return(3).unwrap() <= 3);
+        assert!(fixture.measure_return(3).unwrap() <= milliseconds(100));
         fixture.record_block(true, get_latency);
         assert_eq!(
             fixture.list_slow_shards(),
@@ -139,14 +144,17 @@ fn shard_that_lags_under_a_backlog_keeps_its_slices_and_returns_at_once() {
 fn only_prompt_probes_end_a_suspicion_and_a_flapping_shard_waits_longer() {
     let mut fixture = Fixture::new(8);
     fixture.detector.record_failure(fixture.now, 3, "test");
-    assert_eq!(fixture.count_rounds_until_return(28), None);
-    let round_counts = [(); 4].map(|()| {
+    assert_eq!(fixture.measure_return(28), None);
+    fixture.now += Duration::from_secs(20);
+    let delays = [(); 3].map(|()| {
         fixture.detector.record_failure(fixture.now, 3, "test");
-        fixture.count_rounds_until_return(4).unwrap()
+        let delay = fixture.measure_return(4).unwrap();
+        fixture.now += TIMING.probe_interval;
+        delay
     });
     assert!(
-        round_counts[0] <= 7 && round_counts[3] >= 14,
-        "{round_counts:?}"
+        delays[0] == milliseconds(100) && delays[2] > delays[1],
+        "{delays:?}"
     );
 }
 
@@ -182,7 +190,7 @@ fn one_fast_shard_exposes_all_others_until_they_recover() {
 }
 
 #[test]
-fn equally_slow_shards_stay_and_get_about_one_probe_in_two_rounds() {
+fn equally_slow_shards_stay_and_get_at_most_one_probe_in_two_rounds() {
     let mut fixture = Fixture::new(12);
     fixture.run_rounds(4, |_| 5);
     fixture.run_rounds(60, |_| 40);
@@ -190,7 +198,7 @@ fn equally_slow_shards_stay_and_get_about_one_probe_in_two_rounds() {
     fixture.run_rounds(240, |_| 40);
     assert_eq!(fixture.detector.suspicion_count(), 0);
     assert!(
-        (110..=140).contains(&fixture.probe_count),
+        (100..=120).contains(&fixture.probe_count),
         "{}",
         fixture.probe_count
     );
@@ -203,9 +211,57 @@ fn equally_slow_shards_stay_and_get_about_one_probe_in_two_rounds() {
 }
 
 #[test]
+fn constant_doubt_costs_about_one_probe_in_each_round() {
+    let mut fixture = Fixture::new(12);
+    let counts = Vec::from_iter((0..220).map(|_| {
+        fixture.detector.request_probes();
+        fixture.run_rounds(1, |_| 5);
+        std::mem::take(&mut fixture.probe_count)
+    }));
+    assert!(counts[20..].iter().sum::<usize>() <= 210, "{counts:?}");
+}
+
+/// The probe of a slow shard visits every healthy one, so it meets more queues than the control's.
+#[test]
+fn shard_returns_under_overload_although_its_probes_take_seconds() {
+    let mut fixture = Fixture::new(4);
+    fixture.detector.record_failure(fixture.now, 3, "test");
+    let mut replies = Vec::new();
+    while fixture.list_slow_shards() == [3] {
+        assert!(fixture.now < Duration::from_secs(8));
+        let deadline = fixture.now + TIMING.heartbeat_interval;
+        fixture.now = deadline + milliseconds(150);
+        let (now, detector) = (fixture.now, &mut fixture.detector);
+        detector.load.record_wakeup(now, deadline);
+        detector.load.record_round(now, Duration::ZERO, 0, 0);
+        let is_due = |&mut (id, sent_at): &mut _| {
+            now >= sent_at + milliseconds(if id == 3 { 1500 } else { 100 })
+        };
+        for (id, sent_at) in replies.extract_if(.., is_due) {
+            detector.record_probe_reply(now, id, sent_at);
+        }
+        let round = detector.poll_probes(now, &fixture.members);
+        replies.extend(
+            round
+                .into_iter()
+                .flat_map(|it| it.shards)
+                .map(|id| (id, now)),
+        );
+    }
+}
+
+#[test]
+fn unreachable_shards_do_not_count_towards_the_probed_links() {
+    let mut fixture = Fixture::new(64);
+    fixture.detector.record_failure(fixture.now, 0, "test");
+    (1..4).for_each(|id| fixture.detector.record_reachability(fixture.now, id, false));
+    fixture.run_rounds(40, |id| if id == 0 { 30 } else { 5 });
+    assert_eq!(fixture.max_link_count, 60);
+}
+
+#[test]
 fn saturated_cluster_gets_no_probe() {
     let mut fixture = Fixture::new(12);
-    fixture.now = TIMING.heartbeat_interval;
     fixture
         .detector
         .load

@@ -276,14 +276,14 @@ mod tests {
 
     #[test]
     fn former_leader_compares_its_latency_from_when_it_led() {
-        let delays = [40, 300].map(|leader_milliseconds| {
+        let delays = [40, 200].map(|leader_milliseconds| {
             let mut lease = Lease::default();
             lease.record_latency(Duration::ZERO, Duration::from_millis(40));
             measure_takeover(&mut lease, NO_MARGIN, |_| {
                 describe_leader(leader_milliseconds)
             })
         });
-        assert_eq!(delays, [Some(8210), Some(100)]);
+        assert_eq!(delays, [Some(8210), Some(106)]);
     }
 
     #[test]

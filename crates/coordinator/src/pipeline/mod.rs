@@ -7,6 +7,7 @@ mod monitor;
 mod placement;
 mod poll;
 mod recovery;
+mod repair;
 mod sessions;
 mod stall;
 mod start;
@@ -396,10 +397,10 @@ impl Pipeline {
             attempt.forget_supplies(|shard| context.health.is_connected(shard));
         }
         if is_available {
-            let parts = (&mut self.attempts, &mut self.placer);
-            if let Some(findings) = self
-                .recovery
-                .recover_attempts(&self.sessions, parts, context)
+            let (attempts, placer) = (&mut self.attempts, &mut self.placer);
+            if let Some(findings) =
+                self.recovery
+                    .recover_attempts(&self.sessions, attempts, placer, context)
             {
                 if findings.is_lowest_advancing {
                     self.progress_at = context.now;

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::{Backoff, LatencyEstimator, SERIAL_SLICE, Timestamp};
+use kiroa_protocol::{Backoff, LatencyEstimator, Metrics, Timestamp};
 
 use super::stragglers::{HostEvidence, SliceEvidence};
 use crate::{detector::LoadLevel, timing::TIMING};
@@ -14,6 +14,8 @@ use crate::{detector::LoadLevel, timing::TIMING};
 const BLOCK_OVERHEAD_BYTES: usize = 400 << 10;
 /// Backups may repeat one byte in this many.
 const BACKUP_RATIO: usize = 10;
+/// The backup of a slice that advances is charged this many times its size.
+const ADVANCING_BACKUP_COST: usize = 3;
 /// A slice gets no further backup while its hosts are idle, since the cause lies elsewhere.
 const MAX_IDLE_BACKUPS: usize = 2;
 /// The retry timeout is this many times longer while a replica or a host may still be working.
@@ -27,6 +29,8 @@ pub(super) struct AttemptContext {
     pub(super) slice_count: usize,
     /// Whether some shard could host a backup.
     pub(super) has_spare_shard: bool,
+    /// Whether the stragglers belong to a later block, whose summaries the watched one needs.
+    pub(super) is_descendant: bool,
     pub(super) load_level: LoadLevel,
     /// The age of the oldest bulk message in transit to or from the attempt's shards.
     pub(super) transfer_age: Option<Duration>,
@@ -49,8 +53,24 @@ pub(super) enum Blame {
     Failure,
 }
 
+/// Why a slice needs a backup, which decides what the token bucket charges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BackupCause {
+    /// Its hosts are gone or have not started, so the backup repeats no work and is free.
+    NoWorkingHost,
+    /// Its hosts are slow in other blocks or in probes.
+    SlowHost,
+    /// It trails its siblings. Under load some slice always does, so this is the most expensive.
+    AdvancingStraggler,
+    /// It makes no progress. Without credit, the backoff of retries paces such backups.
+    IdleStraggler,
+}
+
 pub(super) struct Decision {
     pub(super) action: Action,
+    pub(super) cause: BackupCause,
+    /// Whether stragglers that cannot have a backup need a retry instead.
+    pub(super) is_stalled: bool,
     pub(super) blame: Blame,
     /// Whether a straggler's host has computed since the last poll.
     pub(super) is_advancing: bool,
@@ -59,8 +79,6 @@ pub(super) struct Decision {
 /// Which repair fits the stragglers.
 #[derive(Clone, Copy, Debug)]
 enum Scope {
-    /// The serial executor, which has no backup and is replaced by a retry.
-    Executor,
     /// At most a quarter of the slices, or those of one idle host.
     Few,
     /// More, so that only a lack of progress singles them out.
@@ -80,9 +98,7 @@ impl Scope {
             |it: &SliceEvidence| it.count_backups() < MAX_IDLE_BACKUPS || is_active(&it.newest);
         let is_one_idle_host = hosts()
             .all(|it| !it.is_computing() && Some(it.shard) == hosts().next().map(|it| it.shard));
-        if context.has_spare_shard && stragglers.contains_key(&SERIAL_SLICE) {
-            Self::Executor
-        } else if !context.has_spare_shard || !stragglers.values().any(can_hedge) {
+        if !context.has_spare_shard || !stragglers.values().any(can_hedge) {
             Self::Unhedgeable
         } else if count * 4 <= slice_count || (is_one_idle_host && count < slice_count) {
             Self::Few
@@ -111,8 +127,6 @@ pub(super) struct Watch {
     stragglers: Option<(Stragglers, Timestamp)>,
     /// The start of the retry timeout: the last poll that found a change or an older transfer.
     progressed_at: Timestamp,
-    /// The monitor's `serial_job_timeout` when the watch started.
-    serial_job_timeout: Duration,
 }
 
 impl Watch {
@@ -122,11 +136,6 @@ impl Watch {
 
     pub(super) fn get_stragglers(&self) -> Option<&Stragglers> {
         Some(&self.stragglers.as_ref()?.0)
-    }
-
-    /// Returns whether a transfer of `transfer_age` was queued before the stragglers last changed.
-    pub(super) fn awaits_transfer(&self, now: Timestamp, transfer_age: Option<Duration>) -> bool {
-        (self.stragglers.as_ref()).is_some_and(|(_, since)| transfer_age >= Some(now - *since))
     }
 
     /// Returns the revision of the poll that has just ended, or else starts one with `revision`.
@@ -161,9 +170,8 @@ pub(super) struct Monitor {
     /// Paces retries, and the backups that the token bucket does not cover, until a block executes.
     backoff: Backoff,
     last_resort_at: Timestamp,
-    /// The time for which the serial executor may compute without progress: twice what the last
-    /// replaced one had, until a block executes. It has no bound, so a job of any length finishes.
-    serial_job_timeout: Duration,
+    backup_count: u64,
+    backup_bytes: u64,
 }
 
 fn count_mebibytes(byte_count: usize) -> f64 {
@@ -179,7 +187,8 @@ impl Monitor {
             max_backup_credit_bytes: backup_burst_bytes as isize,
             backoff: Backoff::new(seed),
             last_resort_at: Timestamp::ZERO,
-            serial_job_timeout: Duration::ZERO,
+            backup_count: 0,
+            backup_bytes: 0,
         }
     }
 
@@ -203,7 +212,6 @@ impl Monitor {
             poll_backoff: Backoff::default(),
             stragglers: None,
             progressed_at: now,
-            serial_job_timeout: self.serial_job_timeout,
         }
     }
 
@@ -225,7 +233,6 @@ impl Monitor {
         let credit = self.backup_credit_bytes + (byte_count / BACKUP_RATIO) as isize;
         self.backup_credit_bytes = credit.min(self.max_backup_credit_bytes);
         self.backoff.reset();
-        self.serial_job_timeout = Duration::ZERO;
     }
 
     pub(super) fn reset_backoff(&mut self) {
@@ -248,93 +255,86 @@ impl Monitor {
         is_admitted
     }
 
-    /// Returns whether the token bucket covers a backup of `byte_count`, and charges it.
-    pub(super) fn admit_backup(&mut self, byte_count: usize) -> bool {
-        let is_admitted = self.backup_credit_bytes > 0;
-        self.backup_credit_bytes -= byte_count as isize * isize::from(is_admitted);
-        is_admitted
+    /// Returns whether a backup of `byte_count` may start for `cause`, and charges it.
+    pub(super) fn admit_backup(
+        &mut self,
+        now: Timestamp,
+        cause: BackupCause,
+        byte_count: usize,
+    ) -> bool {
+        let cost = match cause {
+            BackupCause::NoWorkingHost => 0,
+            BackupCause::SlowHost | BackupCause::IdleStraggler => byte_count,
+            BackupCause::AdvancingStraggler => byte_count * ADVANCING_BACKUP_COST,
+        };
+        if self.backup_credit_bytes > 0 {
+            self.backup_credit_bytes -= cost as isize;
+        } else if cost > 0 && !(cause == BackupCause::IdleStraggler && self.admit_last_resort(now))
+        {
+            return false;
+        }
+        self.backup_count += 1;
+        self.backup_bytes += byte_count as u64;
+        true
+    }
+
+    pub(super) fn backup_count(&self) -> u64 {
+        self.backup_count
     }
 
     /// Compares the `stragglers` of a poll with those of the last.
     pub(super) fn choose_action(
-        &mut self,
+        &self,
         now: Timestamp,
         watch: &mut Watch,
         stragglers: Stragglers,
         context: &AttemptContext,
     ) -> Decision {
-        // A retry would queue its messages behind those that have been moving since the last change.
-        let is_transferring = watch.awaits_transfer(now, context.transfer_age);
         let (previous, changed_at) = watch.stragglers.take().unzip();
+        // A retry would queue its messages behind those that have been moving since the last change.
+        let is_transferring = changed_at.is_some_and(|it| context.transfer_age >= Some(now - it));
         let stalled_since = changed_at.filter(|_| previous.as_ref() == Some(&stragglers));
+        let is_stalled = stalled_since.is_some();
         let (stragglers, _) = watch
             .stragglers
             .insert((stragglers, stalled_since.unwrap_or(now)));
-        let list_hosts = |stragglers: &Stragglers| {
-            Vec::from_iter(
-                stragglers
-                    .iter()
-                    .map(|(&slice, it)| (slice, it.newest.shard)),
-            )
+        let list_hosts = |it: &Stragglers| {
+            Vec::from_iter(it.iter().map(|(&slice, it)| (slice, it.newest.shard)))
         };
-        let are_hosts_new = previous
-            .as_ref()
-            .is_some_and(|it| list_hosts(it) != list_hosts(stragglers));
+        let are_hosts_new = previous.is_some_and(|it| list_hosts(&it) != list_hosts(stragglers));
         if are_hosts_new && context.load_level == LoadLevel::Normal {
             // Other hosts are late now. Only queues would justify the backoff of the earlier ones.
             watch.poll_backoff.reset();
             watch.deadline = watch.deadline.min(now + watch.expected_duration);
         }
-        if stalled_since.is_none() || is_transferring {
+        if !is_stalled || is_transferring {
             watch.progressed_at = now;
         }
-        let is_computing = stragglers.values().any(|it| it.newest.is_computing());
-        let slices = || Vec::from_iter(stragglers.keys().copied());
+        let hosts = || stragglers.values().map(|it| &it.newest);
+        let slices = Vec::from_iter(stragglers.keys().copied());
         let scope = Scope::classify_stragglers(stragglers, context);
-        let (action, blame) = match (scope, stalled_since.map(|it| now - it)) {
-            (_, None) if context.load_level == LoadLevel::Overloaded => (Action::Wait, Blame::None),
-            (Scope::Few, None) => (Action::Hedge(slices()), Blame::Delay),
-            (Scope::Few | Scope::Many, Some(_)) => (Action::Hedge(slices()), Blame::Failure),
-            (Scope::All, Some(_)) => (Action::Hedge(slices()[..1].into()), Blame::None),
-            (Scope::Executor, Some(stall)) if is_computing && stall >= watch.serial_job_timeout => {
-                // A retry that the backoff postpones is chosen again, and must count once.
-                if self.serial_job_timeout == watch.serial_job_timeout {
-                    self.serial_job_timeout = 2 * stall;
-                }
-                (Action::Retry, Blame::Failure)
+        let (mut action, blame) = match (scope, is_stalled) {
+            (Scope::Few, false) if context.load_level < LoadLevel::Overloaded => {
+                (Action::Hedge(slices), Blame::Delay)
             }
-            (Scope::Executor, _) if is_computing => (Action::Wait, Blame::None),
-            // If a transfer delays its successor too, all links may be slow.
-            (Scope::Executor, _)
-                if !self.is_first_try()
-                    && context.transfer_age.is_some()
-                    && watch.progressed_at == now =>
-            {
-                (Action::Wait, Blame::None)
-            }
-            (Scope::Executor, _) if previous.is_some_and(|it| it.contains_key(&SERIAL_SLICE)) => {
-                (Action::Retry, Blame::Failure)
-            }
-            (Scope::Executor, _) => (Action::Wait, Blame::Delay),
-            (Scope::Unhedgeable, Some(_))
-                if self.is_retry_due(
-                    stragglers,
-                    watch.expected_duration,
-                    now - watch.progressed_at,
-                ) =>
-            {
-                // The first retry may only replace a lost message.
-                (
-                    Action::Retry,
-                    if self.is_first_try() {
-                        Blame::None
-                    } else {
-                        Blame::Failure
-                    },
-                )
-            }
-            _ => (Action::Wait, Blame::None),
+            (_, false) => (Action::Wait, Blame::None),
+            (Scope::Few | Scope::Many, true) => (Action::Hedge(slices), Blame::Failure),
+            (Scope::All, true) => (Action::Hedge(slices[..1].into()), Blame::None),
+            (Scope::Unhedgeable, true) => self.choose_last_resort(
+                stragglers,
+                watch.expected_duration,
+                now - watch.progressed_at,
+            ),
         };
+        // A shard that restarted has lost its slices of the whole chain, and each poll would repair
+        // only one of the blocks that the plan waits for.
+        if action != Action::Wait
+            && context.is_descendant
+            && !is_transferring
+            && hosts().any(HostEvidence::lacks_assignment)
+        {
+            action = Action::Retry;
+        }
         tracing::debug!(
             ?scope,
             ?action,
@@ -342,34 +342,62 @@ impl Monitor {
             ?stragglers,
             "an attempt is overdue"
         );
+        let is_advancing = !is_stalled && hosts().any(HostEvidence::is_computing);
         Decision {
             action,
+            cause: match is_advancing {
+                true => BackupCause::AdvancingStraggler,
+                false if hosts().all(HostEvidence::is_unstarted) => BackupCause::NoWorkingHost,
+                false => BackupCause::IdleStraggler,
+            },
+            // If a transfer delays the retry too, all links may be slow.
+            is_stalled: is_stalled && (self.is_first_try() || !is_transferring),
             blame,
-            is_advancing: is_computing && stalled_since.is_none(),
+            is_advancing,
         }
     }
 
-    /// Returns whether `stragglers` that were without progress for `idle_time` need a retry.
-    fn is_retry_due(
+    /// Decides about `stragglers` that no backup can help, after `idle_time` without progress.
+    fn choose_last_resort(
         &self,
         stragglers: &Stragglers,
         expected_duration: Duration,
         idle_time: Duration,
-    ) -> bool {
-        let may_be_working = stragglers.is_empty()
-            || stragglers
-                .values()
-                .any(|it| it.newest.is_computing() || it.newest.is_silent());
+    ) -> (Action, Blame) {
+        let newest = || stragglers.values().map(|it| &it.newest);
+        let may_be_working =
+            stragglers.is_empty() || newest().any(|it| it.is_computing() || it.is_silent());
         let timeout = expected_duration
             * if may_be_working {
                 UNCERTAINTY_FACTOR
             } else {
                 1
             };
-        // A retry replaces what a host lacks. If every host computes, it would only repeat their jobs.
         let mut hosts = stragglers.values().flat_map(SliceEvidence::iter_hosts);
-        (stragglers.is_empty() || !hosts.all(HostEvidence::is_computing))
-            && idle_time >= self.backoff.compute_delay(timeout, TIMING.max_backoff)
+        if idle_time < self.backoff.compute_delay(timeout, TIMING.max_backoff) {
+            (Action::Wait, Blame::None)
+        } else if !stragglers.is_empty() && hosts.all(HostEvidence::is_computing) {
+            // A retry would only repeat their jobs, unless the suspicion selects another build.
+            (Action::Wait, Blame::Failure)
+        } else if self.is_first_try() || newest().all(HostEvidence::awaits_run) {
+            // The cause may be one lost message, or the sender.
+            (Action::Retry, Blame::None)
+        } else {
+            (Action::Retry, Blame::Failure)
+        }
+    }
+
+    pub(super) fn collect_metrics(&self, metrics: &mut Metrics) {
+        metrics.add_counter(
+            "backup_slices",
+            "Slices started on a further shard.",
+            self.backup_count,
+        );
+        metrics.add_counter(
+            "backup_bytes",
+            "Transaction bytes of the slices started on a further shard.",
+            self.backup_bytes,
+        );
     }
 }
 

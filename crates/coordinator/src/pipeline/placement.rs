@@ -138,7 +138,8 @@ impl Placer {
     /// that has shown progress on this attempt and has no backup yet.
     pub(super) fn choose_backup_shard(
         &mut self,
-        (attempt, slice): (&Attempt, u16),
+        attempt: &Attempt,
+        slice: u16,
         excluded: &[u16],
         selection: &Selection,
     ) -> Option<u16> {

@@ -80,18 +80,6 @@ pub(super) fn measure_transfers(
         .max()
 }
 
-/// Lists the slices of `attempt` whose newest host lacked its run at poll `revision`, with that host.
-pub(super) fn list_missing_runs(
-    attempt: &Attempt,
-    revision: u64,
-    context: &PipelineContext<'_>,
-) -> Vec<(u16, u16)> {
-    (collect_evidence(attempt, revision, context).into_iter())
-        .filter(|(_, evidence)| evidence.newest.awaits_run())
-        .map(|(slice, evidence)| (slice, evidence.newest.shard))
-        .collect()
-}
-
 /// Returns whether a partition that has not logged `session` has a usable replica without it. The
 /// replicas that hashed it may have stalled disks.
 pub(super) fn is_output_missing(session: &SessionId, context: &PipelineContext<'_>) -> bool {

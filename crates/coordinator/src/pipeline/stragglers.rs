@@ -100,7 +100,7 @@ pub(super) fn find_stragglers(slices: &BTreeMap<u16, SliceEvidence>) -> Vec<u16>
         }
     }
     let count_backups = |slice: &u16| slices[slice].count_backups();
-    // Replacing the serial executor costs a retry, so it loses a tie.
+    // The serial executor may need a retry instead of a backup, so it loses a tie.
     let endpoint = (wait_counts.into_iter())
         .min_by_key(|&(slice, count)| (count_backups(&slice), usize::MAX - count, slice))
         .map(|(slice, _)| slice);

@@ -33,6 +33,7 @@ impl Fixture {
             context: AttemptContext {
                 slice_count,
                 has_spare_shard,
+                is_descendant: false,
                 load_level: LoadLevel::Normal,
                 transfer_age: None,
             },
@@ -132,7 +133,7 @@ fn lost_outputs_cause_a_retry() {
 fn stalled_backup_without_a_spare_shard_causes_a_retry_unless_every_host_computes() {
     for (earlier, expected) in [
         (AwaitingProgram, (Action::Retry, Blame::None)),
-        (Computing, WAIT),
+        (Computing, (Action::Wait, Blame::Failure)),
     ] {
         let mut fixture = Fixture::new(2, false);
         let evidence = SliceEvidence {
@@ -167,33 +168,14 @@ fn find_retry_poll(get_transfer_age: fn(Timestamp) -> Duration) -> Option<u64> {
 }
 
 #[test]
-fn serial_job_of_any_length_finishes_after_retries_of_bounded_total_length() {
-    for job_duration in [1, 10, 100].map(Duration::from_secs) {
-        let (mut fixture, mut now) = (Fixture::new(2, true), Timestamp::ZERO);
-        while now < fixture.watch.runnable_since + job_duration {
-            assert!(
-                now < 4 * job_duration,
-                "no job of {job_duration:?} finishes"
-            );
-            now += MIN_TIMEOUT;
-            if fixture.handle_poll(now, [(SERIAL_SLICE, describe_slice(0, Computing, 0))]) != WAIT {
-                fixture.watch = fixture.monitor.start_watch(now, 0);
-            }
-        }
-        assert!(
-            !fixture.watch.runnable_since.is_zero(),
-            "the first executor was kept"
-        );
-    }
-}
-
-#[test]
 fn token_bucket_holds_backups_near_a_tenth_of_the_work() {
     let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
     let mut backup_count = 0;
     for _ in 0..1000 {
         monitor.record_execution(Timestamp::ZERO, None, 4 << 20, false);
-        backup_count += (0..4).filter(|_| monitor.admit_backup(1 << 20)).count();
+        backup_count += (0..4)
+            .filter(|_| monitor.admit_backup(Timestamp::ZERO, BackupCause::SlowHost, 1 << 20))
+            .count();
     }
     assert!((400..=420).contains(&backup_count), "{backup_count}");
 }
