@@ -95,3 +95,8 @@ With 64 shards and two coordinators on two cores of that machine, the goodput wa
 - Replicas are not peers of the detector: one of three is always outside the majority, so a backoff would exclude all.
 - Nothing was measured on a quiet machine or on separate ones, so the goals for suspicions and for peak load are unconfirmed.
 - A takeover still takes up to 9 s while the standby's own rounds take 800 ms or more.
+
+## Question for separate machines
+
+What does each single fault cost at peak and at base load on the production layout? On one machine a paused node frees its
+cores for the others, and no link can be cut or slowed alone.

@@ -104,6 +104,7 @@ impl Client {
         let delay = estimator.lock().compute_upper_bound().mul_f64(load);
         let repeat = async {
             sleep(delay.max(MIN_REPEAT_DELAY)).await;
+            tracing::debug!(%node, ?delay, "repeating a late batch");
             send(1).await
         };
         let started_at = Instant::now();
@@ -142,7 +143,7 @@ impl Client {
     }
 
     /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`. A batch
-    /// that takes twice as long as half of the others, or whose call fails, also goes to a shard that
+    /// that takes three times as long as half of the others, or whose call fails, also goes to a shard that
     /// has answered. If the block has over 256 batches or no shard takes one of them, the result
     /// submits the whole block.
     pub async fn preload_block(&self, block: Block, shards: &[u16]) -> Submission {
@@ -171,7 +172,7 @@ impl Client {
                 Some((index, Ok(reference))) => {
                     prompt_shards.push(references[index].get_or_insert(reference).shard);
                     if 2 * prompt_shards.len() >= batches.len() {
-                        let delay = started_at.elapsed().max(MIN_REPEAT_DELAY);
+                        let delay = (2 * started_at.elapsed()).max(MIN_REPEAT_DELAY);
                         deadline.get_or_insert(Instant::now() + delay);
                     }
                 }
@@ -181,6 +182,7 @@ impl Client {
                 None if has_moved => break,
                 None => {
                     let indexes = (0..batches.len()).filter(|&it| references[it].is_none());
+                    tracing::debug!(height, elapsed = ?started_at.elapsed(), "moving the late batches");
                     let shards = prompt_shards.iter().copied().cycle();
                     calls.extend(indexes.zip(shards).map(start_call));
                     has_moved = true;

@@ -16,12 +16,14 @@ pub(crate) struct TimingConfig {
     pub(crate) heartbeat_interval: Duration,
     /// A higher sustained lag is overload.
     pub(crate) overload_lag: Duration,
-    /// Interval of heartbeats to shards and of routine probes, and the length of a first suspicion.
+    /// Interval of heartbeats to shards, and the length of a first suspicion.
     pub(crate) probe_interval: Duration,
     /// The delay of a leader's messages at the saturation threshold: 16 MiB at 1 Gbit/s.
     pub(crate) saturation_delay: Duration,
     /// A leader must be slower than a standby for this long, less twice the difference.
     pub(crate) slow_leader_timeout: Duration,
+    /// Mean time between two probes of shards that show no sign of a fault.
+    pub(crate) routine_probe_interval: Duration,
     /// Bound on the time that lag adds to a wait, such as that before a takeover.
     pub(crate) max_margin: Duration,
     /// The majority of a new set must have the blocks that were committed this long ago, which
@@ -51,6 +53,7 @@ pub(crate) const TIMING: TimingConfig = TimingConfig {
     probe_interval: Duration::from_millis(100),
     saturation_delay: Duration::from_millis(125),
     slow_leader_timeout: Duration::from_millis(250),
+    routine_probe_interval: Duration::from_millis(300),
     max_margin: Duration::from_secs(1),
     max_voter_lag: Duration::from_millis(100),
     response_timeout: Duration::from_secs(1),

@@ -252,10 +252,12 @@ impl FailureDetector {
         let Some(reference) = rank.and_then(|it| find_nth(latencies.values().copied(), it)) else {
             return;
         };
-        let queue_time = (now - started_at) / 3 * has_backlog.into();
+        // The loss of a shard gives another two slices, so only a delay that doubles the block's
+        // time justifies it. Under a backlog, a smaller one only moves later slices.
+        let min_excess = (now - started_at) / if has_backlog { 3 } else { 2 };
         let limit = self
             .compute_limit(now, reference)
-            .max(reference + queue_time);
+            .max(reference + min_excess);
         for (&id, &latency) in latencies {
             let is_comparable =
                 |it: &&mut Peer| it.suspicion.is_none() && it.returned_at <= started_at;
@@ -307,7 +309,7 @@ impl FailureDetector {
 
 impl Peer {
     fn suspect(&mut self, suspicion: Suspicion) {
-        self.suspicion = Some(suspicion);
+        (self.suspicion, self.probe.is_current) = (Some(suspicion), false);
         // Earlier probes did not show the cause, so a return needs new ones.
         if self.probe_samples.is_clean() {
             self.probe_samples = SampleHistory(0b010);

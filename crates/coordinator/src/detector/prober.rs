@@ -27,7 +27,7 @@ pub(super) struct Probe {
     /// The latency of the round's first reply.
     reference: Option<Duration>,
     /// Whether no sign of a fault has followed it.
-    is_current: bool,
+    pub(super) is_current: bool,
 }
 
 /// The probes to send now.
@@ -55,6 +55,7 @@ impl Peer {
         let (samples, sent_at) = (self.probe_samples, self.probe.sent_at);
         match self.suspicion {
             _ if self.probe.is_unanswered => sent_at + timeout,
+            _ if !self.probe.is_current => sent_at,
             Some(suspicion) if samples.is_slow() || samples.is_clean() => {
                 let time = sent_at + 2 * TIMING.probe_interval;
                 match samples.is_clean() {
@@ -62,10 +63,7 @@ impl Peer {
                     false => time,
                 }
             }
-            None if samples.is_clean() && self.probe.is_current => {
-                // The controls of the routine rounds count as probes too.
-                sent_at + TIMING.probe_interval * (peer_count + peer_count / 4)
-            }
+            None if samples.is_clean() => sent_at + TIMING.routine_probe_interval * peer_count,
             _ => sent_at,
         }
     }
@@ -74,9 +72,8 @@ impl Peer {
 impl FailureDetector {
     /// Makes a probe of every healthy shard due.
     pub(crate) fn request_probes(&mut self) {
-        self.peers
-            .values_mut()
-            .for_each(|it| it.probe.is_current = false);
+        let healthy = self.peers.values_mut().filter(|it| it.suspicion.is_none());
+        healthy.for_each(|it| it.probe.is_current = false);
     }
 
     /// Gives up the unanswered probes, any of which may wait for a shard that has left or returned.
@@ -176,9 +173,10 @@ impl FailureDetector {
         } = self.peers[&id];
         // The jobs of a control wait behind those of its slices.
         let queue_time = TIMING.probe_interval * (probe.is_full && suspicion.is_none()).into();
+        // A probe crosses twice as many links as a verification's report, and so meets more noise.
         let limit = probe
             .reference
-            .map(|it| self.compute_limit(now, it) + queue_time);
+            .map(|it| self.compute_limit(now, it) + TIMING.noise_floor + queue_time);
         // Under overload the scheduler decides which reply is first, so any reply is on time.
         self.get_load(now).level < LoadLevel::Overloaded
             && limit.is_some_and(|limit| now - probe.sent_at > limit)

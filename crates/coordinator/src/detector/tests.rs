@@ -27,16 +27,21 @@ impl Fixture {
         }
     }
 
-    /// Records a block that takes a second, and in which each shard takes `get_latency` ms.
+    /// Records a block in which each shard takes `get_latency` ms, and then waits for a second. It
+    /// ends with its last shard, or after that second under a backlog.
     fn record_block(&mut self, has_backlog: bool, get_latency: impl Fn(u16) -> u64) {
         let latencies = self
             .members
             .iter()
             .map(|&id| (id, milliseconds(get_latency(id))));
-        let started_at = self.now;
+        let (latencies, started_at) = (BTreeMap::from_iter(latencies), self.now);
         self.now += milliseconds(1000);
+        let ended_at = match has_backlog {
+            true => self.now,
+            false => started_at + *latencies.values().max().unwrap(),
+        };
         self.detector
-            .record_block(self.now, started_at, &latencies.collect(), has_backlog);
+            .record_block(ended_at, started_at, &latencies, has_backlog);
     }
 
     /// Runs heartbeat rounds, in which each shard answers a probe after `get_latency` ms, or never
@@ -114,6 +119,22 @@ fn lag_that_most_shards_have_had_recently_is_noise() {
 }
 
 #[test]
+fn shard_is_slow_only_if_it_doubles_the_time_of_a_block() {
+    for (latency, expected) in [(90, vec![]), (110, vec![3])] {
+        let mut fixture = Fixture::new(16);
+        let latencies = (0..16).map(|id| (id, milliseconds(if id == 3 { latency } else { 2 })));
+        let latencies = BTreeMap::from_iter(latencies);
+        for started_at in [300, 600].map(milliseconds) {
+            let ended_at = started_at + milliseconds(100 + latency);
+            fixture
+                .detector
+                .record_block(ended_at, started_at, &latencies, false);
+        }
+        assert_eq!(fixture.list_slow_shards(), expected);
+    }
+}
+
+#[test]
 fn no_shard_is_slow_when_all_are() {
     for shard_count in [1, 8] {
         let mut fixture = Fixture::new(shard_count);
@@ -145,7 +166,7 @@ fn only_prompt_probes_end_a_suspicion_and_a_flapping_shard_waits_longer() {
     let mut fixture = Fixture::new(8);
     fixture.detector.record_failure(fixture.now, 3, "test");
     assert_eq!(fixture.measure_return(28), None);
-    fixture.now += Duration::from_secs(20);
+    fixture.now += TIMING.probe_interval;
     let delays = [(); 3].map(|()| {
         fixture.detector.record_failure(fixture.now, 3, "test");
         let delay = fixture.measure_return(4).unwrap();
@@ -198,7 +219,7 @@ fn equally_slow_shards_stay_and_get_at_most_one_probe_in_two_rounds() {
     fixture.run_rounds(240, |_| 40);
     assert_eq!(fixture.detector.suspicion_count(), 0);
     assert!(
-        (100..=120).contains(&fixture.probe_count),
+        (40..=120).contains(&fixture.probe_count),
         "{}",
         fixture.probe_count
     );

@@ -319,6 +319,10 @@ impl Monitor {
             }
             (_, false) => (Action::Wait, Blame::None),
             (Scope::Few | Scope::Many, true) => (Action::Hedge(slices), Blame::Failure),
+            // The only slice of a block has no sibling, but only its own host can fail to compute.
+            (Scope::All, true) if slices.len() == 1 && hosts().all(HostEvidence::is_computing) => {
+                (Action::Hedge(slices), Blame::Failure)
+            }
             (Scope::All, true) => (Action::Hedge(slices[..1].into()), Blame::None),
             (Scope::Unhedgeable, true) => self.choose_last_resort(
                 stragglers,

@@ -92,20 +92,25 @@ impl Placer {
         let is_selected = |shard: &u16| selection.shards.contains(shard);
         let (mut placements, mut unsupplied, mut first_transaction) = (Vec::new(), Vec::new(), 0);
         for (slice, run) in (0..).zip(&block.runs) {
+            // A shard that is merely suspected has verified its batch ahead of ordering, which another
+            // would have to repeat. It keeps that batch until an attempt has tried it there.
+            let is_untried = previous.is_none_or(|it| {
+                it.assignment().are_runs_awaited && block.source == RunSource::Preloaded
+            });
+            let first_holder = run.shard.filter(|shard| {
+                is_selected(shard)
+                    || (run.is_whole_batch
+                        && is_untried
+                        && health.can_execute(*shard, selection.build)
+                        && !health.is_removed(*shard)
+                        && !health.is_disconnected(*shard, selection))
+            });
             let holder = match (&block.source, previous) {
                 (RunSource::Preloaded, _) => {
                     let (shard, digest) = (run.shard.unwrap_or_default(), run.digest);
-                    let is_first_preloaded_attempt =
-                        previous.is_none_or(|it| it.assignment().are_runs_awaited);
-                    let is_usable = health.can_execute(shard, selection.build)
-                        && !health.is_removed(shard)
-                        && (is_selected(&shard)
-                            || is_first_preloaded_attempt
-                                && !health.detector().is_confirmed_slow(shard));
-                    let error = ApiError::BatchUnavailable { shard, digest };
-                    Some(is_usable.then_some(shard).ok_or(error)?)
+                    Some(first_holder.ok_or(ApiError::BatchUnavailable { shard, digest })?)
                 }
-                (_, None) => run.shard.filter(is_selected),
+                (_, None) => first_holder,
                 (_, Some(previous)) => (previous.assignment().placements.get(usize::from(slice)))
                     .filter(|placement| placement.run_digest == run.digest)
                     .and_then(|_| previous.iter_run_holders(slice).rfind(is_selected)),

@@ -16,7 +16,7 @@ use super::{
     sessions::{Session, Sessions},
     stragglers::{SliceEvidence, find_stragglers},
 };
-use crate::{CoordinatorOptions, timing::TIMING};
+use crate::{CoordinatorOptions, detector::LoadLevel, timing::TIMING};
 
 /// What a recovery step found besides backups and retries.
 #[derive(Default)]
@@ -63,6 +63,12 @@ impl Recovery {
 
     pub(super) fn get_stragglers(&self, session: &SessionId) -> Option<&Stragglers> {
         self.watches.get(session)?.1.get_stragglers()
+    }
+
+    fn iter_stragglers(&self, session: &SessionId) -> impl Iterator<Item = &SliceEvidence> {
+        self.get_stragglers(session)
+            .into_iter()
+            .flat_map(Stragglers::values)
     }
 
     pub(super) fn clear(&mut self) {
@@ -115,6 +121,7 @@ impl Recovery {
             return None;
         }
         let (mut findings, revision) = (Findings::default(), attempts.live_attempts().revision + 1);
+        let mut late_shards = Vec::new();
         for (index, session) in sessions.iter().enumerate() {
             let id = session.id();
             if !has_lost_shard && !self.watches.contains_key(&id) {
@@ -145,9 +152,14 @@ impl Recovery {
                     Err(error) => findings.content_errors.push((delaying.id(), error)),
                 }
                 self.supply_missing_runs(sessions, &id, poll, repair);
-                let is_confirmed =
-                    !repair.context.is_overloaded() || self.monitor.backup_count() > backup_count;
-                has_lost_shard |= is_confirmed && repair.context.health.take_shard_loss();
+                let has_backup = self.monitor.backup_count() > backup_count;
+                has_lost_shard |= (has_backup || !repair.context.is_overloaded())
+                    && repair.context.health.take_shard_loss();
+                // Each block of a burst would otherwise wait for its own poll. A backlog hides those waits.
+                if has_backup && repair.context.get_load().level == LoadLevel::Normal {
+                    late_shards.extend(self.iter_stragglers(&id).map(|it| it.newest.shard));
+                    has_lost_shard = true;
+                }
                 // A shard that delays the plan from a later block may host slices of this one too.
                 if delaying.id() == id {
                     continue;
@@ -155,7 +167,8 @@ impl Recovery {
             }
             if has_lost_shard
                 && !session.is_executed()
-                && let Some(hosts) = repair.replace_lost_hosts(&mut self.monitor, session)
+                && let Some(hosts) =
+                    repair.replace_lost_hosts(&mut self.monitor, session, &late_shards)
                 && let Some(attempt) = attempts.get(&id)
             {
                 // A slow host may still finish before the attempt is overdue.
@@ -179,14 +192,10 @@ impl Recovery {
         revision: u64,
         repair: &mut Repair<'_, '_>,
     ) {
-        let stragglers = self
-            .get_stragglers(watched)
-            .into_iter()
-            .flat_map(Stragglers::values);
-        if !stragglers
-            .flat_map(SliceEvidence::iter_hosts)
-            .any(|it| it.awaits_run())
-        {
+        let mut hosts = self
+            .iter_stragglers(watched)
+            .flat_map(SliceEvidence::iter_hosts);
+        if !hosts.any(|it| it.awaits_run()) {
             return;
         }
         let max_start = repair

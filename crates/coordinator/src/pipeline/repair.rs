@@ -74,12 +74,13 @@ impl Repair<'_, '_> {
         true
     }
 
-    /// Gives a backup to each slice of `session` whose hosts are all slow or gone. Returns the hosts
-    /// of a slice that cannot have one although they are gone.
+    /// Gives a backup to each slice of `session` whose hosts are all slow, gone or `late_shards`.
+    /// Returns the hosts of a slice that cannot have one although they are gone.
     pub(super) fn replace_lost_hosts(
         &mut self,
         monitor: &mut Monitor,
         session: &Session,
+        late_shards: &[u16],
     ) -> Option<Vec<u16>> {
         let live = *self.attempts.get(&session.id())?.live();
         for slice in (0..live.slice_count).chain([SERIAL_SLICE]) {
@@ -97,6 +98,7 @@ impl Repair<'_, '_> {
             let is_usable = |shard: &u16| {
                 let is_retiring = health.is_removed(*shard) || selection.build != live.build;
                 is_alive(shard)
+                    && !late_shards.contains(shard)
                     && (selection.shards.contains(shard)
                         || health.detector().is_busy(*shard)
                         || (is_retiring
@@ -109,7 +111,7 @@ impl Repair<'_, '_> {
                 true => BackupCause::SlowHost,
                 false => BackupCause::NoWorkingHost,
             };
-            if !self.start_backup(monitor, session, slice, &[], cause)
+            if !self.start_backup(monitor, session, slice, late_shards, cause)
                 && cause == BackupCause::NoWorkingHost
             {
                 return Some(hosts);

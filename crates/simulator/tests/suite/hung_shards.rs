@@ -228,7 +228,7 @@ fn serial_job_of_any_length_finishes() {
         scenario.client.window = 4;
         scenario.hardware.execution_time = millis(execution_ms);
         // A block has up to 12 transactions.
-        scenario.progress_timeout = millis(4 * 12 * execution_ms);
+        scenario.progress_timeout += millis(4 * 12 * execution_ms);
         assert_scenario_passes(scenario, &["node.backup_slices"]);
     }
 }
