@@ -237,6 +237,7 @@ impl Coordinator {
         let context = &MembershipContext {
             now: self.now,
             committed_height: self.get_committed_height(),
+            oldest_attempt_at: self.pipeline.find_oldest_attempt_start(),
             config_revision: self.replicas.config_revision(),
             admissions: self.election.admissions(),
             is_leader_stopping: self.stop_request.is_some(),

@@ -21,6 +21,8 @@ use crate::{
 pub(crate) struct MembershipContext<'a> {
     pub(crate) now: Timestamp,
     pub(crate) committed_height: u64,
+    /// The start of the oldest live attempt of a final block.
+    pub(crate) oldest_attempt_at: Option<Timestamp>,
     /// The revision of this coordinator's `cluster.toml`.
     pub(crate) config_revision: u64,
     pub(crate) admissions: &'a Admissions,
@@ -97,6 +99,8 @@ pub(crate) struct Reconciler {
     /// For each configured replica, since when a majority of its partition has answered without
     /// interruption. An earlier silence may be the leader's own, or precede the replica's addition.
     observed_since: BTreeMap<NodeId, Timestamp>,
+    /// For each learner that shards send outputs to, the time since which they do.
+    recipient_since: BTreeMap<NodeId, Timestamp>,
     /// Recent samples of the committed height, oldest first.
     committed_heights: VecDeque<(Timestamp, u64)>,
 }
@@ -140,7 +144,12 @@ impl Reconciler {
     fn record_measurements(&mut self, partition: &Partition, context: &MembershipContext<'_>) {
         let now = context.now;
         let is_connected = partition.has_majority(|it| it.get_recent_status(now).is_some());
+        let recipients = partition.list_output_recipients(now).learners;
         for replica in partition.replicas() {
+            match recipients.contains(&replica.index()) {
+                true => drop(self.recipient_since.entry(replica.node()).or_insert(now)),
+                false => drop(self.recipient_since.remove(&replica.node())),
+            }
             let observed_since = self.observed_since.entry(replica.node()).or_insert(now);
             if !is_connected {
                 *observed_since = now;
@@ -260,7 +269,10 @@ impl Reconciler {
         }
         // The age of the status is no lag, so a distant replica can catch up too.
         let time = replica.responsive_at().saturating_sub(TIMING.max_voter_lag);
-        match get_durable_height(status) >= self.get_committed_height(time) {
+        // A learner gets an earlier attempt's block only after its commit, which must not need it.
+        let lacks_outputs = (self.recipient_since.get(&replica.node()))
+            .is_some_and(|&since| context.oldest_attempt_at.is_some_and(|time| time <= since));
+        match get_durable_height(status) >= self.get_committed_height(time) && !lacks_outputs {
             true => Readiness::CaughtUp,
             false => Readiness::Verified,
         }

@@ -15,7 +15,7 @@ pub(super) enum Readiness {
     Admitted,
     /// It is verified, but a commit that needed it would be late.
     Verified,
-    /// It is verified and has the recently committed blocks.
+    /// It is verified and has the recently committed blocks, and gets the outputs of the later ones.
     CaughtUp,
 }
 

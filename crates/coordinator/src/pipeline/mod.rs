@@ -144,6 +144,13 @@ impl Pipeline {
         self.executed_bytes
     }
 
+    /// Returns when the oldest live attempt of a final block started.
+    pub(crate) fn find_oldest_attempt_start(&self) -> Option<Timestamp> {
+        let sessions = self.sessions.iter().filter(|session| session.is_final());
+        let attempts = sessions.filter_map(|session| self.attempts.get(&session.id()));
+        attempts.map(|attempt| attempt.started_at()).min()
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         self.recovery.poll_timeout()
     }

@@ -203,7 +203,7 @@ impl Partition {
 
     /// Returns the replicas with which shards exchange data. A learner that is silent or copies a
     /// snapshot cannot use outputs, which would only load the shards' links.
-    pub(super) fn list_output_recipients(&self, now: Timestamp) -> PartitionReplicas {
+    pub(crate) fn list_output_recipients(&self, now: Timestamp) -> PartitionReplicas {
         let members = self.record.list_members().into_iter();
         let (voters, mut learners): (_, Vec<_>) = members.partition(|&it| self.record.is_voter(it));
         learners.retain(|&index| {
