@@ -36,24 +36,41 @@ impl TargetTable {
         };
         vec![table; topology.partitioning.partition_count().into()]
     }
-
-    fn to_target(&self) -> PartitionTarget {
-        PartitionTarget {
-            set: VoterSet::new(self.replicas.iter().copied()),
-            spares: self.spares.clone(),
-            leaving: self.leaving.clone(),
-        }
-    }
 }
 
 impl ClusterConfig {
+    /// Returns the target of `partition`, which has `table`.
+    pub(crate) fn create_target(&self, partition: u16, table: &TargetTable) -> PartitionTarget {
+        let indexes = table
+            .replicas
+            .iter()
+            .chain(&table.spares)
+            .chain(&table.leaving);
+        let locate_replica = |&replica: &u16| {
+            let host = &self.nodes.get(&NodeId::State { partition, replica })?.host;
+            Some((
+                replica,
+                self.zones.get_zone(host).unwrap_or(host).to_owned(),
+            ))
+        };
+        PartitionTarget {
+            set: VoterSet::new(table.replicas.iter().copied()),
+            spares: table.spares.clone(),
+            leaving: table.leaving.clone(),
+            zones: indexes.filter_map(locate_replica).collect(),
+        }
+    }
+
     /// Returns the nodes and targets, as the state machines take them.
     pub fn list_members(&self) -> ClusterMembers {
         ClusterMembers {
             revision: self.revision,
             coordinators: self.list_coordinators(),
             shards: self.list_shards(),
-            targets: self.targets.iter().map(TargetTable::to_target).collect(),
+            targets: (0..)
+                .zip(&self.targets)
+                .map(|(partition, table)| self.create_target(partition, table))
+                .collect(),
             min_tolerance: self.min_tolerance,
         }
     }
@@ -118,7 +135,7 @@ impl ClusterConfig {
             ));
         }
         for (partition, table) in self.targets.iter().enumerate() {
-            let indexes = table.to_target().list_replicas();
+            let indexes = &(&table.replicas | &table.spares) | &table.leaving;
             if table.replicas.len() != usize::from(replica_count)
                 || indexes.len() != table.replicas.len() + table.spares.len() + table.leaving.len()
                 || indexes.last() >= Some(&table.next_replica)

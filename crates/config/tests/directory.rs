@@ -69,7 +69,9 @@ fn files_of_every_version_open_and_survive_a_rewrite() {
             revision,
             ..ClusterMembers::new(config.topology)
         };
-        assert_eq!(config.list_members(), expected);
+        let mut members = config.list_members();
+        members.targets.iter_mut().for_each(|it| it.zones.clear());
+        assert_eq!(members, expected);
         assert_eq!(open_text(&config.to_toml()).unwrap().config, config);
     }
     let base = open_text(FIXTURE).unwrap().config.base;

@@ -220,7 +220,8 @@ impl Reconciler {
             .partition(|it| members.contains(&it.index()));
         let is_present =
             |it: &&Replica| self.measure_silence(partition, it, now) < TIMING.replacement_timeout;
-        let present_count = replicas.into_iter().filter(is_present).count();
+        let mut present =
+            BTreeSet::from_iter(replicas.into_iter().filter(is_present).map(Replica::index));
         let is_usable_spare = |it: &&Replica| {
             let status = it.get_recent_status(now);
             target.spares.contains(&it.index()) && status.is_some_and(|it| !it.is_log_stalled)
@@ -229,7 +230,13 @@ impl Reconciler {
             .into_iter()
             .filter(is_usable_spare)
             .map(Replica::index);
-        members.extend(spares.take(target.set.voters.len().saturating_sub(present_count)));
+        while present.len() < target.set.voters.len()
+            && let Some(spare) =
+                target.select_spare(spares.clone().filter(|it| !present.contains(it)), &present)
+        {
+            present.insert(spare);
+            members.insert(spare);
+        }
         members
     }
 

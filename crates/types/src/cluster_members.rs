@@ -1,6 +1,6 @@
 //! The members that `cluster.toml` names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{NodeId, Topology, VoterSet};
 
@@ -14,6 +14,8 @@ pub struct PartitionTarget {
     pub spares: BTreeSet<u16>,
     /// Indexes of the replicas that the operator has removed, and that a record may still need.
     pub leaving: BTreeSet<u16>,
+    /// The zone of each replica, or its host in a cluster without zones.
+    pub zones: BTreeMap<u16, String>,
 }
 
 impl PartitionTarget {
@@ -23,12 +25,26 @@ impl PartitionTarget {
             set: VoterSet::new(voters),
             spares: BTreeSet::new(),
             leaving: BTreeSet::new(),
+            zones: BTreeMap::new(),
         }
     }
 
     /// Returns the indexes of all three groups.
     pub fn list_replicas(&self) -> BTreeSet<u16> {
         &(&self.set.voters | &self.spares) | &self.leaving
+    }
+
+    /// Returns the one of `spares` that shares its zone with the fewest of `peers`.
+    pub fn select_spare(
+        &self,
+        spares: impl Iterator<Item = u16>,
+        peers: &BTreeSet<u16>,
+    ) -> Option<u16> {
+        let count_peers = |spare: &u16| {
+            let zone = self.zones.get(spare);
+            peers.iter().filter(|it| self.zones.get(it) == zone).count()
+        };
+        spares.min_by_key(count_peers)
     }
 
     /// Returns whether `replica` is in any group.

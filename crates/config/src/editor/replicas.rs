@@ -162,15 +162,20 @@ impl ClusterEditor {
         partition: u16,
         replica: u16,
     ) -> Result<(), ConfigError> {
-        let table = &mut self.cluster.config.targets[usize::from(partition)];
-        if table.replicas.contains(&replica) {
-            let Some(spare) = table.spares.pop_first() else {
+        let config = &mut self.cluster.config;
+        let mut target = config.create_target(partition, &config.targets[usize::from(partition)]);
+        let table = &mut config.targets[usize::from(partition)];
+        if target.set.voters.remove(&replica) {
+            let Some(spare) =
+                target.select_spare(target.spares.iter().copied(), &target.set.voters)
+            else {
                 return reject(format!(
                     "partition {partition} has no spare, so {} can only be moved; `kiroa cluster \
                      set-replicas` changes the number of replicas",
                     NodeId::State { partition, replica }
                 ));
             };
+            table.spares.remove(&spare);
             table.replicas.insert(spare);
         }
         table.replicas.remove(&replica);

@@ -1,6 +1,7 @@
 //! Demotions, promotions and the operator's changes.
 
-use kiroa_protocol::api::Standing;
+use kiroa_protocol::api::{Standing, SubmittedBlock};
+use kiroa_types::{BlockContext, Run};
 
 use super::*;
 
@@ -124,6 +125,56 @@ fn start_with_voting_spare() -> Fixture {
     assert_eq!(fixture.list_voters(), [0, 1, 4]);
     assert_eq!(fixture.list_learners(), [2]);
     fixture
+}
+
+#[test]
+fn spare_in_the_zone_of_no_remaining_voter_is_preferred() {
+    let mut fixture = start_leader("vvv");
+    fixture.start_replicas("...eee");
+    for target in &mut fixture.members.targets {
+        target.zones = (0..).zip("abcabc".chars().map(String::from)).collect();
+    }
+    fixture.set_spares(&[3, 4, 5]);
+    fixture.disconnected.insert(2);
+    fixture.run_milliseconds(60_400);
+    assert_eq!(fixture.list_voters(), [0, 1, 5]);
+}
+
+/// Shards sent the outputs of the block in flight to replica 0 alone, which is no majority of three.
+#[test]
+fn learners_vote_only_once_they_get_the_outputs_of_every_live_attempt() {
+    let mut fixture = start_leader("v");
+    let context = BlockContext {
+        height: 1,
+        fee_recipient: [0; 32],
+    };
+    let mut block = SubmittedBlock::from_runs(context, vec![Run::default()]).unwrap();
+    block.parent_lineage = Some(create_genesis().version.lineage);
+    let request = Request::Submit {
+        block,
+        acknowledged_height: 0,
+        stream: None,
+    };
+    fixture.send_input(fixture.coordinator.now, Input::Request { id: 1, request });
+    fixture.run_milliseconds(10);
+    let find_start = |fixture: &Fixture| {
+        fixture
+            .coordinator
+            .pipeline
+            .find_oldest_attempt_start()
+            .unwrap()
+    };
+    let started_at = find_start(&fixture);
+    fixture.start_replicas(".ee");
+    fixture.set_target(&[0, 1, 2]);
+    // The shard never answers, so the attempt ends with a retry.
+    while find_start(&fixture) == started_at {
+        assert_eq!(fixture.list_voters(), [0]);
+        fixture.run_milliseconds(1);
+    }
+    assert_eq!(fixture.count_verified(), 6);
+    fixture.run_milliseconds(200);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
 }
 
 #[test]
