@@ -1,6 +1,6 @@
 //! Sending batches to shards ahead of ordering.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -15,6 +15,8 @@ use crate::{Client, ClientError, client::Connection, nodes::call_node, task::run
 pub(crate) const INITIAL_PRELOAD_LATENCY: Duration = Duration::from_millis(20);
 /// A call that is only this late is scheduling noise.
 const MIN_REPEAT_DELAY: Duration = Duration::from_millis(10);
+/// A batch of a block is repeated once to its shard, and then to two others.
+const MAX_REPEAT_COUNT: u32 = 3;
 
 /// A block to submit, with the location of its batches if they are preloaded.
 #[derive(Clone, Debug)]
@@ -87,52 +89,29 @@ pub(crate) fn switch_to_whole(content: &mut proto::Block, submission: &Submissio
 }
 
 impl Client {
-    /// Sends `request` on one connection, and also on the other if that takes unusually long.
-    async fn send_batch(
-        &self,
-        node: NodeId,
-        request: proto::PreloadBatchRequest,
-    ) -> Result<proto::PreloadBatchResponse, ClientError> {
-        let send = async |connection_index| {
-            let channel = self.connect_node(node, Connection::Bulk(connection_index))?;
-            let mut service = ShardClient::new(channel);
-            let call = service.preload_batch(request.clone());
-            call_node(node, self.shared.options.preload_timeout, call).await
-        };
-        let estimator = &self.shared.preload_latency;
-        let load = 1.0 + request.batch.len() as f64 / f64::from(1 << 20);
-        let delay = estimator.lock().compute_upper_bound().mul_f64(load);
-        let repeat = async {
-            sleep(delay.max(MIN_REPEAT_DELAY)).await;
-            tracing::debug!(%node, ?delay, "repeating a late batch");
-            send(1).await
-        };
-        let started_at = Instant::now();
-        let response = tokio::select! {
-            biased;
-            result = send(0) => result?,
-            Ok(response) = repeat => response,
-        };
-        (estimator.lock()).record_sample(started_at.elapsed().div_f64(load));
-        Ok(response)
-    }
-
-    /// Gives an encoded `batch` to `shard`, which verifies its signatures ahead of ordering. Any
-    /// client may then submit the reference.
-    pub async fn preload_batch(
-        &self,
-        shard: u16,
-        batch: Bytes,
-    ) -> Result<BatchReference, ClientError> {
-        let node = NodeId::Shard(shard);
+    /// Returns the request that gives `batch` to `shard`.
+    fn create_preload_request(&self, shard: u16, batch: Bytes) -> proto::PreloadBatchRequest {
         let mut request = proto::PreloadBatchRequest {
             batch,
             uncompressed_bytes: 0,
         };
-        if self.is_remote(node) {
+        if self.is_remote(NodeId::Shard(shard)) {
             request.compress_batch();
         }
-        let response = self.send_batch(node, request).await?;
+        request
+    }
+
+    async fn send_batch(
+        &self,
+        shard: u16,
+        connection_index: u8,
+        request: proto::PreloadBatchRequest,
+    ) -> Result<BatchReference, ClientError> {
+        let node = NodeId::Shard(shard);
+        let mut service =
+            ShardClient::new(self.connect_node(node, Connection::Bulk(connection_index))?);
+        let call = service.preload_batch(request);
+        let response = call_node(node, self.shared.options.preload_timeout, call).await?;
         let digest = kiroa_api::parse_hash("digest", &response.digest)
             .map_err(|cause| ClientError::InvalidResponse(cause.to_string()))?;
         Ok(BatchReference {
@@ -142,50 +121,98 @@ impl Client {
         })
     }
 
+    /// Gives an encoded `batch` to `shard`, which verifies its signatures ahead of ordering. Any
+    /// client may then submit the reference. An unusually long call is repeated on a second connection.
+    pub async fn preload_batch(
+        &self,
+        shard: u16,
+        batch: Bytes,
+    ) -> Result<BatchReference, ClientError> {
+        let request = self.create_preload_request(shard, batch);
+        let estimator = &self.shared.preload_latency;
+        let load = 1.0 + request.batch.len() as f64 / f64::from(1 << 20);
+        let delay = estimator.lock().compute_upper_bound().mul_f64(load);
+        let repeat = async {
+            sleep(delay.max(MIN_REPEAT_DELAY)).await;
+            self.send_batch(shard, 1, request.clone()).await
+        };
+        let started_at = Instant::now();
+        let reference = tokio::select! {
+            biased;
+            result = self.send_batch(shard, 0, request.clone()) => result?,
+            Ok(reference) = repeat => reference,
+        };
+        estimator
+            .lock()
+            .record_sample(started_at.elapsed().div_f64(load));
+        Ok(reference)
+    }
+
     /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`. A batch
-    /// that takes three times as long as half of the others, or whose call fails, also goes to a shard that
-    /// has answered. If the block has over 256 batches or no shard takes one of them, the result
-    /// submits the whole block.
+    /// that takes twice as long as half of the others is repeated on a second connection, and then
+    /// sent to shards that have answered. If the block has over 256 batches or no shard takes one of
+    /// them, the result submits the whole block.
     pub async fn preload_block(&self, block: Block, shards: &[u16]) -> Submission {
         let batches = Vec::from_iter(block.iter_batches());
         if shards.is_empty() || !(1..=MAX_SLICES).contains(&batches.len()) {
             return block.into();
         }
         let (height, started_at) = (block.context().height, Instant::now());
-        let start_call = |(index, shard): (usize, u16)| {
+        let start_call = |index: usize, shard, connection_index| {
             let (client, batch) = (self.clone(), batches[index].clone());
-            run_in_task(async move { (index, client.preload_batch(shard, batch).await) })
+            run_in_task(async move {
+                let request = client.create_preload_request(shard, batch);
+                (
+                    index,
+                    client.send_batch(shard, connection_index, request).await,
+                )
+            })
         };
         // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
         let first_index = (height as usize).wrapping_mul(batches.len()) % shards.len();
-        let first_shards = shards.iter().copied().cycle().skip(first_index);
-        let calls = (0..batches.len()).zip(first_shards).map(start_call);
+        let get_first_shard = |index| shards[(first_index + index) % shards.len()];
+        let calls = (0..batches.len()).map(|index| start_call(index, get_first_shard(index), 0));
         let mut calls = FuturesUnordered::from_iter(calls);
         let mut references = vec![None; batches.len()];
-        let (mut prompt_shards, mut deadline, mut has_moved) = (Vec::new(), None, false);
+        // The evidence against a call is that others have ended. A slow link of this client delays
+        // them all, and copies would only compete with them.
+        let (mut prompt_shards, mut usual_time, mut repeat_count) = (VecDeque::new(), None, 0);
         while references.contains(&None) {
-            let result = match deadline.filter(|_| !has_moved) {
-                Some(deadline) => timeout_at(deadline, calls.next()).await.unwrap_or(None),
+            let result = match usual_time.filter(|_| repeat_count < MAX_REPEAT_COUNT) {
+                Some(time) => {
+                    let deadline = started_at + time * (2 + repeat_count);
+                    timeout_at(deadline, calls.next()).await.unwrap_or(None)
+                }
                 None => calls.next().await,
             };
             match result {
                 Some((index, Ok(reference))) => {
-                    prompt_shards.push(references[index].get_or_insert(reference).shard);
+                    prompt_shards.push_back(references[index].get_or_insert(reference).shard);
                     if 2 * prompt_shards.len() >= batches.len() {
-                        let delay = (2 * started_at.elapsed()).max(MIN_REPEAT_DELAY);
-                        deadline.get_or_insert(Instant::now() + delay);
+                        usual_time.get_or_insert(started_at.elapsed().max(MIN_REPEAT_DELAY));
                     }
                 }
                 Some((index, Err(cause))) => {
                     tracing::debug!(height, index, %cause, "preloading a batch failed")
                 }
-                None if has_moved => break,
+                None if repeat_count == MAX_REPEAT_COUNT || prompt_shards.is_empty() => break,
                 None => {
-                    let indexes = (0..batches.len()).filter(|&it| references[it].is_none());
-                    tracing::debug!(height, elapsed = ?started_at.elapsed(), "moving the late batches");
-                    let shards = prompt_shards.iter().copied().cycle();
-                    calls.extend(indexes.zip(shards).map(start_call));
-                    has_moved = true;
+                    for index in (0..batches.len()).filter(|&it| references[it].is_none()) {
+                        let shard = match repeat_count {
+                            0 => get_first_shard(index),
+                            _ => prompt_shards[0],
+                        };
+                        prompt_shards.rotate_left(usize::from(repeat_count > 0));
+                        tracing::debug!(
+                            height,
+                            index,
+                            shard,
+                            ?usual_time,
+                            "repeating a late batch"
+                        );
+                        calls.push(start_call(index, shard, 1));
+                    }
+                    repeat_count += 1;
                 }
             }
         }

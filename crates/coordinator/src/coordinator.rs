@@ -380,7 +380,7 @@ impl Coordinator {
                 self.replicas.record_reachability(peer, is_reachable);
                 self.heartbeats.request_round(self.now);
             }
-            NodeId::Coordinator(_) => {}
+            NodeId::Coordinator(_) => self.election.record_reachability(peer, is_reachable),
         }
     }
 

@@ -44,7 +44,9 @@ async fn commit_block(client: &Client, submission: Submission) -> Commit {
 /// The only shard stays in use on a slow host. The simulator's `preloading` tests have several.
 #[tokio::test]
 async fn preloaded_block_commits_by_reference_and_after_its_shards_lose_the_batches() {
-    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
+    let block_flags = "--transactions 400 --batches 3";
+    let mut fixture =
+        crate::uploads::start_cluster_with_blocks(4, block_flags, "--shards 1 --partitions 2");
     let cases = [(false, false), (false, true), (true, false), (true, true)];
     for (index, (is_direct_upload_enabled, are_batches_lost)) in cases.into_iter().enumerate() {
         let options = ClientOptions {

@@ -51,6 +51,8 @@ pub(super) struct LeaderView {
     /// For each partition, whether a majority reports the lease as expired.
     pub(super) silences: Vec<bool>,
     pub(super) latency: Duration,
+    /// Whether this standby has no route to it. They exchange no messages, so the cause is a reset.
+    pub(super) is_unreachable: bool,
 }
 
 /// A standby's evidence against one coordinator. It outlasts that coordinator's restarts.
@@ -197,6 +199,11 @@ impl Lease {
             .silences
             .iter()
             .map(|&it| (it, "the lease has expired"));
+        // A silence has already lasted for the lease, and no lag explains a reset connection.
+        let margin = match leader.is_unreachable {
+            true => Duration::ZERO,
+            false => margin.saturating_sub(LEADER_LEASE - TIMING.heartbeat_interval),
+        };
         let mut due_cause = is_slow.then_some("the leader is slow");
         for (timer, (is_present, cause)) in evidence
             .timers
@@ -226,6 +233,7 @@ mod tests {
             committed_height: 0,
             silences: vec![false; 2],
             latency: Duration::from_millis(latency_milliseconds),
+            is_unreachable: false,
         }
     }
 
@@ -299,7 +307,7 @@ mod tests {
             };
             measure_takeover(&mut Lease::default(), TIMING.max_margin, get_leader)
         });
-        assert_eq!(delays, [Some(1600), None]);
+        assert_eq!(delays, [Some(1350), None]);
     }
 
     fn measure_handover_delay(lease: &mut Lease, committed_height: u64) -> Duration {
@@ -332,12 +340,25 @@ mod tests {
                 get_leader,
             )
         });
-        assert_eq!(delays, [None, Some(400)]);
+        assert_eq!(delays, [None, Some(150)]);
+    }
+
+    #[test]
+    fn margin_does_not_delay_the_takeover_from_a_leader_whose_connection_was_reset() {
+        let delays = [false, true].map(|is_silent| {
+            let get_leader = |_| LeaderView {
+                silences: vec![is_silent],
+                is_unreachable: true,
+                ..describe_leader(0)
+            };
+            measure_takeover(&mut Lease::default(), TIMING.max_margin, get_leader)
+        });
+        assert_eq!(delays, [None, Some(0)]);
     }
 
     #[test]
     fn client_report_counts_only_for_its_epoch_and_on_a_punctual_standby() {
-        let delays = [(5, 0), (6, 0), (5, 400)].map(|(epoch, margin_milliseconds)| {
+        let delays = [(5, 0), (6, 0), (5, 650)].map(|(epoch, margin_milliseconds)| {
             let mut lease = Lease::default();
             lease.record_client_report(Duration::ZERO, epoch);
             measure_takeover(

@@ -91,6 +91,7 @@ pub(crate) struct Election {
     /// Whether another process of this coordinator may be leading `epoch`, as after a move.
     has_rival_process: bool,
     lease: Lease,
+    unreachable_coordinators: BTreeSet<NodeId>,
     admissions: Admissions,
     /// The replicas whose logs elections leave out, because peers could not fetch their end.
     excluded: BTreeSet<NodeId>,
@@ -115,6 +116,7 @@ impl Election {
             epoch_sequence: 0,
             has_rival_process: false,
             lease: Lease::new(incarnation),
+            unreachable_coordinators: BTreeSet::new(),
             admissions: Admissions::default(),
             excluded: BTreeSet::new(),
             best_log_epochs: Vec::new(),
@@ -325,6 +327,13 @@ impl Election {
         false
     }
 
+    pub(crate) fn record_reachability(&mut self, coordinator: NodeId, is_reachable: bool) {
+        match is_reachable {
+            true => self.unreachable_coordinators.remove(&coordinator),
+            false => self.unreachable_coordinators.insert(coordinator),
+        };
+    }
+
     /// Records that a client has lost the leader of `epoch`.
     pub(crate) fn record_client_report(&mut self, now: Timestamp, epoch: u64) {
         self.lease.record_client_report(now, epoch);
@@ -427,6 +436,9 @@ impl Election {
                     .map(|it| it.has_majority(reports_silence)),
             ),
             latency: self.find_leader_latency(now, replicas),
+            is_unreachable: self
+                .unreachable_coordinators
+                .contains(&get_epoch_owner(self.epoch)),
         };
         let is_own_epoch = self.is_epoch_owner() && !self.has_rival_process;
         let cause = self
