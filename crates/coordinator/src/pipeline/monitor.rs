@@ -313,7 +313,13 @@ impl Monitor {
         let hosts = || stragglers.values().map(|it| &it.newest);
         let slices = Vec::from_iter(stragglers.keys().copied());
         let scope = Scope::classify_stragglers(stragglers, context);
+        // A further backup would start behind one that already computes.
+        let has_working_backup =
+            |it: &SliceEvidence| it.count_backups() > 0 && it.newest.is_computing();
         let (mut action, blame) = match (scope, is_stalled) {
+            (_, false) if stragglers.values().all(has_working_backup) => {
+                (Action::Wait, Blame::None)
+            }
             (Scope::Few, false) if context.load_level < LoadLevel::Overloaded => {
                 (Action::Hedge(slices), Blame::Delay)
             }

@@ -88,6 +88,19 @@ fn lagging_slice_gets_a_backup_at_the_first_poll() {
 }
 
 #[test]
+fn backup_that_advances_gets_no_further_one() {
+    let mut fixture = Fixture::new(16, true);
+    let actions = [0, 1, 1].map(|job_count| {
+        let evidence = SliceEvidence {
+            earlier: vec![describe_slice(0, Computing, 0).newest],
+            ..describe_slice(1, Computing, job_count)
+        };
+        fixture.handle_poll(MIN_TIMEOUT, [(0, evidence)])
+    });
+    assert_eq!(actions, [WAIT, WAIT, hedge_first(Blame::Failure)]);
+}
+
+#[test]
 fn overload_with_progress_causes_no_action() {
     assert_eq!(list_actions(16, Computing, 1), [WAIT; 3]);
 }
