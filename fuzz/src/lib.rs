@@ -9,6 +9,7 @@ mod storage;
 use bytes::Bytes;
 pub use decoder_checks::{check_block, check_genesis, check_packed_lists, check_transaction};
 pub use differential::check_signatures;
+use kiroa_ledger::{Envelope, Transaction};
 use kiroa_planner::{ChainPlanner, Program, plan_block};
 use kiroa_protocol::Frame;
 pub use storage::{check_data_directory, check_write_set};
@@ -48,4 +49,22 @@ pub fn check_program(bytes: &[u8]) -> bool {
             (*transaction_count).into(),
         )
         .is_ok()
+}
+
+/// The input is the body of a gateway's `POST /v1/transactions`, or else one transaction. No part
+/// of a well-formed transaction may get its id rejected.
+pub fn check_submission(bytes: &[u8]) -> bool {
+    let parsed = kiroa_gateway::parse_submission(bytes);
+    let is_accepted = parsed.is_ok();
+    for bytes in parsed.unwrap_or_else(|_| vec![Bytes::copy_from_slice(bytes)]) {
+        let Some(envelope) = Envelope::parse(&bytes) else {
+            Envelope::identify_malformed(&bytes);
+            continue;
+        };
+        let body_bytes = Transaction::parse(&bytes).unwrap().body_bytes;
+        let expected = (envelope.compute_id(), false);
+        assert_eq!(Envelope::identify_malformed(body_bytes), expected);
+        assert!(envelope.derive_charge().fee_units > 0);
+    }
+    is_accepted
 }

@@ -3,6 +3,7 @@
 //! [`Ledger`] is the [`kiroa_types::Runtime`] and [`Genesis`] the [`kiroa_types::GenesisSource`].
 //! `docs/ledger.md` specifies the formats.
 
+mod envelope;
 mod execution;
 mod genesis;
 mod instruction;
@@ -14,6 +15,7 @@ mod status;
 mod synthetic;
 mod transaction;
 
+pub use envelope::{Charge, Envelope, Validity};
 pub use genesis::{
     Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile, GenesisRecords,
 };

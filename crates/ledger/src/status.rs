@@ -52,6 +52,16 @@ impl Status {
         Self::ALL.get(usize::from(byte)).copied()
     }
 
+    /// Returns whether a transaction that ends with the status `byte` has used its nonce and paid
+    /// its fee.
+    pub fn is_nonce_used(byte: u8) -> bool {
+        use Status::*;
+        matches!(
+            Self::from_byte(byte),
+            Some(Success | InsufficientFunds | Unauthorized | SupplyOverflow)
+        )
+    }
+
     /// Returns the name that the ledger format gives the status.
     pub fn as_str(self) -> &'static str {
         match self {

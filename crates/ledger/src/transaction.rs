@@ -167,6 +167,11 @@ impl<'a> TransactionBody<'a> {
         })
     }
 
+    /// Returns whether `bytes` are exactly one body.
+    pub(crate) fn is_valid(mut bytes: &'a [u8]) -> bool {
+        Self::take_body(&mut bytes).is_some() && bytes.is_empty()
+    }
+
     /// Appends the encoded body to `bytes`. Amounts and output counts are not validated.
     ///
     /// # Panics

@@ -35,4 +35,4 @@ pub use kiroa_transport::{Faults, Stall};
 pub use log_writer::LogWriter;
 pub use node::{Node, NodeOptions, raise_descriptor_limit, run_node};
 pub use stopped_peers::is_node_stopped;
-pub use supervisor::{Supervisor, SupervisorOptions};
+pub use supervisor::{Supervisor, SupervisorOptions, bind_to_parent};

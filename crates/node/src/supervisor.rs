@@ -37,6 +37,21 @@ pub(crate) fn bind_to_supervisor() -> Result<(), NodeError> {
     }
 }
 
+/// Makes the kernel kill the process of `command` when the thread that spawns it ends.
+pub fn bind_to_parent(command: &mut Command) {
+    let parent = process::getpid();
+    command.env(SUPERVISOR_VARIABLE, parent.as_raw_pid().to_string());
+    let request_signal = move || {
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        match process::getppid() == Some(parent) {
+            true => Ok(()),
+            false => Err(io::ErrorKind::BrokenPipe.into()),
+        }
+    };
+    // SAFETY: the closure makes two system calls and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(request_signal) };
+}
+
 /// Names the process after its first argument. The kernel names it `exe` if it was started as
 /// [`EXECUTABLE_PATH`].
 pub(crate) fn restore_process_name() {
@@ -158,17 +173,7 @@ impl Supervisor {
                 ),
             }
         }
-        let parent = process::getpid();
-        command.env(SUPERVISOR_VARIABLE, parent.as_raw_pid().to_string());
-        let bind_to_parent = move || {
-            process::set_parent_process_death_signal(Some(Signal::KILL))?;
-            match process::getppid() == Some(parent) {
-                true => Ok(()),
-                false => Err(io::ErrorKind::BrokenPipe.into()),
-            }
-        };
-        // SAFETY: the closure makes two system calls and neither allocates nor takes a lock.
-        unsafe { command.pre_exec(bind_to_parent) };
+        bind_to_parent(&mut command);
         let (reply, result) = mpsc::channel();
         drop(self.spawner.send((command, reply)));
         let child = result.recv().map_err(io::Error::other)?.map_err(|error| {

@@ -14,10 +14,15 @@ use commonware_consensus::{
 use commonware_cryptography::{Digested, Digestible, blake3::Digest, ed25519::PublicKey};
 use futures::StreamExt;
 use kiroa_client::{ApiError, Client, ClientError};
-use kiroa_types::{Block, Hash, Header, limits::MAX_PROPOSALS};
+use kiroa_mempool::BlockLimits;
+use kiroa_sequencer::MempoolService;
+use kiroa_types::{Block, BlockContext, Hash, Header, limits::MAX_PROPOSALS};
 use tokio::time::{sleep, timeout};
 
-use crate::{block::ConsensusBlock, payments::PaymentSource};
+use crate::{
+    block::ConsensusBlock,
+    payments::{ACCOUNT_COUNT, PaymentSource},
+};
 
 /// A leader's delay before it proposes, which paces the chain.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
@@ -30,6 +35,7 @@ pub(crate) struct Executor {
     pub(crate) index: u16,
     pub(crate) client: Client,
     pub(crate) payments: Arc<PaymentSource>,
+    pub(crate) mempool: MempoolService,
 }
 
 impl Executor {
@@ -88,14 +94,50 @@ impl Executor {
         Ok(header)
     }
 
+    /// Takes the block of `height` from the mempool, without the payments of its uncommitted ancestors.
+    async fn select_payments(
+        &self,
+        height: u64,
+        mut ancestry: impl Ancestry<ConsensusBlock>,
+    ) -> Result<Block> {
+        let ancestor_count = (height - 1).saturating_sub(self.mempool.get_committed_height());
+        ensure!(
+            ancestor_count <= MAX_PROPOSALS as u64,
+            "the mempool is {ancestor_count} blocks behind the proposal"
+        );
+        let mut ancestors = Vec::new();
+        while (ancestors.len() as u64) < ancestor_count {
+            let ancestor = ancestry
+                .next()
+                .await
+                .context("an ancestor is unavailable")?;
+            ancestors.extend(ancestor.inner().payload.clone());
+        }
+        // The fees go to the proposer, so rival proposals at one height have different roots.
+        let context = BlockContext {
+            height,
+            fee_recipient: self.payments.get_address(self.index.into()),
+        };
+        let limits = BlockLimits {
+            max_transaction_count: ACCOUNT_COUNT as usize,
+            ..BlockLimits::default()
+        };
+        Ok(self
+            .mempool
+            .build_block(context, ancestors.iter().rev(), limits))
+    }
+
     async fn build_payload(
         &self,
         height: u64,
         ancestry: impl Ancestry<ConsensusBlock>,
     ) -> Result<(Header, Option<Block>)> {
-        let payload = self.payments.build_block(height, self.index)?;
-        let execution = self.execute_payload(payload.clone(), ancestry);
-        Ok((timeout(PROPOSAL_TIMEOUT, execution).await??, Some(payload)))
+        let execution = async {
+            let payload = self.select_payments(height, ancestry.clone()).await?;
+            let header = self.execute_payload(payload.clone(), ancestry).await?;
+            Ok((header, Some(payload)))
+        };
+        timeout(PROPOSAL_TIMEOUT, execution).await?
     }
 }
 

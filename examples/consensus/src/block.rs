@@ -144,7 +144,12 @@ mod tests {
     #[test]
     fn decoding_inverts_encoding_and_refuses_truncation() {
         let mut block = ConsensusBlock::from_genesis(Header::from_genesis_root(Hash([1; 32])));
-        for payload in [None, PaymentSource::new().build_block(1, 0).ok()] {
+        let context = kiroa_types::BlockContext {
+            height: 1,
+            fee_recipient: [1; 32],
+        };
+        let batch = kiroa_types::encode_batch(&PaymentSource::new().sign_payments(0));
+        for payload in [None, Some(Block::from_batches(context, &[batch]).unwrap())] {
             block.payload = payload;
             let bytes = block.encode();
             assert!(ConsensusBlock::decode(bytes.slice(..bytes.len() - 1)).is_err());

@@ -33,7 +33,9 @@ use commonware_storage::{archive::prunable, translator::EightCap};
 use commonware_stream::{cups, sake};
 use commonware_utils::{NZU16, NZU32, NZU64, NZUsize, NonZeroDuration, ordered::Map};
 use kiroa_client::{Client, ClientOptions};
+use kiroa_mempool::MempoolOptions;
 use kiroa_node::{Supervisor, SupervisorOptions};
+use kiroa_sequencer::MempoolService;
 use tokio::sync::mpsc;
 
 use crate::{
@@ -76,10 +78,14 @@ pub(crate) fn run_validator(directory: &Path, index: u16) -> Result<()> {
     Runner::new(config).start(|context| async move {
         client.prepare_uploads().await?;
         let (sender, final_blocks) = mpsc::unbounded_channel();
-        let executor = Executor { index, client: client.clone(), payments: Arc::new(PaymentSource::new()) };
+        let version = client.get_committed_header().await?.version;
+        let mempool = MempoolService::new(client.clone(), version, MempoolOptions::default());
+        let payments = Arc::new(PaymentSource::new());
+        let executor = Executor { index, client: client.clone(), payments: payments.clone(), mempool: mempool.clone() };
         let tasks = Engine::new(context, directory, executor)?.start(FinalBlockSender(sender)).await?;
         tokio::select! {
-            result = commit_blocks(&client, final_blocks) => result,
+            result = commit_blocks(&client, &mempool, final_blocks) => result,
+            result = payments.send_payments(&client, &mempool) => result,
             result = monitor_nodes(&mut supervisor) => result,
             (result, ..) = futures::future::select_all(tasks) => bail!("an engine task ended: {result:?}"),
             result = wait_for_end_of_input() => result,

@@ -8,6 +8,7 @@ use commonware_consensus::{Reporter, marshal::Update};
 use commonware_cryptography::Digested;
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use kiroa_client::Client;
+use kiroa_sequencer::MempoolService;
 use kiroa_types::Header;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -15,6 +16,13 @@ use tokio::sync::mpsc;
 use crate::block::ConsensusBlock;
 
 /// The line that a validator prints for each commit.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommitLine {
+    pub(crate) commit: Commit,
+    /// The block, in hex.
+    pub(crate) block: String,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub(crate) proposer: u16,
@@ -47,10 +55,11 @@ impl Reporter for FinalBlockSender {
 /// block log, and after a restart repeats those without an acknowledgement.
 pub(crate) async fn commit_blocks(
     client: &Client,
+    mempool: &MempoolService,
     mut blocks: mpsc::UnboundedReceiver<FinalBlock>,
 ) -> Result<()> {
     while let Some((block, acknowledgement)) = blocks.recv().await {
-        if let Some(commit) = commit_block(client, block.inner()).await? {
+        if let Some(commit) = commit_block(client, mempool, block.inner()).await? {
             writeln!(std::io::stdout(), "{}", serde_json::to_string(&commit)?)?;
         }
         acknowledgement.acknowledge();
@@ -58,7 +67,11 @@ pub(crate) async fn commit_blocks(
     bail!("the engine stopped delivering blocks")
 }
 
-async fn commit_block(client: &Client, block: &ConsensusBlock) -> Result<Option<Commit>> {
+async fn commit_block(
+    client: &Client,
+    mempool: &MempoolService,
+    block: &ConsensusBlock,
+) -> Result<Option<CommitLine>> {
     let Some(payload) = &block.payload else {
         return Ok(None);
     };
@@ -77,9 +90,12 @@ async fn commit_block(client: &Client, block: &ConsensusBlock) -> Result<Option<
         "consensus finalized {:?}, but the cluster computed {header:?}",
         block.header
     );
-    Ok(Some(Commit {
+    mempool.handle_commit(payload, &finalized.result);
+    let commit = Commit {
         proposer: block.proposer,
         header,
         is_replayed: finalized.is_submitted,
-    }))
+    };
+    let block = hex::encode(payload.as_bytes());
+    Ok(Some(CommitLine { commit, block }))
 }

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kiroa_ledger::Ledger;
 use kiroa_reference::Reference;
-use kiroa_types::Header;
+use kiroa_types::{Block, Header};
 use serde::Serialize;
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Lines},
@@ -21,9 +21,9 @@ use tokio::{
 };
 
 use crate::{
-    finalizer::Commit,
+    finalizer::{Commit, CommitLine},
     network::{VALIDATOR_COUNT, create_clusters, get_validator_directory},
-    payments::{PaymentSource, build_genesis},
+    payments::build_genesis,
 };
 
 /// The validator that is killed.
@@ -60,6 +60,7 @@ enum Event {
     },
     Finished {
         height: u64,
+        payment_count: usize,
     },
 }
 
@@ -79,9 +80,12 @@ impl Event {
                     "finalized"
                 }
             ),
-            Self::Finished { height } => {
+            Self::Finished {
+                height,
+                payment_count,
+            } => {
                 format!(
-                    "all {VALIDATOR_COUNT} validators match the reference up to height {height}"
+                    "all {VALIDATOR_COUNT} validators match the reference up to height {height}, with {payment_count} payments"
                 )
             }
         }
@@ -120,14 +124,14 @@ impl Validator {
         })
     }
 
-    async fn read_commit(&mut self) -> Result<(u16, Commit)> {
+    async fn read_commit(&mut self) -> Result<(u16, CommitLine)> {
         let Some(line) = self.lines.next_line().await? else {
             let log = fs::read_to_string(&self.log_path)?;
             bail!("validator {} ended; its log:\n{log}", self.index);
         };
-        let commit: Commit = serde_json::from_str(&line)?;
-        self.committed_height = commit.header.version.height;
-        Ok((self.index, commit))
+        let line: CommitLine = serde_json::from_str(&line)?;
+        self.committed_height = line.commit.header.version.height;
+        Ok((self.index, line))
     }
 }
 
@@ -135,7 +139,7 @@ struct Launcher {
     directory: PathBuf,
     is_json: bool,
     validators: Vec<Validator>,
-    payments: PaymentSource,
+    payment_count: usize,
     reference: Reference,
     /// The reference's headers, indexed by height.
     expected: Vec<Header>,
@@ -160,16 +164,22 @@ impl Launcher {
     /// Reads the next commit of any validator and compares it with the reference.
     async fn check_next_commit(&mut self) -> Result<Commit> {
         let reads = (self.validators.iter_mut()).map(|validator| Box::pin(validator.read_commit()));
-        let (validator, commit) = timeout(PROGRESS_TIMEOUT, futures::future::select_all(reads))
-            .await
-            .with_context(|| format!("no validator committed within {PROGRESS_TIMEOUT:?}"))?
-            .0?;
+        let (validator, CommitLine { commit, block }) =
+            timeout(PROGRESS_TIMEOUT, futures::future::select_all(reads))
+                .await
+                .with_context(|| format!("no validator committed within {PROGRESS_TIMEOUT:?}"))?
+                .0?;
         self.print_event(Event::Committed { validator, commit })?;
         let height = commit.header.version.height;
         if height == self.expected.len() as u64 {
-            let block = self.payments.build_block(height, commit.proposer)?;
-            self.expected
-                .push(self.reference.execute_block(&block)?.header);
+            let block = Block::parse(hex::decode(block)?.into())?;
+            let result = self.reference.execute_block(&block)?;
+            ensure!(
+                result.statuses.iter().all(|&status| status == 0),
+                "a payment of height {height} failed, or was included twice"
+            );
+            self.payment_count += block.transaction_count();
+            self.expected.push(result.header);
         }
         let expected = self.expected.get(height as usize);
         ensure!(
@@ -211,7 +221,10 @@ impl Launcher {
             }
         }
         let height = self.check_blocks(phase_blocks).await?;
-        self.print_event(Event::Finished { height })
+        self.print_event(Event::Finished {
+            height,
+            payment_count: self.payment_count,
+        })
     }
 }
 
@@ -227,7 +240,7 @@ pub(crate) async fn run_demo(arguments: Arguments) -> Result<()> {
         directory,
         is_json: arguments.json,
         validators: Vec::new(),
-        payments: PaymentSource::new(),
+        payment_count: 0,
         expected: vec![*reference.header()],
         reference,
     };

@@ -1,20 +1,28 @@
-//! The genesis, and generated payments in place of a mempool.
+//! The genesis, and wallets that send payments to the mempool.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiroa_client::Client;
 use kiroa_ledger::{
-    Genesis, GenesisAsset, GenesisFile, Operation, Output, SigningKey, SyntheticAccounts,
-    TransactionBody,
+    Address, Genesis, GenesisAsset, GenesisFile, Operation, Output, RecordId, SigningKey,
+    SyntheticAccounts, TransactionBody, decode_counter,
 };
-use kiroa_types::{Block, BlockContext, Hash, encode_batch};
+use kiroa_sequencer::MempoolService;
+use kiroa_types::Hash;
 
 const CHAIN_ID: u32 = 1;
 const FEE: u64 = 1;
+pub(crate) const ACCOUNT_COUNT: u64 = 600;
+/// The number of uncommitted payments that each wallet keeps in the mempool.
+const PENDING_COUNT: u64 = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ACCOUNTS: SyntheticAccounts = SyntheticAccounts {
     seed: 0,
     asset: 0,
     amount: 1_000_000_000,
-    account_count: 600,
-    signer_count: 600,
+    account_count: ACCOUNT_COUNT,
+    signer_count: ACCOUNT_COUNT,
 };
 
 pub(crate) fn build_genesis() -> Result<Genesis> {
@@ -43,18 +51,19 @@ impl PaymentSource {
         }
     }
 
-    /// Returns a block with one payment from each account. The fees go to the account with the
-    /// index `proposer`, so rival proposals at one `height` have different roots.
-    pub(crate) fn build_block(&self, height: u64, proposer: u16) -> Result<Block> {
-        let get_address =
-            |index: u64| *self.keys[(index % ACCOUNTS.signer_count) as usize].address();
+    pub(crate) fn get_address(&self, index: u64) -> Address {
+        *self.keys[(index % ACCOUNT_COUNT) as usize].address()
+    }
+
+    /// Returns each account's payment with `nonce`.
+    pub(crate) fn sign_payments(&self, nonce: u64) -> Vec<Vec<u8>> {
         let sign_payment = |(index, key): (u64, &SigningKey)| {
-            let outputs = [Output::new(get_address(index + height), index + 1)];
+            let outputs = [Output::new(self.get_address(index + nonce + 1), index + 1)];
             let body = TransactionBody {
                 chain_id: CHAIN_ID,
                 asset: ACCOUNTS.asset,
-                nonce: height - 1,
-                expiry_height: height,
+                nonce,
+                expiry_height: u64::MAX,
                 fee: FEE,
                 sender: key.address(),
                 fee_payer: None,
@@ -63,34 +72,40 @@ impl PaymentSource {
             };
             body.sign(&[key])
         };
-        let transactions: Vec<_> = (0..).zip(&self.keys).map(sign_payment).collect();
-        let context = BlockContext {
-            height,
-            fee_recipient: get_address(proposer.into()),
-        };
-        Ok(Block::from_batches(
-            context,
-            &[encode_batch(&transactions)],
-        )?)
+        (0..).zip(&self.keys).map(sign_payment).collect()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
+    /// Sends the payments from `next_nonce` on that the mempool needs now.
+    async fn fill_mempool(
+        &self,
+        client: &Client,
+        mempool: &MempoolService,
+        next_nonce: &mut u64,
+    ) -> Result<()> {
+        let key = RecordId::Nonce(&self.get_address(0)).derive_key();
+        let (_, records) = client.get_records(&[key], None).await?;
+        let committed_nonce = decode_counter(&records[0].value).context("invalid nonce")?;
+        for nonce in committed_nonce.max(*next_nonce)..committed_nonce + PENDING_COUNT {
+            mempool
+                .admit_transactions(&self.sign_payments(nonce))
+                .await?;
+            *next_nonce = nonce + 1;
+        }
+        Ok(())
+    }
 
-    use kiroa_ledger::Ledger;
-    use kiroa_reference::Reference;
-
-    use super::*;
-
-    #[test]
-    fn every_payment_succeeds() {
-        let mut reference = Reference::new(Arc::new(Ledger), &build_genesis().unwrap());
-        for height in 1..=3 {
-            let block = PaymentSource::new().build_block(height, 2).unwrap();
-            let statuses = reference.execute_block(&block).unwrap().statuses;
-            assert_eq!(statuses, [0; ACCOUNTS.signer_count as usize]);
+    /// Keeps `mempool` supplied. Every validator signs the same bytes, which stands in for gossip.
+    pub(crate) async fn send_payments(
+        &self,
+        client: &Client,
+        mempool: &MempoolService,
+    ) -> Result<()> {
+        let mut next_nonce = 0;
+        loop {
+            if let Err(cause) = self.fill_mempool(client, mempool, &mut next_nonce).await {
+                tracing::warn!(%cause, "cannot send payments yet");
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 }

@@ -66,6 +66,8 @@ fn validators_agree_while_one_is_killed_and_rejoins_by_replay() {
         .collect();
     let last_height = events.last().unwrap()["height"].as_u64().unwrap();
     assert!(last_height > 3 * PHASE_BLOCKS);
+    // The wallets send three payments of each of 600 accounts, and more only as those commit.
+    assert!(events.last().unwrap()["payment_count"].as_u64().unwrap() > 3 * 600);
 
     let mut headers = BTreeMap::new();
     for event in &events {

@@ -20,6 +20,14 @@ from kiroa._errors import (
     KiroaError,
 )
 from kiroa._feed import BlockChanges
+from kiroa._gateway import (
+    Account,
+    ChainStatus,
+    Gateway,
+    GatewayError,
+    HistoryEntry,
+    TransactionReport,
+)
 from kiroa._keys import SigningKey
 from kiroa._proof import Leaf, Record, verify_records
 from kiroa._records import (
@@ -50,6 +58,7 @@ from kiroa._transaction import (
 
 __all__ = [
     "CONFIG_KEY",
+    "Account",
     "ApiError",
     "Asset",
     "Block",
@@ -58,12 +67,16 @@ __all__ = [
     "Burn",
     "CallError",
     "ChainConfig",
+    "ChainStatus",
     "CheckReport",
     "Client",
     "ClusterStatus",
     "ClusterTimeoutError",
     "ConfigurationError",
+    "Gateway",
+    "GatewayError",
     "Header",
+    "HistoryEntry",
     "InvalidProofError",
     "InvalidResponseError",
     "KiroaError",
@@ -80,6 +93,7 @@ __all__ = [
     "Sweep",
     "Transaction",
     "TransactionCheck",
+    "TransactionReport",
     "Transfer",
     "decode_asset",
     "decode_config",

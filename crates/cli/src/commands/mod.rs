@@ -7,7 +7,9 @@ mod check;
 mod cluster;
 mod credentials;
 mod demo;
+mod devnet;
 mod feed;
+mod gateway;
 mod generate;
 mod get;
 mod init;
@@ -19,6 +21,7 @@ mod receipts;
 mod recover;
 mod reference;
 mod replay;
+mod sequencer;
 mod simulate;
 mod snapshot;
 mod status;
@@ -26,12 +29,14 @@ mod submit;
 mod targets;
 mod top;
 mod trace;
+mod transaction;
 mod up;
 
 /// The subcommands. The documentation of each `Arguments` is its help text.
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
     Demo(demo::Arguments),
+    Devnet(devnet::Arguments),
     Init(init::Arguments),
     Up(up::Arguments),
     Node(node::Arguments),
@@ -45,6 +50,9 @@ pub(crate) enum Command {
     Receipts(receipts::Arguments),
     Key(key::Arguments),
     Pay(pay::Arguments),
+    Transaction(transaction::Arguments),
+    Sequencer(sequencer::Arguments),
+    Gateway(gateway::Arguments),
     Check(check::Arguments),
     Pack(pack::Arguments),
     Snapshot(snapshot::Arguments),
@@ -65,13 +73,17 @@ impl Command {
     pub(crate) fn get_default_log_level(&self) -> &'static str {
         match self {
             Self::Simulate(_) => "off",
+            Self::Gateway(_) => "info,fjall=warn,lsm_tree=warn",
             _ => "info",
         }
     }
 
     /// Returns whether a cluster depends on this process.
     pub(crate) fn is_server(&self) -> bool {
-        matches!(self, Self::Node(_) | Self::Up(_))
+        matches!(
+            self,
+            Self::Node(_) | Self::Up(_) | Self::Devnet(_) | Self::Gateway(_) | Self::Sequencer(_)
+        )
     }
 
     /// Returns the node that this process runs.
@@ -86,6 +98,10 @@ impl Command {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Demo(arguments) => demo::run(arguments),
+            Self::Devnet(arguments) => devnet::run(arguments),
+            Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Sequencer(arguments) => sequencer::run(arguments),
+            Self::Transaction(arguments) => transaction::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Up(arguments) => up::run(arguments),
             Self::Node(arguments) => node::run(arguments),

@@ -52,7 +52,9 @@ pub(crate) fn run_successfully(command: &mut Command) -> Vec<u8> {
 
 /// Lists the process ids of the direct children of the process `pid`.
 pub(crate) fn list_children(pid: impl Display) -> Vec<String> {
-    let tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    let tasks = fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten();
     let lists =
         tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok());
     lists
@@ -167,7 +169,7 @@ impl PipedSubmit {
 
 /// With the default pools on 32 cores, a cluster has up to 1,400 threads, and concurrent tests come
 /// near `kernel.pid_max`.
-const THREAD_FLAGS: &str =
+pub(crate) const THREAD_FLAGS: &str =
     "--set threads.critical_count=3 --set threads.bulk_count=2 --set threads.background_count=2";
 
 /// A cluster over the genesis of a vector.

@@ -9,6 +9,7 @@ mod client;
 mod failures;
 mod feed;
 mod fixture;
+mod gateway;
 mod histories;
 mod lifecycle;
 mod operations;

@@ -80,15 +80,42 @@ fn is_match(pattern: &str, line: &str) -> bool {
         .is_some_and(|rest| (0..=rest.len()).any(|index| is_match(pattern, &rest[index..])))
 }
 
+fn read_page(name: &str) -> String {
+    fs::read_to_string(
+        Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../../docs")
+            .join(name),
+    )
+    .unwrap()
+}
+
 #[test]
 fn tutorial_commands_print_what_the_page_shows() {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/tutorial.md");
-    let page = fs::read_to_string(path).unwrap();
+    assert_page_output(&read_page("tutorial.md"));
+}
+
+#[test]
+fn commands_for_a_block_by_hand_print_what_the_page_shows() {
+    let (tutorial, page) = (read_page("tutorial.md"), read_page("cli.md"));
+    let preparation = tutorial.split("## 3.").next().unwrap();
+    let section = page
+        .split("\n## ")
+        .find(|it| it.starts_with("A block by hand"));
+    assert_page_output(&[preparation, section.unwrap()].concat());
+}
+
+/// Runs the shell blocks of `page`, whose output must have the lines of its text blocks.
+fn assert_page_output(page: &str) {
     let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(8).unwrap());
     let init = format!("kiroa init --base-port {}", ports.base_port);
-    let script = list_code_lines(&page, "sh")
+    let script = list_code_lines(page, "sh")
         .join("\n")
-        .replace("kiroa init", &init);
+        .replace("kiroa init", &init)
+        .replace(
+            "--base-port 7400 ",
+            &format!("--base-port {} ", ports.base_port),
+        )
+        .replace(":7380", &format!(":{}", ports.base_port + 7));
     let program_directory = Path::new(env!("CARGO_BIN_EXE_kiroa")).parent().unwrap();
     let search_path = format!(
         "{}:{}",
@@ -100,11 +127,12 @@ fn tutorial_commands_print_what_the_page_shows() {
             .args(["-euo", "pipefail", "-c"])
             .arg(format!("trap 'kill $(jobs -p)' ERR\n{script}\nwait"))
             .env("PATH", search_path)
+            .env("no_proxy", "127.0.0.1")
             .current_dir(&directory),
     );
     let output = String::from_utf8(output).unwrap();
-    let (mut lines, patterns) = (output.lines(), list_code_lines(&page, "text"));
-    assert!(patterns.len() > 10);
+    let (mut lines, patterns) = (output.lines(), list_code_lines(page, "text"));
+    assert!(patterns.len() > 8);
     for pattern in patterns {
         assert!(
             lines.any(|line| is_match(pattern, line)),

@@ -21,6 +21,7 @@ const BATCH_SIZE: usize = 2048;
 pub struct GenesisRecords {
     /// The config and the assets.
     chain_records: BTreeMap<Key, Value>,
+    asset_ids: Vec<u32>,
     balances: BalanceTable,
     /// `None` unless the synthetic accounts yield a record.
     funded_accounts: Option<SyntheticAccounts>,
@@ -65,6 +66,7 @@ impl GenesisRecords {
             |accounts: &SyntheticAccounts| accounts.amount > 0 && accounts.account_count > 0;
         let mut records = Self {
             chain_records: chain_records.collect(),
+            asset_ids: file.assets.iter().map(|asset| asset.id).collect(),
             balances,
             funded_accounts: file.synthetic.filter(is_funded),
             explicit_count: 0,
@@ -82,6 +84,11 @@ impl GenesisRecords {
     /// digests imply equal states.
     pub fn get_digest(&self) -> Hash {
         self.digest
+    }
+
+    /// Returns the ids of the assets, in the order of the file.
+    pub fn asset_ids(&self) -> &[u32] {
+        &self.asset_ids
     }
 
     /// Returns the number of funded synthetic accounts.

@@ -8,6 +8,7 @@ use commonware_cryptography::Signer;
 use kiroa_client::ClientOptions;
 use kiroa_config::{Cluster, PortReservation};
 use kiroa_ledger::Ledger;
+use kiroa_mempool::MempoolOptions;
 use kiroa_node::{Node, NodeOptions};
 use tempfile::TempDir;
 
@@ -42,6 +43,15 @@ fn build_ancestry(chain: &[ConsensusBlock]) -> impl Ancestry<ConsensusBlock> + u
     ancestry::from_iter(blocks.collect::<Vec<_>>())
 }
 
+fn build_block(payments: &PaymentSource, height: u64, proposer: u16) -> Block {
+    let context = BlockContext {
+        height,
+        fee_recipient: payments.get_address(proposer.into()),
+    };
+    let batch = kiroa_types::encode_batch(&payments.sign_payments(height - 1));
+    Block::from_batches(context, &[batch]).unwrap()
+}
+
 impl Fixture {
     async fn start() -> Self {
         let directory = TempDir::new().unwrap();
@@ -66,11 +76,20 @@ impl Fixture {
             .collect();
         let client = Client::open(&cluster.directory, ClientOptions::default()).unwrap();
         client.wait_until_ready().await.unwrap();
+        let (version, payments) = (cluster.config.base.version, PaymentSource::new());
+        let mempool = MempoolService::new(client.clone(), version, MempoolOptions::default());
+        for nonce in 0..3 {
+            mempool
+                .admit_transactions(&payments.sign_payments(nonce))
+                .await
+                .unwrap();
+        }
         Self {
             executor: Executor {
                 index: 0,
                 client,
-                payments: Arc::new(PaymentSource::new()),
+                payments: Arc::new(payments),
+                mempool,
             },
             chain: vec![ConsensusBlock::from_genesis(cluster.config.base)],
             _resources: (nodes, ports, directory),
@@ -110,7 +129,7 @@ async fn proposal_with_a_wrong_root_or_height_is_invalid() {
     let mut invalid = [valid.clone(), valid.clone(), valid];
     invalid[0].header.state_root = Hash::ZERO;
     invalid[1].payload = None;
-    invalid[2].payload = fixture.executor.payments.build_block(3, 0).ok();
+    invalid[2].payload = Some(build_block(&fixture.executor.payments, 3, 0));
     for block in invalid {
         fixture.chain.push(block);
         assert!(!fixture.verify_last_block().await);
@@ -127,7 +146,7 @@ async fn verification_restores_ancestors_that_rivals_displaced() {
     } = fixture.executor.clone();
     client.abandon_proposals(0).await.unwrap();
     for proposer in 1..=MAX_PROPOSALS as u16 {
-        let rival = payments.build_block(1, proposer).unwrap();
+        let rival = build_block(&payments, 1, proposer);
         client.speculate_block(rival, None).await.unwrap();
     }
     assert!(fixture.verify_last_block().await);
@@ -145,10 +164,21 @@ async fn chain_at_the_proposal_limit_continues_without_a_payload_until_it_is_fin
             let finalization = fixture
                 .executor
                 .client
-                .finalize_block(block.header.version, payload);
-            assert_eq!(finalization.await.unwrap().result.header, block.header);
+                .finalize_block(block.header.version, payload.clone());
+            let result = finalization.await.unwrap().result;
+            assert_eq!(result.header, block.header);
+            fixture.executor.mempool.handle_commit(&payload, &result);
         }
     }
     fixture.extend_chain(1).await;
     assert!(fixture.verify_last_block().await);
+}
+
+#[tokio::test]
+async fn chained_proposals_take_each_payment_from_the_mempool_once() {
+    let mut fixture = Fixture::start().await;
+    fixture.extend_chain(4).await;
+    let payloads = fixture.chain.iter().filter_map(|it| it.payload.as_ref());
+    let expected = (0..3).flat_map(|nonce| fixture.executor.payments.sign_payments(nonce));
+    assert!(payloads.flat_map(Block::iter_transactions).eq(expected));
 }

@@ -1,0 +1,203 @@
+//! Kills, pauses and lost disks.
+
+use std::{
+    collections::HashMap,
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use kiroa_gateway::{GatewayClient, TransactionReport, TransactionState::Committed};
+use kiroa_ledger::{Genesis, Ledger};
+use kiroa_reference::Reference;
+use rustix::process::Signal;
+use tokio::task::block_in_place;
+
+use super::network::{BALANCE, Devnet, Wallets, compute_id, send_signal};
+use crate::fixture::{TIMEOUT, assert_refused, wait_until};
+
+const SENDER_COUNT: usize = 8;
+const REQUEST_SIZE: u64 = 10;
+const AMOUNT: u64 = 3;
+
+#[derive(Default)]
+struct Load {
+    /// By sender.
+    request_counts: [AtomicU64; SENDER_COUNT],
+    is_stopped: AtomicBool,
+}
+
+impl Load {
+    /// Waits until every sender has committed a request that it began after this call.
+    fn wait_for_progress(&self) {
+        let targets = Vec::from_iter(self.request_counts.iter().map(|it| it.load(Relaxed) + 2));
+        let counts = || self.request_counts.iter().zip(&targets);
+        wait_until("payments commit", || {
+            counts().all(|(count, &target)| count.load(Relaxed) >= target)
+        });
+    }
+}
+
+/// Pays the account after the senders, and returns the `committed` answers in nonce order.
+async fn send_payments(
+    client: GatewayClient,
+    sender: usize,
+    load: Arc<Load>,
+) -> Vec<TransactionReport> {
+    let (wallets, mut reports) = (Wallets::new(SENDER_COUNT as u64 + 1), Vec::new());
+    let mut previous = Vec::new();
+    while !load.is_stopped.load(Relaxed) {
+        let nonces = reports.len() as u64..reports.len() as u64 + REQUEST_SIZE;
+        let payments =
+            Vec::from_iter(nonces.map(|it| wallets.sign_payment(sender, SENDER_COUNT, it, AMOUNT)));
+        // The request repeats the previous payments, whose answers must not change.
+        let request = [&previous[..], &payments].concat();
+        let answers = client.commit_transactions(&request, TIMEOUT).await.unwrap();
+        let (repeated, new) = answers.split_at(previous.len());
+        assert!(reports.ends_with(repeated), "{repeated:?}");
+        for (report, payment) in new.iter().zip(&payments) {
+            let actual = (report.id, report.state, report.status);
+            assert_eq!(
+                actual,
+                (compute_id(payment), Committed, Some(0)),
+                "{report:?}"
+            );
+        }
+        reports.extend_from_slice(new);
+        previous = payments;
+        load.request_counts[sender].fetch_add(1, Relaxed);
+    }
+    reports
+}
+
+/// Runs `inject_faults` under load. Then every answer must match the gateway's present one, and the
+/// reference's execution of the block log.
+async fn check_under_load(devnet: &mut Devnet, inject_faults: impl FnOnce(&mut Devnet, &Load)) {
+    let load = Arc::new(Load::default());
+    let start_sender = |it| tokio::spawn(send_payments(devnet.client.clone(), it, load.clone()));
+    let senders = Vec::from_iter((0..SENDER_COUNT).map(start_sender));
+    block_in_place(|| {
+        load.wait_for_progress();
+        inject_faults(devnet, &load);
+        load.wait_for_progress();
+    });
+    load.is_stopped.store(true, Relaxed);
+    let (wallets, mut expected) = (Wallets::new(SENDER_COUNT as u64 + 1), HashMap::new());
+    for (sender, task) in senders.into_iter().enumerate() {
+        let (reports, address) = (task.await.unwrap(), wallets.get_address(sender));
+        let account = devnet.client.get_account(address, None).await.unwrap();
+        let count = reports.len() as u64;
+        assert_eq!(account.nonce, count);
+        assert_eq!(account.balances[0].amount, BALANCE - count * (AMOUNT + 1));
+        let history = devnet.read_history(address, 1000).await;
+        assert_eq!(history.len(), reports.len());
+        for (transaction, report) in history.iter().rev().zip(reports) {
+            assert_eq!(devnet.look_up(transaction).await, report);
+            expected.insert(report.id, (report.height.unwrap(), report.index.unwrap()));
+        }
+    }
+    let recipient = devnet
+        .client
+        .get_account(wallets.get_address(SENDER_COUNT), None);
+    let amount = recipient.await.unwrap().balances[0].amount;
+    assert_eq!(amount, BALANCE + expected.len() as u64 * AMOUNT);
+    devnet.stop();
+    let genesis = Genesis::load(devnet.get_path("genesis.json")).unwrap();
+    let mut reference = Reference::new(Arc::new(Ledger), &genesis);
+    for block in devnet.read_blocks() {
+        let statuses = reference.execute_block(&block).unwrap().statuses;
+        assert!(statuses.iter().all(|&status| status == 0), "{statuses:?}");
+        for (index, transaction) in (0..).zip(block.iter_transactions()) {
+            let position = expected.remove(&compute_id(transaction));
+            assert_eq!(position, Some((block.context().height, index)));
+        }
+    }
+    assert!(expected.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killing_any_devnet_process_under_load_loses_and_repeats_no_payment() {
+    let kill_processes = |devnet: &mut Devnet, load: &Load| {
+        let names = [
+            "gateway",
+            "sequencer",
+            "coordinator-0",
+            "shard-0",
+            "shard-1",
+            "state-0-0",
+            "state-1-0",
+            "up",
+        ];
+        for name in names.into_iter().chain(["sequencer", "gateway"].repeat(3)) {
+            let pid = devnet.find_process(name);
+            send_signal(&pid, Signal::KILL);
+            wait_until("the process is restarted", || {
+                devnet.find_process(name) != pid
+            });
+            load.wait_for_progress();
+        }
+        devnet.kill();
+        devnet.restart();
+    };
+    // Blocks follow each other without a pause, so that a kill interrupts one.
+    check_under_load(&mut Devnet::start("--block-interval 1ms"), kill_processes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn index_and_cluster_are_rebuilt_from_the_block_log() {
+    let empty_directories = |devnet: &mut Devnet, load: &Load| {
+        let is_lost: [fn(&str) -> bool; 4] = [
+            |name| name == "gateway",
+            |name| name == "stripe-3",
+            |name| ["cluster.toml", "credentials", "data"].contains(&name),
+            |name| name != "blocks.bin",
+        ];
+        for is_lost in is_lost {
+            devnet.stop();
+            let directories = ["gateway", "."].map(|it| fs::read_dir(devnet.get_path(it)).unwrap());
+            let entries = Vec::from_iter(directories.into_iter().flatten().map(Result::unwrap));
+            for entry in entries
+                .iter()
+                .filter(|it| is_lost(it.file_name().to_str().unwrap()))
+            {
+                let path = entry.path();
+                fs::remove_dir_all(&path)
+                    .or_else(|_| fs::remove_file(&path))
+                    .unwrap();
+            }
+            devnet.restart();
+            load.wait_for_progress();
+        }
+    };
+    // Without the feed, the gateway executes every block itself.
+    let mut devnet = Devnet::start("--set storage.is_feed_enabled=false");
+    check_under_load(&mut devnet, empty_directories).await;
+}
+
+#[tokio::test]
+async fn blocks_commit_while_the_gateway_is_paused() {
+    let devnet = Devnet::start("");
+    let pid = devnet.find_process("gateway");
+    send_signal(&pid, Signal::STOP);
+    let block_count = devnet.read_blocks().len() + 3;
+    wait_until("blocks commit", || devnet.read_blocks().len() > block_count);
+    send_signal(&pid, Signal::CONT);
+    let report = devnet
+        .commit_one(&Wallets::new(2).sign_payment(0, 1, 0, 5))
+        .await;
+    assert!(report.height > Some(block_count as u64));
+}
+
+#[tokio::test]
+async fn devnet_whose_log_lacks_a_committed_block_does_not_start() {
+    let mut devnet = Devnet::start("");
+    devnet
+        .commit_one(&Wallets::new(2).sign_payment(0, 1, 0, 5))
+        .await;
+    devnet.stop();
+    fs::remove_file(devnet.get_path("blocks.bin")).unwrap();
+    // The sequencer or the gateway fails first.
+    assert_refused(&mut devnet.create_command(), "blocks.bin");
+}

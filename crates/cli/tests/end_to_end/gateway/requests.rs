@@ -1,0 +1,132 @@
+//! Bad requests, limits and the OpenAPI description, over plain HTTP.
+
+use reqwest::Method;
+use serde_json::Value;
+
+use super::network::Devnet;
+
+/// Sends `request`, such as `GET /v1/status`, and returns the HTTP status and the JSON body.
+async fn send_request(devnet: &Devnet, request: &str, body: &str) -> (u16, Value) {
+    let (method, path) = request.split_once(' ').unwrap();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let url = format!("http://{}{path}", devnet.address);
+    let request = client.request(method.parse::<Method>().unwrap(), url);
+    let response = request.body(body.to_owned()).send().await.unwrap();
+    let status = response.status().as_u16();
+    (
+        status,
+        serde_json::from_slice(&response.bytes().await.unwrap()).unwrap(),
+    )
+}
+
+fn format_submission(count: usize) -> String {
+    serde_json::json!({"transactions": vec!["00"; count]}).to_string()
+}
+
+#[tokio::test]
+async fn bad_requests_get_errors_that_name_the_cause() {
+    let devnet = Devnet::start("");
+    let (post, account) = (
+        "POST /v1/transactions",
+        format!("GET /v1/accounts/{}", "0".repeat(64)),
+    );
+    for (request, body, expected_status, cause) in [
+        (post, "", 400, "expected {\"transactions\""),
+        (
+            post,
+            r#"{"transaction": []}"#,
+            400,
+            "unknown field `transaction`",
+        ),
+        (
+            post,
+            r#"{"transactions": ["00", "0g"]}"#,
+            400,
+            "transactions[1] is not hex",
+        ),
+        (
+            post,
+            r#"{"transactions": ["000"]}"#,
+            400,
+            "transactions[0] is not hex",
+        ),
+        (
+            post,
+            &format_submission(4097),
+            400,
+            "above the limit of 4096",
+        ),
+        (
+            post,
+            &" ".repeat((2 << 20) + 1),
+            413,
+            "limit of 2097152 bytes",
+        ),
+        (
+            "POST /v1/transactions?wait_ms=10001",
+            "",
+            400,
+            "wait_ms is 10001",
+        ),
+        ("GET /v1/transactions/12", "", 400, "hex"),
+        ("GET /v1/transactions", "", 400, "either memo or memo_hex"),
+        ("GET /v1/transactions?memo=", "", 400, "the memo is empty"),
+        ("GET /v1/transactions?memo=a&limit=0", "", 400, "limit is 0"),
+        (
+            &format!("{account}/transactions?cursor=x"),
+            "",
+            400,
+            "cursor",
+        ),
+        (
+            &format!("{account}?heigth=0"),
+            "",
+            400,
+            "unknown field `heigth`",
+        ),
+        (
+            &format!("{account}?height={}", u64::MAX),
+            "",
+            404,
+            "above the indexed height",
+        ),
+        ("GET /v2/status", "", 404, "/v2/status is not a route"),
+        ("DELETE /v1/status", "", 405, "does not take DELETE"),
+    ] {
+        let (status, answer) = send_request(&devnet, request, body).await;
+        assert_eq!(status, expected_status, "{request}: {answer}");
+        let message = answer["error"]["message"].as_str().unwrap();
+        assert!(message.contains(cause), "{request}: {message}");
+    }
+    let (_, description) = send_request(&devnet, "GET /v1/openapi.json", "").await;
+    let page = include_str!("../../../../../docs/gateway.md");
+    let paths = description["paths"].as_object().unwrap();
+    assert_eq!(paths.len(), 5);
+    for (path, operations) in paths {
+        for method in operations.as_object().unwrap().keys() {
+            let route = format!("`{} {path}`", method.to_uppercase());
+            assert!(page.contains(&route), "docs/gateway.md lacks {route}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn client_above_a_rate_limit_is_refused_until_it_slows_down() {
+    for (flags, count, unit) in [
+        ("--max-request-rate 1", 0, "1 requests"),
+        ("--max-transaction-rate 10", 10, "10 transactions"),
+    ] {
+        let (devnet, body) = (Devnet::start(flags), format_submission(count));
+        // The rate is a limit in time, so the requests repeat until each outcome has occurred.
+        for expected_status in [429, 200] {
+            let deadline = std::time::Instant::now() + crate::fixture::TIMEOUT;
+            let answer = loop {
+                match send_request(&devnet, "POST /v1/transactions", &body).await {
+                    (status, answer) if status == expected_status => break answer,
+                    other => assert!(std::time::Instant::now() < deadline, "{other:?}"),
+                }
+            };
+            assert_eq!(answer.to_string().contains(unit), expected_status == 429);
+        }
+    }
+}

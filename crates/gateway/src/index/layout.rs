@@ -1,0 +1,79 @@
+//! The keys and values of the index. Integers in keys are big-endian, so that they sort.
+
+use kiroa_types::{Hash, Key, StateVersion};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::IndexError;
+
+/// Changes with any stored layout.
+pub(super) const FORMAT_VERSION: u32 = 1;
+/// The key of a stripe's [`Progress`].
+pub(super) const PROGRESS_KEY: [u8; 1] = [0];
+
+/// The first byte of a key. A hash follows it.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Table {
+    /// `id` to [`Receipt`].
+    Transactions = 1,
+    /// `key, height` to the record's value from that height on.
+    Records = 2,
+    /// `address, height, index` to [`Receipt`].
+    Parties = 3,
+    /// `H(memo), height, index` to [`Receipt`].
+    Memos = 4,
+}
+
+/// The last block that a stripe has in full.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub(super) format_version: u32,
+    pub(super) version: StateVersion,
+    pub(super) asset_ids: Vec<u32>,
+}
+
+/// The position of a transaction in the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub(crate) height: u64,
+    pub(crate) index: u32,
+}
+
+/// A transaction that has used its nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub(crate) position: Position,
+    pub(crate) status: u8,
+    /// Where the block file has the transaction.
+    pub(crate) file_offset: u64,
+    pub(crate) byte_count: u32,
+}
+
+pub(super) fn encode_key(table: Table, hash: &Hash) -> Vec<u8> {
+    let mut key = Vec::with_capacity(45);
+    key.push(table as u8);
+    key.extend_from_slice(&hash.0);
+    key
+}
+
+/// The height is inverted, so the first key at or after it is the record's value at `height`.
+pub(super) fn encode_record_key(record_key: &Key, height: u64) -> Vec<u8> {
+    let mut key = encode_key(Table::Records, record_key);
+    key.extend_from_slice(&(!height).to_be_bytes());
+    key
+}
+
+/// The position is inverted, so the newest transaction comes first.
+pub(super) fn encode_list_key(table: Table, hash: &Hash, position: Position) -> Vec<u8> {
+    let mut key = encode_key(table, hash);
+    key.extend_from_slice(&(!position.height).to_be_bytes());
+    key.extend_from_slice(&(!position.index).to_be_bytes());
+    key
+}
+
+pub(super) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every value has a known length")
+}
+
+pub(super) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, IndexError> {
+    postcard::from_bytes(bytes).map_err(|_| IndexError::InvalidValue)
+}

@@ -1,0 +1,42 @@
+//! The nonces that the last blocks used, in memory. Each block wakes every waiting request, and
+//! their reads of the databases would cost as much as indexing (journal/gateway.md).
+
+use std::{collections::VecDeque, sync::Arc};
+
+use foldhash::HashMap;
+use kiroa_types::{Hash, Key};
+
+use super::Receipt;
+
+const RECENT_BLOCK_COUNT: usize = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct RecentBlock {
+    pub(crate) height: u64,
+    /// By id.
+    pub(crate) receipts: HashMap<Hash, Receipt>,
+    /// The highest nonce that was used, by the key of its counter.
+    pub(crate) used_nonces: HashMap<Key, u64>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RecentBlocks(VecDeque<Arc<RecentBlock>>);
+
+impl RecentBlocks {
+    pub(super) fn push_block(&mut self, block: RecentBlock) {
+        self.0.push_front(Arc::new(block));
+        self.0.truncate(RECENT_BLOCK_COUNT);
+    }
+
+    /// Returns every block above `start_height` and up to `end_height`, unless one is missing.
+    pub(super) fn list_blocks(
+        &self,
+        start_height: u64,
+        end_height: u64,
+    ) -> Option<Vec<Arc<RecentBlock>>> {
+        let is_selected =
+            |it: &&Arc<RecentBlock>| start_height < it.height && it.height <= end_height;
+        let blocks = Vec::from_iter(self.0.iter().filter(is_selected).cloned());
+        (start_height + blocks.len() as u64 == end_height).then_some(blocks)
+    }
+}

@@ -1,0 +1,181 @@
+//! Starting the gateway, and accepting connections.
+
+mod error;
+mod limits;
+mod routes;
+mod transactions;
+
+use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use axum::{Router, extract::ConnectInfo};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use kiroa_client::{Client, ClientError};
+use kiroa_sequencer::MempoolClient;
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
+use tower::ServiceExt;
+
+use self::{error::HttpError, limits::RateLimiter};
+pub use self::{limits::RateLimits, routes::describe_api};
+use crate::{
+    follower::Follower,
+    index::{Index, IndexError, IndexedChain},
+    states::StateResolver,
+};
+
+/// Each connection has one request at a time, so this also bounds the memory of requests.
+const MAX_CONNECTIONS: usize = 1024;
+/// Also closes a connection that is idle for this long.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Settings of [`run_gateway`].
+#[derive(Clone, Debug)]
+pub struct GatewayOptions {
+    /// The directory of the index, which is created if necessary.
+    pub index_directory: PathBuf,
+    /// The block file to which consensus appends each block before it commits it.
+    pub block_path: PathBuf,
+    /// The genesis file, which only a new index reads.
+    pub genesis_path: PathBuf,
+    /// The address of `kiroa_sequencer::serve_mempool`.
+    pub mempool_address: SocketAddr,
+    /// The limits for each client address.
+    pub rate_limits: RateLimits,
+}
+
+/// The reason that a gateway has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    /// The index cannot be read or written.
+    #[error("cannot use the index: {0}")]
+    Index(#[from] IndexError),
+    /// A new index cannot get the state of height 0.
+    #[error("cannot create an index from {path}: {cause}")]
+    Genesis {
+        /// The genesis file.
+        path: PathBuf,
+        /// The failure.
+        cause: String,
+    },
+    /// The block file lacks a committed block.
+    #[error("cannot read the committed block of height {height} from {path}: {cause}")]
+    BlockFile {
+        /// The block file.
+        path: PathBuf,
+        /// The block's height.
+        height: u64,
+        /// The failure.
+        cause: String,
+    },
+    /// The index is of another chain or history.
+    #[error(
+        "the index differs from the cluster at height {0}; a new index would follow the cluster"
+    )]
+    OtherChain(u64),
+    /// The cluster refused a call for good.
+    #[error(transparent)]
+    Cluster(#[from] ClientError),
+}
+
+/// What the handlers share.
+struct Gateway {
+    index: Arc<Index>,
+    resolver: StateResolver,
+    /// `None` until the index has caught up with the cluster.
+    chain: watch::Receiver<Option<IndexedChain>>,
+    mempool: MempoolClient,
+    block_path: PathBuf,
+    limiter: RateLimiter,
+}
+
+impl Gateway {
+    fn get_chain(&self) -> Result<IndexedChain, HttpError> {
+        self.chain
+            .borrow()
+            .clone()
+            .ok_or_else(HttpError::catching_up)
+    }
+
+    /// Waits until the index has `min_height`, and returns its height.
+    async fn wait_for_height(&self, min_height: u64) -> Result<u64, HttpError> {
+        let get_height = |chain: &Option<IndexedChain>| Some(chain.as_ref()?.version.height);
+        let mut receiver = self.chain.clone();
+        let chain = receiver.wait_for(|chain| get_height(chain) >= Some(min_height));
+        let height = chain.await.ok().and_then(|chain| get_height(&chain));
+        height.ok_or_else(HttpError::catching_up)
+    }
+
+    /// Runs `read`, which may wait for the disk, outside the threads that serve connections.
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T, HttpError> + Send + 'static,
+    ) -> Result<T, HttpError> {
+        let gateway = self.clone();
+        let task = spawn_blocking(move || read(&gateway));
+        task.await.map_err(io::Error::other)?
+    }
+}
+
+async fn accept_connections(listener: TcpListener, router: Router) -> Infallible {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    loop {
+        let permit = permits.clone().acquire_owned().await;
+        let (stream, peer) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(cause) => {
+                tracing::warn!(%cause, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        stream.set_nodelay(true).ok();
+        let router = router.clone();
+        let service = hyper::service::service_fn(move |mut request| {
+            request.extensions_mut().insert(ConnectInfo(peer));
+            router.clone().oneshot(request)
+        });
+        tokio::spawn(async move {
+            let mut builder = http1::Builder::new();
+            builder
+                .timer(TokioTimer::new())
+                .header_read_timeout(HEADER_TIMEOUT);
+            let connection = builder.serve_connection(TokioIo::new(stream), service);
+            if let Err(cause) = connection.await {
+                tracing::debug!(%peer, %cause, "a connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+/// Serves HTTP on `listener` and follows the cluster of `client`, until a failure. It needs a
+/// multi-threaded runtime, and only query credentials.
+pub async fn run_gateway(
+    client: Client,
+    listener: TcpListener,
+    options: GatewayOptions,
+) -> Result<Infallible, GatewayError> {
+    let index = Arc::new(Index::open(&options.index_directory)?);
+    let (chain_sender, chain) = watch::channel(None);
+    let gateway = Arc::new(Gateway {
+        index: index.clone(),
+        resolver: StateResolver::new(index.clone()),
+        chain,
+        mempool: MempoolClient::new(options.mempool_address),
+        block_path: options.block_path.clone(),
+        limiter: RateLimiter::new(options.rate_limits),
+    });
+    // Dropping the set ends its tasks.
+    let mut tasks = tokio::task::JoinSet::new();
+    let router = routes::create_router(gateway.clone());
+    tasks.spawn(accept_connections(listener, router));
+    tasks.spawn(async move { gateway.limiter.remove_idle_clients().await });
+    let follower = Follower::start(client, index, &options).await?;
+    follower.run(chain_sender).await
+}

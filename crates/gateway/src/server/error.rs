@@ -1,0 +1,98 @@
+//! Failed requests.
+
+use std::io;
+
+use axum::{
+    Json,
+    extract::rejection::{BytesRejection, PathRejection, QueryRejection},
+    http::{HeaderValue, StatusCode, header::RETRY_AFTER},
+    response::{IntoResponse, Response},
+};
+use kiroa_sequencer::MempoolError;
+
+use super::limits::MAX_BODY_BYTES;
+use crate::{ErrorDetail, index::IndexError, messages::ErrorBody};
+
+#[derive(Debug)]
+pub(super) struct HttpError {
+    status: StatusCode,
+    detail: ErrorDetail,
+}
+
+impl HttpError {
+    pub(super) fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
+        let detail = ErrorDetail::new(code, message);
+        Self { status, detail }
+    }
+
+    pub(super) fn invalid_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    pub(super) fn catching_up() -> Self {
+        let message = "the index has not reached the cluster's height yet";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message)
+    }
+
+    fn storage_failure(cause: impl ToString) -> Self {
+        tracing::error!(cause = cause.to_string(), "a request failed in storage");
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "storage_failure", cause)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(ErrorBody { error: self.detail })).into_response();
+        if let StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE = self.status {
+            let headers = response.headers_mut();
+            headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+impl From<IndexError> for HttpError {
+    fn from(cause: IndexError) -> Self {
+        Self::storage_failure(cause)
+    }
+}
+
+impl From<io::Error> for HttpError {
+    fn from(cause: io::Error) -> Self {
+        Self::storage_failure(cause)
+    }
+}
+
+impl From<MempoolError> for HttpError {
+    fn from(cause: MempoolError) -> Self {
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "mempool_unavailable",
+            cause,
+        )
+    }
+}
+
+impl From<PathRejection> for HttpError {
+    fn from(cause: PathRejection) -> Self {
+        Self::invalid_request(cause.body_text())
+    }
+}
+
+impl From<QueryRejection> for HttpError {
+    fn from(cause: QueryRejection) -> Self {
+        Self::invalid_request(cause.body_text())
+    }
+}
+
+impl From<BytesRejection> for HttpError {
+    fn from(cause: BytesRejection) -> Self {
+        match cause.status() {
+            status @ StatusCode::PAYLOAD_TOO_LARGE => {
+                let message = format!("the body is above the limit of {MAX_BODY_BYTES} bytes");
+                Self::new(status, "request_too_large", message)
+            }
+            _ => Self::invalid_request(cause.body_text()),
+        }
+    }
+}

@@ -1,0 +1,335 @@
+//! The routes. The documentation of each handler is part of the OpenAPI description.
+
+use std::{fs::File, io, net::SocketAddr, os::unix::fs::FileExt, sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::{
+        ConnectInfo, DefaultBodyLimit, Path, Query, State,
+        rejection::{BytesRejection, PathRejection, QueryRejection},
+    },
+    http::{Method, StatusCode, Uri},
+    middleware,
+    routing::get,
+};
+use bytes::Bytes;
+use kiroa_ledger::{Envelope, RecordId};
+use kiroa_types::Hash;
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Gateway, HttpError,
+    limits::{MAX_BODY_BYTES, MAX_WAIT, limit_request},
+};
+use crate::{
+    Account, Balance, ChainStatus, HistoryEntry, HistoryPage, PageQuery, TransactionReport,
+    index::{ListKey, Position, Receipt},
+    messages::{ErrorBody, Submission, SubmissionResults, decode_hex, name_status},
+    parse_submission,
+    states::read_config,
+};
+
+const DEFAULT_PAGE_LENGTH: usize = 100;
+const MAX_PAGE_LENGTH: usize = 1000;
+
+type Answer<T> = Result<Json<T>, HttpError>;
+type HashPath = Result<Path<Hash>, PathRejection>;
+
+#[derive(OpenApi)]
+#[openapi(info(
+    title = "Kiroa gateway",
+    description = "Submits and looks up the transactions of Kiroa Ledger. Integers have up to 64 bits."
+))]
+struct Description;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct WaitQuery {
+    /// Wait up to this many milliseconds, at most 10,000, while a transaction is `pending`.
+    wait_ms: Option<u64>,
+}
+
+impl WaitQuery {
+    fn parse_duration(&self) -> Result<Duration, HttpError> {
+        let wait = Duration::from_millis(self.wait_ms.unwrap_or(0));
+        if wait > MAX_WAIT {
+            let limit = MAX_WAIT.as_millis();
+            let message = format!("wait_ms is {}, above {limit}", wait.as_millis());
+            return Err(HttpError::invalid_request(message));
+        }
+        Ok(wait)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct HeightQuery {
+    /// Any indexed height; by default the highest.
+    height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct MemoQuery {
+    /// The whole memo, as text.
+    memo: Option<String>,
+    /// The whole memo, in hex.
+    memo_hex: Option<String>,
+    /// The number of transactions, from 1 to 1,000; by default 100.
+    limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+}
+
+/// Get the chain id, the minimum fee and the indexed height.
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = OK, body = ChainStatus), (status = "default", body = ErrorBody)))]
+async fn get_status(State(gateway): State<Arc<Gateway>>) -> Answer<ChainStatus> {
+    let height = gateway.get_chain()?.version.height;
+    let config = gateway.run_blocking(move |it| Ok(read_config(&it.index, height)?));
+    let config = config.await?;
+    Ok(Json(ChainStatus {
+        chain_id: config.chain_id,
+        min_fee: config.min_fee,
+        height,
+    }))
+}
+
+/// Submit signed transactions.
+///
+/// It is safe to repeat. After any error, the transactions may still commit.
+#[utoipa::path(post, path = "/v1/transactions", params(WaitQuery), request_body = Submission,
+    responses((status = OK, body = SubmissionResults), (status = "default", body = ErrorBody)))]
+async fn submit_transactions(
+    State(gateway): State<Arc<Gateway>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    query: Result<Query<WaitQuery>, QueryRejection>,
+    body: Result<Bytes, BytesRejection>,
+) -> Answer<SubmissionResults> {
+    let wait = query?.parse_duration()?;
+    let transactions = parse_submission(&body?).map_err(HttpError::invalid_request)?;
+    let limiter = &gateway.limiter;
+    limiter.admit_transactions(peer.ip(), transactions.len())?;
+    let results = gateway.submit_transactions(transactions, wait).await?;
+    Ok(Json(SubmissionResults { results }))
+}
+
+/// Get the state of a transaction.
+#[utoipa::path(get, path = "/v1/transactions/{id}",
+    params(("id" = String, Path, description = "64 hex digits"), WaitQuery),
+    responses((status = OK, body = TransactionReport), (status = "default", body = ErrorBody)))]
+async fn get_transaction(
+    State(gateway): State<Arc<Gateway>>,
+    id: HashPath,
+    query: Result<Query<WaitQuery>, QueryRejection>,
+) -> Answer<TransactionReport> {
+    let wait = query?.parse_duration()?;
+    Ok(Json(gateway.look_up_transaction(id?.0, wait).await?))
+}
+
+/// Get an account's nonce and balances.
+#[utoipa::path(get, path = "/v1/accounts/{address}",
+    params(("address" = String, Path, description = "64 hex digits"), HeightQuery),
+    responses((status = OK, body = Account), (status = "default", body = ErrorBody)))]
+async fn get_account(
+    State(gateway): State<Arc<Gateway>>,
+    address: HashPath,
+    query: Result<Query<HeightQuery>, QueryRejection>,
+) -> Answer<Account> {
+    let (address, requested_height) = (address?.0, query?.height);
+    let nonce_key = RecordId::Nonce(&address.0).derive_key();
+    gateway.get_chain()?;
+    let pending = match requested_height {
+        Some(_) => None,
+        None => gateway.mempool.find_pending_nonce(nonce_key).await.ok(),
+    };
+    // A nonce that has left the mempool must be in the index.
+    if let Some(answer) = &pending {
+        gateway.wait_for_height(answer.end_height).await?;
+    }
+    let chain = gateway.get_chain()?;
+    let indexed_height = chain.version.height;
+    let height = requested_height.unwrap_or(indexed_height);
+    if height > indexed_height {
+        let message = format!("height is {height}, above the indexed height {indexed_height}");
+        return Err(HttpError::new(
+            StatusCode::NOT_FOUND,
+            "not_indexed",
+            message,
+        ));
+    }
+    let read_account = move |Gateway { index, .. }: &Gateway| {
+        let read_balance = |&asset| {
+            let balance_key = RecordId::Balance(asset, &address.0).derive_key();
+            let frozen_key = RecordId::Frozen(asset, &address.0).derive_key();
+            Ok(Balance {
+                asset,
+                amount: index.read_counter(&balance_key, height)?,
+                is_frozen: !index.read_record(&frozen_key, height)?.is_absent(),
+            })
+        };
+        let balances = chain.asset_ids.iter().map(read_balance);
+        let nonce = index.read_counter(&nonce_key, height)?;
+        Ok(Json(Account {
+            address,
+            height,
+            nonce,
+            pending_nonce: pending.map(|answer| nonce.max(answer.value.unwrap_or(0))),
+            balances: balances.collect::<Result<_, HttpError>>()?,
+        }))
+    };
+    gateway.run_blocking(read_account).await
+}
+
+/// List the committed transactions that an account sent, paid for or received, newest first.
+#[utoipa::path(get, path = "/v1/accounts/{address}/transactions",
+    params(("address" = String, Path, description = "64 hex digits"), PageQuery),
+    responses((status = OK, body = HistoryPage), (status = "default", body = ErrorBody)))]
+async fn list_history(
+    State(gateway): State<Arc<Gateway>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    address: HashPath,
+    query: Result<Query<PageQuery>, QueryRejection>,
+) -> Answer<HistoryPage> {
+    let Path(Hash(address)) = address?;
+    read_page(gateway, peer, ListKey::Party(address), query?.0).await
+}
+
+/// List the committed transactions with a memo, newest first. Anyone can send any memo.
+#[utoipa::path(get, path = "/v1/transactions", params(MemoQuery),
+    responses((status = OK, body = HistoryPage), (status = "default", body = ErrorBody)))]
+async fn search_memo(
+    State(gateway): State<Arc<Gateway>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    query: Result<Query<MemoQuery>, QueryRejection>,
+) -> Answer<HistoryPage> {
+    let Query(query) = query?;
+    let memo = match (query.memo, query.memo_hex) {
+        (Some(text), None) => Ok(text.into_bytes()),
+        (None, Some(text)) => decode_hex(&text).map_err(|it| format!("memo_hex is not hex: {it}")),
+        _ => Err("expected either memo or memo_hex".to_owned()),
+    };
+    let memo = memo.map_err(HttpError::invalid_request)?;
+    if memo.is_empty() {
+        return Err(HttpError::invalid_request("the memo is empty"));
+    }
+    let (limit, cursor) = (query.limit, query.cursor);
+    read_page(
+        gateway,
+        peer,
+        ListKey::Memo(memo),
+        PageQuery { limit, cursor },
+    )
+    .await
+}
+
+fn parse_cursor(text: &str) -> Option<Position> {
+    let (height, index) = text.split_once('-')?;
+    Some(Position {
+        height: height.parse().ok()?,
+        index: index.parse().ok()?,
+    })
+}
+
+fn read_entry(block_file: &File, receipt: &Receipt) -> io::Result<HistoryEntry> {
+    let mut bytes = vec![0; receipt.byte_count as usize];
+    block_file.read_exact_at(&mut bytes, receipt.file_offset)?;
+    let envelope = Envelope::parse(&bytes)
+        .ok_or_else(|| io::Error::other("the block file has changed since it was indexed"))?;
+    Ok(HistoryEntry {
+        id: envelope.compute_id(),
+        height: receipt.position.height,
+        index: receipt.position.index,
+        status: receipt.status,
+        status_name: name_status(receipt.status),
+        transaction: hex::encode(&bytes),
+    })
+}
+
+async fn read_page(
+    gateway: Arc<Gateway>,
+    peer: SocketAddr,
+    list: ListKey,
+    query: PageQuery,
+) -> Answer<HistoryPage> {
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+    if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
+        let message = format!("limit is {limit}, expected 1 to {MAX_PAGE_LENGTH}");
+        return Err(HttpError::invalid_request(message));
+    }
+    let height = gateway.get_chain()?.version.height;
+    let mut newest = Position {
+        height,
+        index: u32::MAX,
+    };
+    if let Some(text) = &query.cursor {
+        let message = "cursor is not the next_cursor of a page";
+        newest = newest.min(parse_cursor(text).ok_or(HttpError::invalid_request(message))?);
+    }
+    gateway.limiter.admit_transactions(peer.ip(), limit)?;
+    let read_entries = move |gateway: &Gateway| {
+        let receipts = gateway.index.list_receipts(&list, newest, limit + 1)?;
+        let block_file = File::open(&gateway.block_path)?;
+        let read_verified = |receipt: &Receipt| {
+            let entry = read_entry(&block_file, receipt)?;
+            // The block file has no checksums, but only the right bytes have an id with this receipt.
+            match gateway.index.find_receipt(&entry.id, height)? == Some(*receipt) {
+                true => Ok(entry),
+                false => Err(io::Error::other("the block file is damaged").into()),
+            }
+        };
+        let entries = receipts.iter().take(limit).map(read_verified);
+        let next = receipts.get(limit).map(|receipt| receipt.position);
+        Ok(Json(HistoryPage {
+            transactions: entries.collect::<Result<_, HttpError>>()?,
+            next_cursor: next.map(|it| format!("{}-{}", it.height, it.index)),
+        }))
+    };
+    gateway.run_blocking(read_entries).await
+}
+
+fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(get_status))
+        .routes(routes!(submit_transactions, search_memo))
+        .routes(routes!(get_transaction))
+        .routes(routes!(get_account))
+        .routes(routes!(list_history))
+}
+
+/// Returns the OpenAPI description, which a gateway serves as `/v1/openapi.json`.
+pub fn describe_api() -> serde_json::Value {
+    serde_json::to_value(list_routes().into_openapi()).expect("the description is valid JSON")
+}
+
+async fn refuse_path(uri: Uri) -> HttpError {
+    let message = format!("{} is not a route; see /v1/openapi.json", uri.path());
+    HttpError::new(StatusCode::NOT_FOUND, "not_found", message)
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> HttpError {
+    let message = format!("{} does not take {method}", uri.path());
+    HttpError::new(
+        StatusCode::METHOD_NOT_ALLOWED,
+        "method_not_allowed",
+        message,
+    )
+}
+
+pub(super) fn create_router(gateway: Arc<Gateway>) -> Router {
+    Router::from(list_routes())
+        .route("/v1/openapi.json", get(Json(describe_api())))
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn_with_state(
+            gateway.clone(),
+            limit_request,
+        ))
+        .with_state(gateway)
+}

@@ -1,0 +1,119 @@
+//! What a mempool and an index know of a transaction: its id, nonce, fee and parties.
+
+use kiroa_types::{Hash, Key};
+
+use crate::{Address, Operation, RecordId, Transaction, TransactionBody};
+
+/// The fields that decide whether an id can still execute. They all follow from the body, so they
+/// hold for every copy of the id, whatever its signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Validity {
+    /// The chain on which the transaction is valid.
+    pub chain_id: u32,
+    /// The key of the counter that `nonce` must equal, and that execution increments.
+    pub nonce_key: Key,
+    /// The nonce.
+    pub nonce: u64,
+    /// The last valid height.
+    pub expiry_height: u64,
+}
+
+/// What a transaction takes from the balance that pays its fee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Charge {
+    /// The key of the payer's balance.
+    pub balance_key: Key,
+    /// The fee.
+    pub fee: u64,
+    /// The multiple of the chain's minimum fee that the transaction must pay; at least 1.
+    pub fee_units: u64,
+    /// What a successful operation debits from the same balance; `u64::MAX` for all of it.
+    pub debit: u64,
+}
+
+/// A well-formed transaction, whose signatures are not verified.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope<'a>(Transaction<'a>);
+
+impl<'a> Envelope<'a> {
+    /// Returns `None` if `bytes` are malformed.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        Transaction::parse(bytes).map(Self)
+    }
+
+    /// Returns the hash of the malformed `bytes`, and whether no transaction can have that id. A
+    /// body without its signatures is malformed too, but its hash is the id of a transaction.
+    pub fn identify_malformed(bytes: &[u8]) -> (Hash, bool) {
+        (Hash::digest(bytes), !TransactionBody::is_valid(bytes))
+    }
+
+    /// Computes `transaction_id`.
+    pub fn compute_id(&self) -> Hash {
+        self.0.compute_id()
+    }
+
+    /// Derives the fields that decide whether the id can still execute.
+    pub fn derive_validity(&self) -> Validity {
+        let body = &self.0.body;
+        Validity {
+            chain_id: body.chain_id,
+            nonce_key: RecordId::Nonce(body.sender).derive_key(),
+            nonce: body.nonce,
+            expiry_height: body.expiry_height,
+        }
+    }
+
+    fn get_payer(&self) -> &'a Address {
+        self.0.body.fee_payer.unwrap_or(self.0.body.sender)
+    }
+
+    /// Derives what the payer needs.
+    pub fn derive_charge(&self) -> Charge {
+        let body = &self.0.body;
+        let (fee_units, debit) = match body.operation {
+            Operation::Transfer(outputs) => {
+                let amounts = outputs.iter().map(|output| output.amount());
+                (outputs.len() as u64, amounts.fold(0, u64::saturating_add))
+            }
+            Operation::Sweep(_) => (1, u64::MAX),
+            Operation::Burn(amount) => (1, amount),
+            Operation::Mint(_) | Operation::SetFrozen(..) => (1, 0),
+        };
+        let payer = self.get_payer();
+        Charge {
+            balance_key: RecordId::Balance(body.asset, payer).derive_key(),
+            fee: body.fee,
+            fee_units,
+            debit: if payer == body.sender { debit } else { 0 },
+        }
+    }
+
+    /// Derives the keys of the records whose presence gives the status `frozen`.
+    pub fn derive_frozen_keys(&self) -> Vec<Key> {
+        let body = &self.0.body;
+        let addresses = [body.sender].into_iter().chain(body.fee_payer);
+        addresses
+            .map(|address| RecordId::Frozen(body.asset, address).derive_key())
+            .collect()
+    }
+
+    /// Returns the memo, which may be empty.
+    pub fn memo(&self) -> &'a [u8] {
+        self.0.body.memo
+    }
+
+    /// Calls `visit` for each address whose records change if the transaction uses its nonce and
+    /// ends with `status`, except for the block's fee recipient. An address may repeat.
+    pub fn visit_parties(&self, status: u8, mut visit: impl FnMut(&Address)) {
+        let body = &self.0.body;
+        visit(body.sender);
+        body.fee_payer.inspect(|address| visit(address));
+        match body.operation {
+            _ if status != 0 => {}
+            Operation::Transfer(outputs) => outputs.iter().for_each(|it| visit(&it.recipient)),
+            Operation::Mint(output) => visit(&output.recipient),
+            Operation::Sweep(address) | Operation::SetFrozen(address, _) => visit(address),
+            Operation::Burn(_) => {}
+        }
+    }
+}

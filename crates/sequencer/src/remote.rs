@@ -1,0 +1,120 @@
+//! The link from a gateway to a mempool in another process: `postcard` messages over HTTP.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use axum::{Router, extract::State, http::StatusCode, routing::post};
+use bytes::Bytes;
+use kiroa_mempool::Refusal;
+use kiroa_types::{Hash, Key};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::net::TcpListener;
+
+use crate::{MempoolAnswer, MempoolService};
+
+/// A change of the messages needs another path.
+const PATH: &str = "/kiroa/mempool/v1";
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    AdmitTransactions(Vec<Bytes>),
+    Contains(Hash),
+    FindPendingNonce(Key),
+}
+
+fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("every message has a known length")
+}
+
+async fn handle_request(
+    State(service): State<MempoolService>,
+    body: Bytes,
+) -> Result<Vec<u8>, (StatusCode, String)> {
+    let request = postcard::from_bytes(&body);
+    match request.map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))? {
+        Request::AdmitTransactions(transactions) => {
+            match service.admit_transactions(&transactions).await {
+                Ok(answer) => Ok(encode_message(&answer)),
+                Err(cause) => Err((StatusCode::SERVICE_UNAVAILABLE, cause.to_string())),
+            }
+        }
+        Request::Contains(id) => Ok(encode_message(&service.contains(&id))),
+        Request::FindPendingNonce(key) => Ok(encode_message(&service.find_pending_nonce(&key))),
+    }
+}
+
+/// Serves `service` to gateways. It has no authentication and no rate limit, so only gateways may
+/// be able to reach `listener`.
+pub async fn serve_mempool(listener: TcpListener, service: MempoolService) -> io::Result<()> {
+    let router = Router::new().route(PATH, post(handle_request));
+    let listener = axum::serve::ListenerExt::tap_io(listener, |stream| {
+        stream.set_nodelay(true).ok();
+    });
+    axum::serve(listener, router.with_state(service)).await
+}
+
+/// A failed call to a mempool. It may have stored the transactions.
+#[derive(Debug, thiserror::Error)]
+#[error("the mempool at {address} is unavailable: {detail}")]
+pub struct MempoolError {
+    address: SocketAddr,
+    detail: String,
+}
+
+/// Calls the methods of a [`MempoolService`] in another process.
+#[derive(Clone, Debug)]
+pub struct MempoolClient {
+    http: reqwest::Client,
+    address: SocketAddr,
+}
+
+impl MempoolClient {
+    /// Creates a client of the [`serve_mempool`] at `address`. It connects on first use.
+    pub fn new(address: SocketAddr) -> Self {
+        let builder = reqwest::Client::builder().no_proxy().timeout(CALL_TIMEOUT);
+        let http = builder.build().expect("a client without TLS is valid");
+        Self { http, address }
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, MempoolError> {
+        let call = async {
+            let call = self.http.post(format!("http://{}{PATH}", self.address));
+            let response = call.body(encode_message(&request)).send().await?;
+            let (status, body) = (response.status(), response.bytes().await?);
+            if !status.is_success() {
+                return Err(format!("{status}: {}", String::from_utf8_lossy(&body)).into());
+            }
+            Ok(postcard::from_bytes(&body)?)
+        };
+        call.await.map_err(|error: Box<dyn std::error::Error>| {
+            let causes = std::iter::successors(Some(&*error), |cause| cause.source());
+            MempoolError {
+                address: self.address,
+                detail: causes.last().unwrap_or(&*error).to_string(),
+            }
+        })
+    }
+
+    /// See [`MempoolService::admit_transactions`].
+    pub async fn admit_transactions(
+        &self,
+        transactions: Vec<Bytes>,
+    ) -> Result<MempoolAnswer<Vec<Option<Refusal>>>, MempoolError> {
+        self.send_request(Request::AdmitTransactions(transactions))
+            .await
+    }
+
+    /// See [`MempoolService::contains`].
+    pub async fn contains(&self, id: Hash) -> Result<MempoolAnswer<bool>, MempoolError> {
+        self.send_request(Request::Contains(id)).await
+    }
+
+    /// See [`MempoolService::find_pending_nonce`].
+    pub async fn find_pending_nonce(
+        &self,
+        nonce_key: Key,
+    ) -> Result<MempoolAnswer<Option<u64>>, MempoolError> {
+        self.send_request(Request::FindPendingNonce(nonce_key))
+            .await
+    }
+}

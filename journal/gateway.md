@@ -1,0 +1,57 @@
+# Mempool, gateway and devnet
+
+**Problem.** Nobody could submit one payment or look it up. The goal is the base load of 67,000 payments a second on one
+machine, with a p99 of 500 ms to a `committed` answer, and a look-up of 10 ms among 50 million payments.
+
+## Where the gateway gets blocks and results
+
+| option | verdict |
+|---|---|
+| The gateway inside the sequencer's process | A pause or crash of the index would stop blocks. Not built. |
+| The change feed alone | Replicas keep 1,024 blocks, so a longer outage would end the index for good. A longer retention only moves that limit, and slows each restart of a replica. Not built. |
+| Executing every block in the gateway | One path, but it repeats the cluster's work with about four database reads for each payment. Not built. |
+| **Bodies from the block file, results from the feed, and execution only for blocks that the feed lacks** | Chosen. The index holds the genesis and every change anyway, for balances at any height. |
+
+The index is derived data, so it is not synced. Instead the gateway answers 503 after a start until it has reached the
+cluster's height. Rejections depend on submitted bodies that no block has, so they are synced.
+
+## States
+
+The first idea was to name malformed bytes by their hash and reject that id. A transaction's body without its signatures is
+malformed, and its hash is the transaction's id, so anyone could have had a payment reported as `rejected`. Only bytes that
+are not a valid body are rejected now. For the same reason, `fee_unpaid` and `invalid_signature` are refusals and no state.
+
+## Mempool
+
+- A check cannot show that a future nonce can pay, because `invalid_nonce` precedes `fee_unpaid`, nor that several
+  transactions of one payer can. Reading every payer's balance would add two proofs to each payment, so the pool asks for
+  funds only in those two cases.
+- A check takes a few milliseconds, in which a block may commit. With the old nonce, the successor would wait for ever. The
+  pool keeps the nonces and debits of 16 blocks, and corrects older evidence with them. Checks name the pool's own version,
+  so evidence is never newer than the pool.
+- Marking proposed transactions would need a call for each lost proposal. The builder takes the ancestors instead.
+- Reservations are by balance, but only a sender's own debits count. A sponsored sweep, a freeze or another validator's block can
+  still make a stored transaction fail without a fee. It is then dropped, after one inclusion.
+
+## Index
+
+A payment makes about six entries, five with random keys. `fjall` is an LSM tree in Rust. RocksDB has a long C++ build, and
+SQLite and redb would write a random page for each entry; neither was tried. On an overloaded machine, `perf` gave 58 µs a
+payment for insertions into `fjall`'s skip list, which has one writer. So the index is 16 databases, selected by hash.
+
+Requests that wait for a commit first read the databases after every block, which cost about as much as the insertions. They
+now read the last blocks in memory.
+
+`benchmarks/gateway.sh` on an idle 32-core AMD EPYC, with 50 million accounts, 8 shards and 4 partitions. Each run adds 14 million
+payments as fast as they commit, and then at once measures 60 s at 67,000 a second, in requests of 200, beside 500 look-ups a second.
+
+| index | payments indexed | fill, a second | to `committed`, p50 and p99, ms | look-up, p50 and p99, ms |
+|---|---|---|---|---|
+| equal memtables, 2 workers, default compaction | 14 million | 84,900 | 206, 2,795 | 3.6, 730 |
+| | 32 million | 74,200 | 203, 3,048 | 2.6, 666 |
+| | 50 million | 83,300 | 251, 6,246 | 3.8, 4,157 |
+
+The source of `fjall` 3.1 suggests three causes of those stalls. It syncs each new version of a tree under a lock that reads
+and writes need, so they stall whenever the disk is busy. Equal memtables made all 16 databases compact at the same moment.
+And the first of several workers resends compaction requests to itself in a loop while another compacts. The databases now have
+one worker, memtables of different sizes, and a smaller level ratio.
