@@ -197,3 +197,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} resends more than 10% of its messages."
+
+      # A backup that is not running has no age.
+      - alert: KiroaBackupStale
+        expr: |
+          max by (cluster, instance) (kiroa_backup_age_seconds) > 300
+            or max by (cluster, instance) (max_over_time(up{job="kiroa-backup"}[5m])) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup of {{ $labels.instance }} is more than 5 minutes old."

@@ -451,3 +451,20 @@ tests:
           - exp_labels: {severity: warning, cluster: a, node: shard-0}
             exp_annotations: {summary: shard-0 and a peer have different histories.}
       - {alertname: KiroaOtherHistory, eval_time: 8m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - series: kiroa_backup_age_seconds{cluster="a", instance="stalled"}
+        values: 5+60x9 5x5
+      - series: up{job="kiroa-backup", cluster="a", instance="stopped"}
+        values: 1 0x8 1x5
+    alert_rule_test:
+      - {alertname: KiroaBackupStale, eval_time: 4m, exp_alerts: []}
+      - alertname: KiroaBackupStale
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: a, instance: stalled}
+            exp_annotations: {summary: The backup of stalled is more than 5 minutes old.}
+          - exp_labels: {severity: warning, cluster: a, instance: stopped}
+            exp_annotations: {summary: The backup of stopped is more than 5 minutes old.}
+      - {alertname: KiroaBackupStale, eval_time: 12m, exp_alerts: []}

@@ -17,3 +17,8 @@ scrape_configs:
       server_name: node.kiroa
     file_sd_configs:
       - files: [targets.json]
+
+  # backup-targets.json lists the --metrics-address of `kiroa backup`; see docs/backup.md.
+  - job_name: kiroa-backup
+    file_sd_configs:
+      - files: [backup-targets.json]

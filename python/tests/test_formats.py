@@ -9,6 +9,7 @@ from support import Vector, derive_synthetic_key, run_command
 
 import kiroa
 from kiroa import Status, Transaction
+from kiroa._keys import _is_private_file
 from kiroa._submitter import _encode_request
 from kiroa.v1 import kiroa_pb2
 
@@ -138,9 +139,27 @@ def test_key_file_is_private_checked_and_never_replaced(tmp_path):
             kiroa.SigningKey.load(path)
         assert seed[:16] not in str(failure.value)
     path.write_text(text)
-    path.chmod(0o640)
+    path.chmod(0o604)
     with pytest.raises(kiroa.ConfigurationError, match="chmod 600"):
         kiroa.SigningKey.load(path)
+
+
+@pytest.mark.parametrize(
+    ("mode", "owner", "is_own_group", "expected"),
+    [
+        (0o600, 1000, False, True),
+        (0o440, 0, True, True),
+        (0o640, 1000, True, False),
+        (0o440, 0, False, False),
+        (0o460, 0, True, False),
+        (0o444, 0, True, False),
+    ],
+)
+def test_key_is_private_to_its_owner_or_to_root_and_an_own_group(
+    mode, owner, is_own_group, expected
+):
+    group = os.getegid() if is_own_group else max([os.getegid(), *os.getgroups()]) + 1
+    assert _is_private_file(os.stat_result((mode, 0, 0, 1, owner, group, 0, 0, 0, 0))) == expected
 
 
 def test_block_is_independent_of_the_list_and_the_buffers_of_its_caller():

@@ -7,7 +7,7 @@ import urllib.parse
 import urllib.request
 
 import pytest
-from support import REPOSITORY, reserve_ports, run_command, start_process, wait_until
+from support import PROGRAM, REPOSITORY, reserve_ports, run_command, start_process, wait_until
 
 MANUAL = (REPOSITORY / "docs/monitoring.md").read_text()
 RULES = (REPOSITORY / "monitoring/alerts.yml").read_text()
@@ -73,13 +73,20 @@ def test_every_alert_is_documented_and_tested():
 
 def test_named_metrics_exist_on_their_roles_and_example_queries_answer(cluster):
     prometheus = Prometheus(cluster)
-    series = prometheus.run_query('{job="kiroa"}')
+    address = f"127.0.0.1:{reserve_ports(1, cluster.resources)}"
+    (cluster.directory / "backup-targets.json").write_text(json.dumps([{"targets": [address]}]))
+    arguments = ["--dir", cluster.directory, "--to", cluster.directory / "backup"]
+    command = [PROGRAM, "backup", *arguments, "--metrics-address", address]
+    start_process(command, cluster.directory / "backup.log", cluster.resources)
+    wait_until("the backup has a base", lambda: prometheus.run_query("kiroa_backup_height"))
+    series = prometheus.run_query('{job=~"kiroa.*"}')
     pages = "".join(path.read_text() for path in REPOSITORY.glob("docs/*.md"))
     assert list_metric_names(RULES + pages) - {labels["__name__"] for labels in series} == set()
     for role, title in ROLE_SECTIONS.items():
         expected = list_metric_names(get_section("Every node") + get_section(title))
         assert (
-            expected - {labels["__name__"] for labels in series if labels["role"] == role} == set()
+            expected - {labels["__name__"] for labels in series if labels.get("role") == role}
+            == set()
         )
     stages = {labels["stage"] for labels in series if "stage" in labels}
     assert stages == set(re.findall(r"`(\w+ed)`", get_section("Stages")))

@@ -45,8 +45,7 @@ pub(crate) type HistoryChannel = InterceptedService<Channel, HistoryInterceptor>
 /// Settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
-    /// The credentials to use. `None` selects the admin's if the directory has them, and the
-    /// query-only ones otherwise.
+    /// The credentials to use. `None` selects the most privileged ones that the directory has.
     pub role: Option<ClientRole>,
     /// Limit on one operation with all its retries, and on the time between two commits.
     pub timeout: Duration,
@@ -134,14 +133,14 @@ impl Client {
         let history_id = cluster.config.history_id;
         compare_histories(options.history_id.unwrap_or(history_id), history_id)?;
         let role = options.role.unwrap_or_else(|| {
-            match cluster.has_credentials(Identity::Client(ClientRole::Admin)) {
-                true => ClientRole::Admin,
-                false => ClientRole::Query,
-            }
+            let mut roles = ClientRole::ALL.into_iter();
+            let role = roles.find(|&role| cluster.has_credentials(Identity::Client(role)));
+            role.unwrap_or(ClientRole::Query)
         });
         let directory = Directory::load(cluster.clone(), Identity::Client(role))?;
         let shared = Shared {
             options: ClientOptions {
+                role: Some(role),
                 timeout: options.timeout.min(ClientOptions::MAX_TIMEOUT),
                 ..options
             },
@@ -188,6 +187,11 @@ impl Client {
     /// [`ClientOptions::history_id`] to resume in another process.
     pub fn history_id(&self) -> HistoryId {
         self.shared.cluster.config.history_id
+    }
+
+    /// Returns the role of the credentials in use.
+    pub fn role(&self) -> ClientRole {
+        self.shared.options.role.expect("`open` selects a role")
     }
 
     /// Fails once the directory has another history. Nodes that missed that recovery may still answer.

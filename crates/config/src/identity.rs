@@ -17,6 +17,13 @@ pub enum ClientRole {
     Admin,
     /// May only query and read metrics.
     Query,
+    /// May also read the whole state and log. Only an added client has this role.
+    Backup,
+}
+
+impl ClientRole {
+    /// Every role, from the most to the least privileged.
+    pub const ALL: [Self; 3] = [Self::Admin, Self::Backup, Self::Query];
 }
 
 /// The holder of a certificate. It displays as the stem of its credential files.
@@ -29,6 +36,7 @@ pub enum Identity {
 }
 
 impl Identity {
+    /// The clients that every cluster has.
     pub(crate) const CLIENTS: [Self; 2] = [
         Self::Client(ClientRole::Admin),
         Self::Client(ClientRole::Query),
@@ -48,7 +56,7 @@ impl Identity {
         let name = certificate.valid_dns_names().next()?;
         let node = name.split('.').next()?.parse().ok().map(Self::Node);
         node.into_iter()
-            .chain(Self::CLIENTS)
+            .chain(ClientRole::ALL.map(Self::Client))
             .find(|identity| identity.to_dns_name() == name)
     }
 }
@@ -59,6 +67,7 @@ impl fmt::Display for Identity {
             Self::Node(node) => node.fmt(formatter),
             Self::Client(ClientRole::Admin) => formatter.pad("admin"),
             Self::Client(ClientRole::Query) => formatter.pad("query"),
+            Self::Client(ClientRole::Backup) => formatter.pad("backup"),
         }
     }
 }

@@ -12,7 +12,9 @@ mod selection;
 mod survey;
 
 #[cfg(feature = "cluster")]
-pub use cluster::{ExportOptions, ExportSource, Recovery, RecoveryError, wait_for_leader};
+pub use cluster::{
+    ExportOptions, ExportSource, Recovery, RecoveryError, prevents_election, wait_for_leader,
+};
 pub use error::{Objection, PlanError};
 pub use export_plan::{ExportPlan, plan_export};
 pub use plan::{Consent, PartitionPlan, Plan, plan_recovery};

@@ -33,11 +33,13 @@ fn report_invalid_snapshot(directory: &Directory, cause: impl std::fmt::Display)
 }
 
 /// The records of one range at one height.
-pub(crate) struct RangeRecords {
-    pub(crate) range: SegmentRange,
-    pub(crate) height: u64,
-    /// Packed, and in key order unless [`write_checkpoint`] sorts them.
-    pub(crate) records: Vec<u8>,
+pub struct RangeRecords {
+    /// The keys that the records cover.
+    pub range: SegmentRange,
+    /// The height of their version.
+    pub height: u64,
+    /// Packed, and in key order unless they come from a genesis.
+    pub records: Vec<u8>,
 }
 
 /// Writes the segment files of `ranges`, which cover the partition in key order. No log shares the

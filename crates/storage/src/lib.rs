@@ -17,6 +17,7 @@ mod identity;
 mod log;
 mod manifest;
 mod migration;
+mod new_file;
 mod options;
 mod ownership;
 mod recovery;
@@ -28,6 +29,7 @@ mod startup;
 mod storage;
 mod transfer;
 
+pub use base_state::RangeRecords;
 pub use checkpoint::CheckpointProgress;
 pub use config::ReplicaConfig;
 pub use disk::{Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor};
@@ -35,11 +37,12 @@ pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};
 pub use identity::{DIRECTORY_VERSION, Identity};
 pub use log::{BlockRecord, LogEntry};
+pub use new_file::NewFile;
 pub use options::Options;
 pub use recovery::{RECOVERED_HEADER_COUNT, REQUIRED_HEADER_COUNT, Recovered, UncommittedBlock};
 pub use snapshot::{
     BASE_SNAPSHOT_NAME, Export, ExportLayout, ExportTarget, PieceSource, Progress, Snapshot,
-    SnapshotError, write_base_snapshot,
+    SnapshotError, StagedSnapshot, fetch_header, fetch_rules, write_base_snapshot,
 };
 pub use startup::{
     Opened, count_quarantined_files, has_bootstrap_marker, is_genesis_needed, may_be_sole_voter,
@@ -47,5 +50,5 @@ pub use startup::{
 };
 pub use storage::{ScrubCursor, Storage};
 pub use transfer::{
-    AcceptOutcome, TransferCursor, TransferPiece, TransferReceiver, TransferRequest,
+    AcceptOutcome, TransferCursor, TransferPiece, TransferReceiver, TransferRequest, decode_headers,
 };

@@ -4,6 +4,8 @@ mod download;
 mod export;
 mod file;
 mod ranges;
+mod rebuild;
+mod staged;
 mod writer;
 
 use std::{
@@ -22,10 +24,11 @@ use kiroa_types::{
 };
 use rayon::prelude::*;
 
-pub use download::{ExportTarget, PieceSource};
+pub use download::{ExportTarget, PieceSource, fetch_header, fetch_rules};
 pub use export::{Export, ExportLayout};
 use file::{Chunk, Metadata, SnapshotFile};
 use ranges::{RootFolder, divide_chunks};
+pub use staged::StagedSnapshot;
 use writer::SnapshotWriter;
 pub use writer::write_base_snapshot;
 
@@ -110,7 +113,7 @@ pub struct Snapshot {
     range_roots: OnceLock<Vec<SubtreeRoot>>,
 }
 
-fn wrap_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StorageError {
+fn wrap_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StorageError + use<> {
     let path = path.display().to_string();
     move |cause| StorageError::Io {
         operation,

@@ -14,8 +14,7 @@ use kiroa_trie::SegmentRange;
 use kiroa_types::{Rules, StateVersion};
 use serde::{Deserialize, Serialize};
 
-pub use cursor::TransferCursor;
-pub(crate) use cursor::decode_headers;
+pub use cursor::{TransferCursor, decode_headers};
 pub use receiver::{AcceptOutcome, TransferReceiver};
 
 use crate::{BlockRecord, CommittedHeader};

@@ -38,7 +38,8 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 2;
-pub(crate) const EMPTY_WRITE_SET: [u8; 1] = [FORMAT_VERSION];
+/// The encoding of a write set without changes.
+pub const EMPTY_WRITE_SET: [u8; 1] = [FORMAT_VERSION];
 const PREFIX_SHIFT: u32 = 64 - REFERENCE_BITS;
 const FIRST_KEY: u64 = 0;
 const RANKED_KEY: u64 = 1;
@@ -337,6 +338,30 @@ pub fn extract_changes(encoded: &[u8]) -> Result<Vec<u8>, StoreError> {
         Ok(())
     })?;
     Ok(changes)
+}
+
+/// Divides the write set `encoded` into one for each first key byte. A part without changes has no
+/// bytes at all.
+pub fn divide_write_set(encoded: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+    let (mut parts, mut starts) = (vec![Vec::new(); 256], Vec::<Entry<'_>>::new());
+    let get_key_byte = |entry: &Entry<'_>| usize::from(entry.prefix.to_be_bytes()[0]);
+    visit_entries(encoded, |entry, _| {
+        if starts.last().map(get_key_byte) != Some(get_key_byte(&entry)) {
+            starts.push(entry);
+        }
+        Ok(())
+    })?;
+    for (index, entry) in starts.iter().enumerate() {
+        let end = starts.get(index + 1).map_or(encoded.len(), |it| it.offset);
+        let (mut bytes, part) = (&encoded[entry.offset..end], &mut parts[get_key_byte(entry)]);
+        // Only the gap of a part's first entry refers to a key outside the part.
+        let header = take_number(&mut bytes).expect("the entry was parsed");
+        let flags = header & ((1 << GAP_SHIFT) - 1);
+        part.push(encoded[0]);
+        append_number(part, entry.prefix >> PREFIX_SHIFT << GAP_SHIFT | flags);
+        part.extend_from_slice(bytes);
+    }
+    Ok(parts)
 }
 
 /// Applies one stripe's `entries` to `table`, which holds their base version, and appends a prefix

@@ -69,7 +69,7 @@ mod workers;
 mod write_set;
 
 pub use builder::StoreBuilder;
-pub use encoding::{extract_changes, is_reversible};
+pub use encoding::{EMPTY_WRITE_SET, divide_write_set, extract_changes, is_reversible};
 pub use error::StoreError;
 pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
 pub use loader::{LoggedBlock, StoreLoader, StoredSegment};

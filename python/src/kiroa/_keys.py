@@ -15,13 +15,20 @@ _SIGNATURE_DOMAIN = b"\x0bkiroa/tx/v1"
 _KEY_FILE_VERSION = 1
 
 
+def _is_private_file(status: os.stat_result) -> bool:
+    """Only the owner has access, or root owns it and one of this process's groups may also read."""
+    is_group_trusted = status.st_uid == 0 and status.st_gid in {os.getegid(), *os.getgroups()}
+    return not status.st_mode & (0o037 if is_group_trusted else 0o077)
+
+
 def read_private_file(path: Path) -> bytes:
-    """Returns the content of `path`, which only its owner may have access to."""
+    """Returns the content of `path`, which must be private, as a Kubernetes Secret is."""
     try:
-        content, mode = path.read_bytes(), path.stat().st_mode & 0o777
+        content, status = path.read_bytes(), path.stat()
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
-    if os.name == "posix" and mode & 0o077:
+    if os.name == "posix" and not _is_private_file(status):
+        mode = status.st_mode & 0o777
         raise ConfigurationError(
             f"mode {mode:o} of {path} gives other users access; run `chmod 600` on it"
         )

@@ -29,6 +29,8 @@ enum Role {
     Admin,
     /// May only query and read metrics
     Query,
+    /// May also read the whole state, for `kiroa backup` and `kiroa join`
+    Backup,
 }
 
 #[derive(Debug, clap::Args)]
@@ -104,6 +106,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             let role = match role {
                 Role::Admin => ClientRole::Admin,
                 Role::Query => ClientRole::Query,
+                Role::Backup => ClientRole::Backup,
             };
             editor.add_client(&name, role)?;
             let bundle = editor.commit_changes()?.get_client_bundle(&name);

@@ -1,6 +1,7 @@
 //! One module for each subcommand, each with `Arguments` and `run`.
 
 mod agreement;
+mod backup;
 mod bench;
 mod chaos;
 mod check;
@@ -13,6 +14,7 @@ mod gateway;
 mod generate;
 mod get;
 mod init;
+mod join;
 mod key;
 mod node;
 mod pack;
@@ -21,6 +23,7 @@ mod receipts;
 mod recover;
 mod reference;
 mod replay;
+mod restore;
 mod sequencer;
 mod simulate;
 mod snapshot;
@@ -55,6 +58,9 @@ pub(crate) enum Command {
     Gateway(gateway::Arguments),
     Check(check::Arguments),
     Pack(pack::Arguments),
+    Backup(backup::Arguments),
+    Restore(restore::Arguments),
+    Join(join::Arguments),
     Snapshot(snapshot::Arguments),
     Top(top::Arguments),
     Trace(trace::Arguments),
@@ -117,6 +123,9 @@ impl Command {
             Self::Pay(arguments) => pay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Pack(arguments) => pack::run(arguments),
+            Self::Backup(arguments) => backup::run(arguments),
+            Self::Restore(arguments) => restore::run(arguments),
+            Self::Join(arguments) => join::run(arguments),
             Self::Snapshot(arguments) => snapshot::run(arguments),
             Self::Top(arguments) => top::run(arguments),
             Self::Trace(arguments) => trace::run(arguments),

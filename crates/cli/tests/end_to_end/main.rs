@@ -1,6 +1,7 @@
 //! Tests of the `kiroa` binary and the client library against real processes, sockets and disks.
 
 mod agreement;
+mod backup;
 mod bad_input;
 mod bench;
 mod chaos;

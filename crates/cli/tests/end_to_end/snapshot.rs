@@ -25,7 +25,7 @@ const STATE_NODE: NodeId = NodeId::State {
 };
 
 /// The log is truncated after every few blocks.
-const SHORT_LOG: &str = "--set storage.retained_block_count=1 \
+pub(crate) const SHORT_LOG: &str = "--set storage.retained_block_count=1 \
     --set storage.min_checkpoint_log_bytes=1 --set storage.checkpoint_log_percent=0 \
     --set storage.log_segment_bytes=4096";
 
@@ -583,5 +583,29 @@ fn export_leaves_lagging_replicas_with_and_without_a_coordinator() {
             .start_node(NodeId::Coordinator(0))
             .unwrap();
         assert_height(&fixture, "");
+    }
+}
+
+#[test]
+fn killed_export_leaves_no_file() {
+    let fixture = Fixture::create("dense", "--shards 1 --partitions 2");
+    for (arguments, file_count) in [("", 2), ("--split", 3)] {
+        let directory = tempfile::TempDir::new().unwrap();
+        // No node runs, so the export waits with its files open.
+        let mut command = create_command("snapshot export --timeout 1h --header header.json");
+        command.args(arguments.split_whitespace()).arg("--dir");
+        command
+            .arg(&fixture.cluster.directory)
+            .args(["--file", "state"]);
+        let export = crate::fixture::Process(command.current_dir(&directory).spawn().unwrap());
+        wait_until("the export has created its files", || {
+            let descriptors = fs::read_dir(format!("/proc/{}/fd", export.0.id())).unwrap();
+            let paths = descriptors.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+            let paths = paths.filter(|path| path.starts_with(&directory));
+            paths.collect::<std::collections::BTreeSet<_>>().len() >= file_count
+        });
+        drop(export);
+        fs::remove_dir(directory.path().join("state")).ok();
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     }
 }

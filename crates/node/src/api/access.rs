@@ -12,7 +12,7 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use kiroa_api::{check_history_header, encode_status};
-use kiroa_config::ClientRole;
+use kiroa_config::{ClientRole, Identity};
 use kiroa_transport::{
     Admission, ConnectionBudget, ConnectionUse, cap_connection_limit, scale_connection_limit,
 };
@@ -44,6 +44,10 @@ const QUERY_PATHS: &[&str] = &[
     "/grpc.reflection.",
     METRICS_PATH,
 ];
+/// What backup credentials permit besides.
+const BACKUP_PATH: &str = "/kiroa.v1.State/GetSnapshotPiece";
+/// Bound on the open calls of one backup client, each of which buffers a piece of megabytes.
+const MAX_BACKUP_CALLS: usize = 16;
 /// Bound on the open calls of one query client, each of which buffers a request or a response.
 const MAX_QUERY_CALLS: usize = 2048;
 /// Bound on the open calls of one admin client. Its waiting queries take at most half of them.
@@ -65,7 +69,7 @@ impl RoleBudgets {
     pub(super) fn new(role: ClientRole) -> Self {
         let max_call_connections = match role {
             ClientRole::Admin => cap_connection_limit(MAX_CONNECTIONS),
-            ClientRole::Query => scale_connection_limit(MAX_CONNECTIONS),
+            ClientRole::Query | ClientRole::Backup => scale_connection_limit(MAX_CONNECTIONS),
         };
         Self {
             unused: ConnectionBudget::new(scale_connection_limit(MAX_CONNECTIONS)),
@@ -98,6 +102,7 @@ impl ClientAccess {
         let max_call_count = match role {
             ClientRole::Admin => MAX_ADMIN_CALLS,
             ClientRole::Query => MAX_QUERY_CALLS,
+            ClientRole::Backup => MAX_BACKUP_CALLS,
         };
         let limits = [
             (&budgets.calls, max_call_count),
@@ -121,11 +126,17 @@ impl ClientAccess {
         let is_match = |permitted: &&str| {
             path == *permitted || (permitted.ends_with('.') && path.starts_with(permitted))
         };
-        if self.role == ClientRole::Admin || QUERY_PATHS.iter().any(is_match) {
+        let is_permitted = match self.role {
+            ClientRole::Admin => true,
+            ClientRole::Backup if path == BACKUP_PATH => true,
+            ClientRole::Backup | ClientRole::Query => QUERY_PATHS.iter().any(is_match),
+        };
+        if is_permitted {
             return Ok(());
         }
         Err(Status::permission_denied(format!(
-            "{path:.100} needs the admin credentials, not the query credentials"
+            "{path:.100} needs the admin credentials, not the {} credentials",
+            Identity::Client(self.role)
         )))
     }
 }

@@ -149,6 +149,7 @@ pub(crate) struct ApiServer<M: Role> {
     common: Routes,
     admin: RoleServer<M>,
     query: RoleServer<M>,
+    backup: RoleServer<M>,
     revoked_connections: Arc<ConnectionBudget<String>>,
 }
 
@@ -183,6 +184,12 @@ impl<M: Role> ApiServer<M> {
                 options.admin_runtime,
                 MAX_MESSAGE_BYTES,
                 ADMIN_LIMITS,
+            ),
+            backup: build_server(
+                ClientRole::Backup,
+                options.query_runtime.clone(),
+                MAX_SMALL_REQUEST_BYTES,
+                QUERY_LIMITS,
             ),
             query: build_server(
                 ClientRole::Query,
@@ -252,6 +259,9 @@ impl<M: Role> Handler for ApiServer<M> {
             }
             Identity::Client(ClientRole::Query) => {
                 self.query.spawn_connection(connection, &self.common)
+            }
+            Identity::Client(ClientRole::Backup) => {
+                self.backup.spawn_connection(connection, &self.common)
             }
             Identity::Node(node) => {
                 tracing::warn!(%node, "a node's credentials do not permit API calls")

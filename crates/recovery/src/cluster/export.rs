@@ -4,6 +4,7 @@ mod calls;
 mod heights;
 
 use std::{
+    ops::RangeInclusive,
     path::Path,
     sync::{
         OnceLock,
@@ -98,6 +99,20 @@ impl ExportSource {
             preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
             surveyed_replicas: OnceLock::new(),
         })
+    }
+
+    /// Returns the client, whose directory names the cluster.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns the heights that every exported partition can supply, by the replicas that answer.
+    pub fn query_heights(&self) -> Option<RangeInclusive<u64>> {
+        let (heights, partitions) = (
+            self.collect_heights(HEIGHTS_TIMEOUT),
+            &self.options.partitions,
+        );
+        Some(heights.find_lowest_height(partitions, 0)..=heights.find_common_height(partitions)?)
     }
 
     /// Lists the indexes of the replicas of `partition` in ascending order.
@@ -226,7 +241,7 @@ impl ExportSource {
     }
 
     /// Fails if, in an exported partition, no replica that answers retains the blocks after `height`.
-    fn check_retention(&self, height: u64) -> Result<(), String> {
+    pub fn check_retention(&self, height: u64) -> Result<(), String> {
         let mut heights = self.collect_heights(self.options.timeout);
         let calls = (heights.0.iter_mut())
             .filter(|((partition, _), _)| self.options.partitions.contains(partition))

@@ -198,7 +198,7 @@ impl Recovery {
 }
 
 /// Returns whether `problem` shows that no coordinator leads with a majority of every partition.
-pub(super) fn prevents_election(problem: &ApiError) -> bool {
+pub fn prevents_election(problem: &ApiError) -> bool {
     matches!(
         problem,
         ApiError::NotActive

@@ -5,13 +5,13 @@
 
 use std::{ops::Range, path::Path};
 
-use kiroa_trie::{Layout, SegmentRange, StoreBuilder, decode_segment};
-use kiroa_types::{Header, StateVersion};
+use kiroa_trie::{Layout, SegmentRange, decode_segment};
+use kiroa_types::{Header, Rules, StateVersion, SubtreeRoot};
 use rayon::prelude::*;
 
-use super::{Progress, SnapshotError, wrap_io};
+use super::{Progress, SnapshotError, rebuild::Rebuild, wrap_io, writer::SnapshotWriter};
 use crate::{
-    CommittedHeader, StorageError, TransferPiece, TransferRequest,
+    CommittedHeader, RangeRecords, StorageError, TransferPiece, TransferRequest,
     checkpoint::{derive_layout, find_next_prefix},
     directory::NamedFile,
     error::Result,
@@ -20,9 +20,6 @@ use crate::{
 
 /// Bounds the block requests between two segment requests, so that segments always advance.
 const MAX_BLOCK_REQUESTS: usize = 16;
-
-/// Size of the segments that are rebuilt together, unless one stripe has more.
-const REBUILT_BYTES: u64 = 128 << 20;
 
 /// The progress of one partition is reported in this many steps.
 const PROGRESS_BITS: u32 = 10;
@@ -55,7 +52,7 @@ pub enum ExportTarget {
 }
 
 /// Fetches the logged header at `first_height` from `partition`.
-pub(super) fn fetch_header(
+pub fn fetch_header(
     source: &dyn PieceSource,
     partition: u16,
     first_height: u64,
@@ -68,6 +65,22 @@ pub(super) fn fetch_header(
     let piece = source.fetch_piece(partition, request, &|piece| find_header(piece).is_some());
     let header = piece.and_then(|piece| find_header(&piece).ok_or("the header is missing".into()));
     header.map_err(|reason| SnapshotError::Partition { partition, reason })
+}
+
+/// Fetches the rules of the blocks up to `height` from `partition`.
+pub fn fetch_rules(
+    source: &dyn PieceSource,
+    partition: u16,
+    height: u64,
+) -> Result<Rules, SnapshotError> {
+    let find_rules = |piece: &TransferPiece| match piece {
+        TransferPiece::Rules(rules) => rules.clone(),
+        _ => None,
+    };
+    let request = TransferRequest::Rules { height };
+    let piece = source.fetch_piece(partition, request, &|piece| find_rules(piece).is_some());
+    let rules = piece.and_then(|piece| find_rules(&piece).ok_or("the rules are missing".into()));
+    rules.map_err(|reason| SnapshotError::Partition { partition, reason })
 }
 
 /// A segment or a write set in the spool file.
@@ -116,7 +129,7 @@ impl<'a> Spool<'a> {
         })
     }
 
-    pub(super) fn report_failure(&self, reason: impl ToString) -> SnapshotError {
+    fn report_failure(&self, reason: impl ToString) -> SnapshotError {
         SnapshotError::Partition {
             partition: self.layout.partition(),
             reason: reason.to_string(),
@@ -330,71 +343,35 @@ impl<'a> Spool<'a> {
         Ok(fetch_header(self.source, self.layout.partition(), first_height)?.header)
     }
 
-    /// Calls `visit` with the packed records of consecutive ranges at `header`, the result of
-    /// [`download_partitions`]. A few stripes are in memory at a time.
-    pub(super) fn visit_ranges(
+    /// Appends the records at `header`, the result of [`download_partitions`], to `writer`, and
+    /// returns their root.
+    pub(super) fn write_records(
         &self,
         header: &Header,
-        mut visit: impl FnMut(SegmentRange, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let layout = derive_layout(self.layout, self.segments.iter().map(|(range, _)| *range))?;
-        let (mut start, mut end) = (0, 0);
-        for stripe in layout.list_stripe_ranges() {
-            end += self.segments[end..].partition_point(|(range, _)| stripe.covers(*range));
-            let segments = &self.segments[start..end];
-            let sizes = segments.iter().map(|(_, it)| it.range.end - it.range.start);
-            if sizes.sum::<u64>() < REBUILT_BYTES && end < self.segments.len() {
-                continue;
-            }
-            let store = self
-                .rebuild_segments(layout, segments, header)?
-                .finish(header.version)?;
-            for &(range, _) in segments {
-                visit(range, &store.export_range(header.version, range)?)?;
-            }
-            start = end;
-        }
-        Ok(())
-    }
-
-    /// Loads the consecutive `segments`, and advances or reverts each to `header`.
-    fn rebuild_segments(
-        &self,
-        layout: Layout,
-        segments: &[(SegmentRange, SpoolEntry)],
-        header: &Header,
-    ) -> Result<StoreBuilder> {
-        let builder = StoreBuilder::new(layout);
-        segments.par_iter().try_for_each(|(range, segment)| {
-            let result = builder.load_range(*range, &self.read_entry(segment)?);
-            result.map_err(StorageError::from)
-        })?;
-        let find_height = |prefix: u64| {
-            let index = segments.partition_point(|(range, _)| range.last() < prefix);
-            let (range, segment) = segments.get(index)?;
-            range.contains(prefix).then_some(segment.height)
-        };
-        let count = (self.blocks).partition_point(|block| block.height <= header.version.height);
-        let (earlier_blocks, later_blocks) = self.blocks.split_at(count);
-        let highest_height = self.get_highest_segment_height();
-        for block in later_blocks
-            .iter()
-            .rev()
-            .filter(|block| block.height <= highest_height)
-        {
-            let is_ahead = |prefix| find_height(prefix).is_some_and(|it| it >= block.height);
-            let write_set = self.read_entry(block)?;
-            let result = builder.undo_at_prefixes(&write_set, is_ahead);
-            result.map_err(|error| match kiroa_trie::is_reversible(&write_set) {
-                true => error.into(),
-                false => StorageError::IrreversibleBlock(block.height),
+        writer: &mut SnapshotWriter,
+    ) -> Result<SubtreeRoot, SnapshotError> {
+        let read_write_set = |height: u64| {
+            let index = self.blocks.binary_search_by_key(&height, |it| it.height);
+            let index = index.map_err(|_| {
+                StorageError::InvalidTransfer(format!("the block of height {height} is missing"))
             })?;
-        }
-        for block in earlier_blocks {
-            let is_behind = |_, prefix| find_height(prefix).is_some_and(|it| it < block.height);
-            builder.apply_to_prefixes(&[&self.read_entry(block)?], is_behind)?;
-        }
-        Ok(builder)
+            Ok(self.read_entry(&self.blocks[index])?.into())
+        };
+        let segments = self.segments.iter().map(|(range, segment)| {
+            Ok(RangeRecords {
+                range: *range,
+                height: segment.height,
+                records: self.read_entry(segment)?,
+            })
+        });
+        let layout = derive_layout(self.layout, self.segments.iter().map(|(range, _)| *range));
+        let rebuild = Rebuild {
+            layout: layout.map_err(|error| self.report_failure(error))?,
+            version: header.version,
+            read_write_set,
+        };
+        let result: Result<_> = rebuild.write_records(segments, writer);
+        result.map_err(|error| self.report_failure(error))
     }
 }
 

@@ -7,13 +7,11 @@ use rayon::prelude::*;
 
 use super::{
     Metadata, PieceSource, Progress, SnapshotError, check_root,
-    download::{Spool, download_partitions, fetch_header},
-    get_partition_path,
-    ranges::RootFolder,
-    wrap_io,
-    writer::{SnapshotWriter, get_parent},
+    download::{Spool, download_partitions, fetch_header, fetch_rules},
+    get_partition_path, wrap_io,
+    writer::SnapshotWriter,
 };
-use crate::{TransferPiece, TransferRequest, error::Result};
+use crate::{error::Result, new_file::get_parent};
 
 /// The files of an export.
 #[derive(Clone, Debug)]
@@ -66,7 +64,7 @@ impl Export<'_> {
         let mut roots = Vec::new();
         for spool in spools {
             (self.report_progress)("writing", roots.len() as u64, partitions.len() as u64);
-            roots.push(self.write_records(&spool, &header, &mut writer)?);
+            roots.push(spool.write_records(&header, &mut writer)?);
         }
         check_root(&header, &roots)?;
         writer.finish(self.build_metadata(header, 0, Vec::new())?, 0)?;
@@ -94,7 +92,7 @@ impl Export<'_> {
                 partitions.len() as u64,
             );
             let jobs = spools.par_drain(..writers.len()).zip(writers);
-            let roots = jobs.map(|(spool, writer)| self.write_records(&spool, &header, writer));
+            let roots = jobs.map(|(spool, writer)| spool.write_records(&header, writer));
             computed_roots.extend(roots.collect::<Result<Vec<_>, _>>()?);
         }
         let find_root = |partition| match partitions.iter().position(|&other| other == partition) {
@@ -126,24 +124,6 @@ impl Export<'_> {
         Ok((header, spools))
     }
 
-    /// Appends the records of `spool` at `header` to `writer`, and returns their root.
-    fn write_records(
-        &self,
-        spool: &Spool<'_>,
-        header: &Header,
-        writer: &mut SnapshotWriter,
-    ) -> Result<SubtreeRoot, SnapshotError> {
-        let mut write = || -> Result<_> {
-            let mut folder = RootFolder::default();
-            spool.visit_ranges(header, |range, records| {
-                folder.push_root(range, kiroa_trie::hash_records(range, records)?);
-                writer.append_records(records)
-            })?;
-            Ok(folder.finish())
-        };
-        write().map_err(|error| spool.report_failure(error))
-    }
-
     /// Fetches the rules from `partition`, whose records were exported.
     fn build_metadata(
         &self,
@@ -151,21 +131,10 @@ impl Export<'_> {
         partition: u16,
         partition_roots: Vec<SubtreeRoot>,
     ) -> Result<Metadata, SnapshotError> {
-        let find_rules = |piece: &TransferPiece| match piece {
-            TransferPiece::Rules(rules) => rules.clone(),
-            _ => None,
-        };
-        let request = TransferRequest::Rules {
-            height: header.version.height,
-        };
-        let piece = self
-            .source
-            .fetch_piece(partition, request, &|piece| find_rules(piece).is_some());
-        let piece = piece.map_err(|reason| SnapshotError::Partition { partition, reason })?;
         Ok(Metadata {
             header,
             runtime: Some(self.runtime.to_owned()),
-            rules: find_rules(&piece),
+            rules: Some(fetch_rules(self.source, partition, header.version.height)?),
             partition_roots,
         })
     }

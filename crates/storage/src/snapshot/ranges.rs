@@ -3,7 +3,21 @@
 use kiroa_trie::{SegmentRange, decode_records, fold_subtree_roots};
 use kiroa_types::{Key, SubtreeRoot};
 
-use crate::error::Result;
+use crate::{RangeRecords, error::Result};
+
+impl RangeRecords {
+    /// Divides the records among equal parts of their range that have at least `depth`.
+    pub fn divide_range(self, depth: u32) -> Result<Vec<Self>> {
+        let (height, bit_count) = (self.height, depth.saturating_sub(self.range.depth));
+        let parts = divide_chunks([Ok(self.records)].into_iter(), self.range, bit_count);
+        let convert_part = |(range, records)| Self {
+            range,
+            height,
+            records,
+        };
+        parts.map(|part| part.map(convert_part)).collect()
+    }
+}
 
 /// Divides `chunks`, which are packed records in key order, among `2^bit_count` equal parts of
 /// `range`. A record that is out of order or out of `range` ends up in a part that does not cover it.

@@ -1,16 +1,9 @@
 //! Writing a snapshot file. Equal states give equal files.
 
-use std::{
-    fs::{File, Permissions},
-    io,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{path::Path, sync::Arc};
 
 use kiroa_trie::decode_records;
 use kiroa_types::Header;
-use tempfile::TempPath;
 
 use super::{
     BASE_SNAPSHOT_NAME, SnapshotError,
@@ -18,27 +11,20 @@ use super::{
     wrap_io,
 };
 use crate::{
-    Disk,
+    Disk, NewFile,
     directory::{Directory, NamedFile},
     error::Result,
     sealed::seal_value,
 };
 
 pub(super) struct SnapshotWriter {
-    /// The file's path, and the path that it gets when it is complete.
-    rename: Option<(TempPath, PathBuf)>,
+    /// `None` for a file that already has its name.
+    new_file: Option<NewFile>,
     file: NamedFile,
     offset: u64,
     chunks: Vec<Chunk>,
     pending_records: Vec<u8>,
     pending_count: u32,
-}
-
-pub(super) fn get_parent(path: &Path) -> &Path {
-    let parent = path
-        .parent()
-        .filter(|parent| !parent.as_os_str().is_empty());
-    parent.unwrap_or(Path::new("."))
 }
 
 /// Writes the [`BASE_SNAPSHOT_NAME`] file of a new data directory. `records` are the partition's at
@@ -63,21 +49,15 @@ impl SnapshotWriter {
         if path.exists() {
             return Err(SnapshotError::AlreadyExists(path.to_owned()));
         }
-        let (file, temporary_path) = tempfile::Builder::new()
-            .prefix("snapshot-")
-            .suffix(".tmp")
-            .permissions(Permissions::from_mode(0o644))
-            .tempfile_in(get_parent(path))
-            .map_err(wrap_io("create", path))?
-            .into_parts();
-        let rename = Some((temporary_path, path.to_owned()));
-        Ok(Self::new(NamedFile::new(path, file), rename)?)
+        let new_file = NewFile::create(path).map_err(wrap_io("create", path))?;
+        let file = new_file.file.try_clone().map_err(wrap_io("create", path))?;
+        Ok(Self::new(NamedFile::new(path, file), Some(new_file))?)
     }
 
-    fn new(file: NamedFile, rename: Option<(TempPath, PathBuf)>) -> Result<Self> {
+    fn new(file: NamedFile, new_file: Option<NewFile>) -> Result<Self> {
         file.write_at(0, MAGIC)?;
         Ok(Self {
-            rename,
+            new_file,
             file,
             offset: MAGIC.len() as u64,
             chunks: Vec::new(),
@@ -134,14 +114,10 @@ impl SnapshotWriter {
         );
         footer.extend(self.offset.to_le_bytes());
         self.file.write_at(self.offset, &footer)?;
-        self.file.sync_data()?;
-        let Some((temporary_path, path)) = self.rename else {
-            return Ok(());
+        let Some(new_file) = self.new_file else {
+            return self.file.sync_data();
         };
-        let result = temporary_path.persist_noclobber(&path);
-        result
-            .map_err(io::Error::from)
-            .and_then(|()| File::open(get_parent(&path))?.sync_all())
-            .map_err(wrap_io("create", &path))
+        let wrap_error = wrap_io("create", new_file.path());
+        new_file.finish().map_err(wrap_error)
     }
 }

@@ -7,7 +7,7 @@ use super::{TransferPiece, TransferRequest};
 use crate::checkpoint::{find_next_prefix, is_contiguous};
 
 /// Returns the headers of `segments`, if there are any and they continue `partition` at `first_prefix`.
-pub(crate) fn decode_headers(
+pub fn decode_headers(
     partition: SegmentRange,
     first_prefix: u64,
     segments: &[Bytes],

@@ -4,15 +4,14 @@ use std::{
     collections::BTreeSet,
     io::Write,
     num::NonZeroUsize,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use kiroa_config::Cluster;
-use kiroa_harness::OutputFile;
 use kiroa_recovery::{ExportOptions, ExportSource};
-use kiroa_storage::{Export, ExportLayout, Progress, Snapshot, SnapshotError};
+use kiroa_storage::{Export, ExportLayout, NewFile, Progress, Snapshot, SnapshotError};
 
 use super::{
     settings::{ClusterSettings, HeaderFile},
@@ -74,13 +73,15 @@ impl Arguments {
         })
     }
 
-    fn create_header_file(&self, path: &Path) -> Result<OutputFile> {
+    fn create_header_file(&self, path: &Path) -> Result<NewFile> {
         ensure!(path != self.file, "--header and --file name the same path");
         ensure!(
             !path.exists(),
             SnapshotError::AlreadyExists(path.to_owned())
         );
-        OutputFile::create(path, false)
+        kiroa_types::create_durable_directory(path::absolute(path)?.parent().unwrap_or(path))
+            .and_then(|()| NewFile::create(path))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub(super) fn export_snapshot(&self, report_progress: &Progress<'_>) -> Result<Summary> {
@@ -118,10 +119,10 @@ impl Arguments {
                 summary: &summary,
                 settings: Some(ClusterSettings::from_config(&config)),
             })?;
-            let result = writeln!(output.file, "{content}");
-            (result.and_then(|()| output.file.as_file().sync_all()))
-                .with_context(|| format!("cannot write {}", output.path.display()))?;
-            output.finish()?;
+            let path = output.path().to_owned();
+            writeln!(output.file, "{content}")
+                .and_then(|()| output.finish())
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(summary)
     }

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 /// A halt precedes the export that goes back from a wrong block, and must not outlast it.
 const HALT_HEIGHT: &str = "coordinator.halt_height";
 
-/// The `settings` of a header file.
+/// The `settings` of a header file, or of a backup's base.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct ClusterSettings {
+pub(crate) struct ClusterSettings {
     pub(super) tuning: Tuning,
     /// The added clients that are not revoked.
     pub(super) clients: BTreeMap<String, ClientRole>,
@@ -31,7 +31,13 @@ pub(super) struct HeaderFile<S> {
 }
 
 impl ClusterSettings {
-    pub(super) fn from_config(config: &ClusterConfig) -> Self {
+    pub(super) fn read_header_file(path: &Path) -> Result<Option<Self>> {
+        let file: HeaderFile<serde_json::Value> = serde_json::from_str(&read_text(path)?)
+            .with_context(|| format!("{} has invalid settings", path.display()))?;
+        Ok(file.settings)
+    }
+
+    pub(crate) fn from_config(config: &ClusterConfig) -> Self {
         let mut tuning = config.tuning.clone();
         tuning.remove_setting(HALT_HEIGHT);
         let records = config.credentials.iter().filter(|(_, it)| !it.is_revoked());
@@ -45,28 +51,26 @@ impl ClusterSettings {
 
 #[derive(Debug, clap::Args)]
 pub(super) struct SettingsArguments {
-    /// Take [tuning] and the added clients from this cluster directory [default: from --header]
+    /// Take [tuning] and the added clients from this cluster directory
     #[arg(long, value_name = "DIRECTORY")]
     settings_from: Option<PathBuf>,
-    /// Take neither from --header, as for another validator's snapshot
+    /// Take neither from the header file or backup, as for another validator's
     #[arg(long, conflicts_with = "settings_from")]
     default_settings: bool,
 }
 
 impl SettingsArguments {
     /// Returns the selected settings, and tells the operator which they are.
-    pub(super) fn read_settings(&self, header_path: Option<&Path>) -> Result<ClusterSettings> {
-        let settings = match (&self.settings_from, header_path) {
+    pub(super) fn select_settings(
+        &self,
+        read_settings: impl FnOnce() -> Result<Option<ClusterSettings>>,
+    ) -> Result<ClusterSettings> {
+        let settings = match &self.settings_from {
             _ if self.default_settings => return Ok(ClusterSettings::default()),
-            (Some(directory), _) => Some(ClusterSettings::from_config(
+            Some(directory) => Some(ClusterSettings::from_config(
                 &Cluster::open(directory)?.config,
             )),
-            (None, Some(path)) => {
-                serde_json::from_str::<HeaderFile<serde_json::Value>>(&read_text(path)?)
-                    .with_context(|| format!("{} has invalid settings", path.display()))?
-                    .settings
-            }
-            (None, None) => None,
+            None => read_settings()?,
         };
         let Some(settings) = settings else {
             eprintln!(

@@ -25,6 +25,15 @@ impl ReplicaHeights {
         self.0.values().map(|range| range.committed_height).max()
     }
 
+    /// Returns the height of the highest header that a replica of each of `partitions` has logged.
+    pub(super) fn find_common_height(&self, partitions: &[u16]) -> Option<u64> {
+        let find_in_partition = |&partition: &u16| {
+            let replicas = self.iter_replicas(partition);
+            replicas.map(|(_, range)| range.committed_height).max()
+        };
+        partitions.iter().map(find_in_partition).min()?
+    }
+
     /// Returns the most current replica of `partition`, among those that have `height` if any does.
     pub(super) fn select_replica(&self, partition: u16, height: Option<u64>) -> Option<u16> {
         let rank_replica = |(_, range): &(u16, HeightRange)| {

@@ -1,0 +1,322 @@
+//! Assembling a verified snapshot from sources that are not trusted.
+//!
+//! The target's roots divide the state into *pieces*. Each piece is rebuilt from one supplier and
+//! compared with its root before the next is fetched; after a failure, another supplier is asked.
+
+use std::{collections::VecDeque, ops::RangeInclusive, path::Path};
+
+use kiroa_storage::{
+    Progress, RangeRecords, Snapshot, SnapshotError, StagedSnapshot, StorageError,
+};
+use kiroa_types::{Hash, SubtreeRoot};
+use tokio::runtime::Handle;
+
+use crate::{
+    BackupError, Location, Source, Target,
+    catalog::separate_damage,
+    error::Result,
+    log::KEY_BYTE_COUNT,
+    log_cache::{LogCache, create_local_store},
+    source::{Supplier, compute_header_hash},
+    store::Store,
+};
+
+/// The object that keeps the target for a resumed assembly, when no validator may retain it.
+const TARGET_NAME: &str = "target";
+
+/// Which state to assemble. Without either value, it is a backup's latest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Selector {
+    /// Its height.
+    pub height: Option<u64>,
+    /// Its trusted header hash. Without it, the first source is trusted for the header.
+    pub header_hash: Option<Hash>,
+}
+
+impl Selector {
+    fn check_target(self, target: Target) -> Result<Target> {
+        let (header, height) = (&target.rooted.header, target.rooted.get_height());
+        let found = compute_header_hash(header, &target.runtime, &target.rules);
+        let reason = match self {
+            Self {
+                height: Some(expected),
+                ..
+            } if expected != height => {
+                format!("its header has height {height} instead of {expected}")
+            }
+            Self {
+                header_hash: Some(expected),
+                ..
+            } if expected != found => {
+                format!(
+                    "height {height} has header hash {found}, but the trusted header hash is {expected}"
+                )
+            }
+            _ if !target.rooted.has_valid_roots() => {
+                format!("the roots of its pieces do not lead to the state root of height {height}")
+            }
+            _ => return Ok(target),
+        };
+        Err(BackupError::Invalid(reason))
+    }
+}
+
+/// Reads a supplier's segments in key order, divided as a [`StagedSnapshot`] needs them.
+struct SegmentCursor<'a> {
+    supplier: Supplier<'a>,
+    /// An index of the assembly's sources and log caches.
+    source_index: usize,
+    queue: VecDeque<RangeRecords>,
+}
+
+impl SegmentCursor<'_> {
+    /// Returns the segment that begins at `prefix`.
+    fn take_segment(&mut self, prefix: u64) -> Result<RangeRecords> {
+        if self.queue.front().is_none_or(|it| it.range.first != prefix) {
+            self.queue.clear();
+            for segment in self.supplier.fetch_segments(prefix)? {
+                if segment.range.is_valid() {
+                    self.queue
+                        .extend(segment.divide_range(StagedSnapshot::SEGMENT_DEPTH)?);
+                }
+            }
+            self.queue.retain(|segment| segment.range.first >= prefix);
+        }
+        let segment = self.queue.pop_front_if(|it| it.range.first == prefix);
+        segment
+            .ok_or_else(|| BackupError::Invalid(format!("no segment begins at key {prefix:016x}")))
+    }
+
+    fn iter_segments(&mut self, key_byte: u8) -> impl Iterator<Item = Result<RangeRecords>> {
+        let mut next_prefix = Some(u64::from(key_byte) << 56);
+        std::iter::from_fn(move || {
+            let result = self.take_segment(next_prefix?);
+            next_prefix = result
+                .as_ref()
+                .ok()
+                .and_then(|it| it.range.last().checked_add(1));
+            next_prefix = next_prefix.filter(|prefix| prefix.to_be_bytes()[0] == key_byte);
+            Some(result)
+        })
+    }
+}
+
+/// A key range whose root the trusted header covers.
+struct Piece {
+    key_bytes: RangeInclusive<u8>,
+    root: SubtreeRoot,
+}
+
+impl Piece {
+    fn describe_keys(&self) -> String {
+        let (first, last) = (self.key_bytes.start(), self.key_bytes.end());
+        format!("the keys that begin with {first:02x} to {last:02x}")
+    }
+
+    fn is_staged(&self, staged: &StagedSnapshot) -> bool {
+        let roots: Option<Vec<_>> = self
+            .key_bytes
+            .clone()
+            .map(|it| staged.get_root(it))
+            .collect();
+        roots.is_some_and(|roots| kiroa_trie::fold_subtree_roots(&roots) == Ok(self.root))
+    }
+}
+
+fn list_pieces(roots: &[SubtreeRoot]) -> impl Iterator<Item = Piece> {
+    let count = KEY_BYTE_COUNT / roots.len();
+    roots.iter().enumerate().map(move |(index, &root)| Piece {
+        key_bytes: (index * count) as u8..=((index + 1) * count - 1) as u8,
+        root,
+    })
+}
+
+/// Returns whether `error` is one of the local files, so that no other source can help.
+fn is_local_error(error: &BackupError) -> bool {
+    matches!(
+        error,
+        BackupError::Snapshot(SnapshotError::Storage(StorageError::Io { .. }))
+    )
+}
+
+/// A state that is being assembled in a directory. A later assembly of that state there resumes it.
+pub struct Assembly<'a> {
+    sources: &'a [Source],
+    target: Target,
+    staged: StagedSnapshot,
+    /// One for each source.
+    log_caches: Vec<LogCache>,
+    /// The first is asked first.
+    cursors: VecDeque<SegmentCursor<'a>>,
+    /// Why some sources have no cursor.
+    refusals: Vec<String>,
+}
+
+impl Target {
+    /// Finds the header that `selector` names, in the `directory` of an interrupted assembly or in
+    /// the first of `sources` that has it. It creates no file.
+    pub fn find(
+        runtime: &Handle,
+        sources: &[Source],
+        selector: Selector,
+        directory: &Path,
+    ) -> Result<Self> {
+        if selector.header_hash.is_some() && directory.exists() {
+            let store = Store::open(runtime.clone(), Location::Directory(directory.to_owned()))?;
+            if let Ok(stored) = separate_damage(store.read_object(TARGET_NAME))?
+                && let Ok(target) = selector.check_target(stored.body)
+            {
+                return Ok(target);
+            }
+        }
+        let mut causes = Vec::new();
+        for source in sources {
+            match source
+                .find_target(selector)
+                .and_then(|it| selector.check_target(it))
+            {
+                Ok(target) => return Ok(target),
+                Err(error) => causes.push(format!("{}: {error}", source.format_name())),
+            }
+        }
+        let subject = "the header".to_owned();
+        Err(BackupError::NoSource { subject, causes })
+    }
+}
+
+impl<'a> Assembly<'a> {
+    /// Creates `directory`, or resumes the assembly in it. Only one process may use it at a time.
+    pub fn open(
+        runtime: &Handle,
+        sources: &'a [Source],
+        target: Target,
+        directory: &Path,
+    ) -> Result<Self> {
+        let store = create_local_store(runtime.clone(), directory.to_owned())?;
+        store.write_object(TARGET_NAME, &target, Vec::new())?;
+        let Target {
+            rooted,
+            runtime: runtime_name,
+            rules,
+        } = target.clone();
+        let mut assembly = Self {
+            sources,
+            target,
+            staged: StagedSnapshot::open(
+                directory.join("state"),
+                rooted.header,
+                runtime_name,
+                rules,
+            )?,
+            log_caches: Vec::new(),
+            cursors: VecDeque::new(),
+            refusals: Vec::new(),
+        };
+        for (source_index, source) in sources.iter().enumerate() {
+            let (name, lineage) = (source.format_name(), rooted.header.version.lineage);
+            let path = directory.join(format!(
+                "{:.16}",
+                Hash::digest_parts(&[&lineage.0, name.as_bytes()])
+            ));
+            assembly
+                .log_caches
+                .push(LogCache::open(runtime.clone(), path, rooted.get_height())?);
+            let create_cursor = |supplier| SegmentCursor {
+                supplier,
+                source_index,
+                queue: VecDeque::new(),
+            };
+            match source.list_suppliers(rooted.get_height()) {
+                Ok(suppliers) => assembly
+                    .cursors
+                    .extend(suppliers.into_iter().map(create_cursor)),
+                Err(error) => assembly.refusals.push(format!("{name}: {error}")),
+            }
+        }
+        Ok(assembly)
+    }
+
+    /// Writes the missing files of `piece` from the first cursor.
+    fn write_missing_files(&mut self, piece: &Piece, report_progress: &Progress<'_>) -> Result<()> {
+        let cursor = &mut self.cursors[0];
+        let source = &self.sources[cursor.source_index];
+        let log_cache = &mut self.log_caches[cursor.source_index];
+        for key_byte in piece.key_bytes.clone() {
+            report_progress("rebuilding", key_byte.into(), KEY_BYTE_COUNT as u64);
+            if self.staged.get_root(key_byte).is_none() {
+                let read_write_set = |height| log_cache.read_write_set(source, key_byte, height);
+                self.staged
+                    .write_file(key_byte, cursor.iter_segments(key_byte), read_write_set)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Completes `piece` from the first cursor. If its root is wrong, it keeps none of its files.
+    fn fetch_piece(&mut self, piece: &Piece, report_progress: &Progress<'_>) -> Result<()> {
+        loop {
+            let has_earlier_files = piece
+                .key_bytes
+                .clone()
+                .any(|it| self.staged.get_root(it).is_some());
+            self.write_missing_files(piece, report_progress)?;
+            if piece.is_staged(&self.staged) {
+                return Ok(());
+            }
+            piece
+                .key_bytes
+                .clone()
+                .try_for_each(|it| self.staged.remove_file(it))?;
+            // The wrong records may have come from another supplier.
+            if !has_earlier_files {
+                self.log_caches[self.cursors[0].source_index].clear()?;
+                return Err(BackupError::Invalid(format!(
+                    "its records do not have their root at height {}",
+                    self.target.rooted.get_height()
+                )));
+            }
+        }
+    }
+
+    /// Asks each supplier for `piece` until one succeeds, which then stays the first.
+    fn fetch_from_any_supplier(
+        &mut self,
+        piece: &Piece,
+        report_progress: &Progress<'_>,
+    ) -> Result<()> {
+        let mut causes = self.refusals.clone();
+        for _ in 0..self.cursors.len() {
+            let error = match self.fetch_piece(piece, report_progress) {
+                Err(error) if !is_local_error(&error) => error,
+                result => return result,
+            };
+            let cursor = &mut self.cursors[0];
+            let source = self.sources[cursor.source_index].format_name();
+            tracing::warn!(source, %error, "cannot get {}", piece.describe_keys());
+            causes.push(format!("{source}: {error}"));
+            cursor.queue.clear();
+            self.cursors.rotate_left(1);
+        }
+        causes.dedup();
+        let subject = piece.describe_keys();
+        Err(BackupError::NoSource { subject, causes })
+    }
+
+    /// Fetches the missing pieces, and returns the snapshot, whose records have the header's state root.
+    pub fn fetch_snapshot(mut self, report_progress: &Progress<'_>) -> Result<Snapshot> {
+        let kept_count = (0..=u8::MAX)
+            .filter_map(|it| self.staged.get_root(it))
+            .count();
+        if kept_count > 0 {
+            tracing::info!("resuming with {kept_count} of {KEY_BYTE_COUNT} key ranges");
+        }
+        for piece in list_pieces(&self.target.rooted.roots.clone()) {
+            if !piece.is_staged(&self.staged) {
+                self.fetch_from_any_supplier(&piece, report_progress)?;
+            }
+        }
+        // The import needs their space.
+        self.log_caches.iter_mut().try_for_each(LogCache::clear)?;
+        Ok(self.staged.finish()?)
+    }
+}

@@ -1,0 +1,233 @@
+//! The objects that a backup has, and the heights that they cover.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    time::SystemTime,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BackupError,
+    base::{BaseIndex, PartName},
+    error::Result,
+    log::LogName,
+    object::report_damage,
+    store::Store,
+};
+
+/// The body of the only object that is replaced. It shows that the end of a log is missing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Head {
+    /// The highest height that a base and the log have covered; `None` before the first base.
+    pub(crate) height: Option<u64>,
+    /// When the backup last had every committed block, or else when it was created.
+    pub(crate) current_at: SystemTime,
+}
+
+impl Head {
+    pub(crate) const NAME: &str = "head";
+}
+
+/// Returns whether `name` is that of an object of a backup.
+pub(crate) fn is_object_name(name: &str) -> bool {
+    name == Head::NAME
+        || LogName::parse(name).is_some()
+        || PartName::parse(name).is_some()
+        || BaseIndex::parse_name(name).is_some()
+}
+
+/// The names in a backup, and the indexes of its bases.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub(crate) log: BTreeSet<LogName>,
+    pub(crate) parts: BTreeSet<PartName>,
+    /// By height. A base with a damaged index or a missing part has the description of that.
+    pub(crate) bases: BTreeMap<u64, Result<BaseIndex, String>>,
+}
+
+/// Returns the description of damage in place of that error.
+pub(crate) fn separate_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Err(error @ BackupError::Damaged { .. }) => Ok(Err(error.to_string())),
+        result => result.map(Ok),
+    }
+}
+
+/// Lists the log objects of `store`.
+pub(crate) fn list_log(store: &Store) -> Result<BTreeSet<LogName>> {
+    let names = store.list_names(LogName::PREFIX)?;
+    Ok(names
+        .iter()
+        .filter_map(|name| LogName::parse(name))
+        .collect())
+}
+
+/// Iterates over an object of `log` that has the write set of `height`, and the later ones.
+pub(crate) fn iter_log_from(
+    log: &BTreeSet<LogName>,
+    height: u64,
+) -> Option<impl Iterator<Item = LogName> + Clone> {
+    let bound = LogName {
+        parent_height: height,
+        last_height: 0,
+    };
+    // A repeated write may have left a shorter object within a longer one.
+    let first = log
+        .range(..bound)
+        .rfind(|name| name.has_write_set(height))?;
+    Some(log.range(first..).copied())
+}
+
+impl Catalog {
+    /// Lists `store`. A base is written after its parts and its log, so it is listed before them.
+    pub(crate) fn load(store: &Store) -> Result<Self> {
+        let (base_names, part_names) = (
+            store.list_names(BaseIndex::PREFIX)?,
+            store.list_names(PartName::PREFIX)?,
+        );
+        let mut catalog = Self {
+            log: list_log(store)?,
+            parts: part_names
+                .iter()
+                .filter_map(|it| PartName::parse(it))
+                .collect(),
+            bases: BTreeMap::new(),
+        };
+        for height in base_names.iter().filter_map(|it| BaseIndex::parse_name(it)) {
+            let base = separate_damage(catalog.read_base(store, height))?;
+            catalog.bases.insert(height, base);
+        }
+        Ok(catalog)
+    }
+
+    fn read_base(&self, store: &Store, height: u64) -> Result<BaseIndex> {
+        let base: BaseIndex = store.read_object(&BaseIndex::format_name(height))?.body;
+        match base.parts.iter().find(|part| !self.parts.contains(part)) {
+            Some(part) => Err(report_damage(
+                &store.format_path(&part.to_string()),
+                "it is missing",
+            )),
+            None => Ok(base),
+        }
+    }
+
+    /// Lists the heights of each part of the log without a gap, in ascending order.
+    pub(crate) fn list_spans(&self) -> Vec<RangeInclusive<u64>> {
+        let mut spans: Vec<RangeInclusive<u64>> = Vec::new();
+        for name in &self.log {
+            match spans
+                .last_mut()
+                .filter(|it| it.contains(&name.parent_height))
+            {
+                Some(span) => *span = *span.start()..=name.last_height.max(*span.end()),
+                None => spans.push(name.parent_height..=name.last_height),
+            }
+        }
+        spans
+    }
+
+    /// Iterates over the intact bases that the log of `span` brings to any of its heights.
+    pub(crate) fn iter_bases(
+        &self,
+        span: &RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &BaseIndex> + use<'_> {
+        let (bases, last_height) = (self.bases.range(span.clone()), *span.end());
+        bases
+            .filter_map(|(_, base)| base.as_ref().ok())
+            .filter(move |base| base.find_highest_height() <= last_height)
+    }
+
+    /// Lists the heights that can be restored, in ascending order.
+    pub(crate) fn list_covered_heights(&self) -> Vec<RangeInclusive<u64>> {
+        let mut spans = self.list_spans();
+        spans.retain(|span| self.iter_bases(span).next().is_some());
+        spans
+    }
+
+    /// Returns the parts of the base of `base_height` that continue each other from the lowest key on.
+    pub(crate) fn list_consecutive_parts(&self, base_height: u64) -> Vec<PartName> {
+        let mut next_prefix = Some(0);
+        let parts = self.parts.iter().filter(|part| {
+            let is_next = part.base_height == base_height && next_prefix == Some(part.first_prefix);
+            if is_next {
+                next_prefix = part.last_prefix.checked_add(1);
+            }
+            is_next
+        });
+        parts.copied().collect()
+    }
+
+    /// Returns the height below which nothing is needed to restore the state of any time since `cutoff`.
+    pub(crate) fn find_retained_height(&self, cutoff: SystemTime) -> u64 {
+        let spans = self.list_spans();
+        let bases = spans.iter().flat_map(|span| self.iter_bases(span));
+        let expired_heights = bases
+            .filter(|it| it.completed_at <= cutoff)
+            .map(|it| it.height);
+        expired_heights.max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn get_time(seconds: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+    }
+
+    /// Each base has its height and that of its segments, and was completed at its height in seconds.
+    fn create_catalog(log: &[(u64, u64)], bases: &[(u64, u64)]) -> Catalog {
+        let create_name = |&(parent_height, last_height)| LogName {
+            parent_height,
+            last_height,
+        };
+        let create_base = |&(height, highest_height)| {
+            let part = PartName {
+                base_height: height,
+                first_prefix: 0,
+                last_prefix: u64::MAX,
+                highest_height,
+            };
+            let base = BaseIndex {
+                height,
+                completed_at: get_time(height),
+                settings: String::new(),
+                parts: vec![part],
+            };
+            (height, Ok(base))
+        };
+        Catalog {
+            log: log.iter().map(create_name).collect(),
+            parts: BTreeSet::new(),
+            bases: bases.iter().map(create_base).collect(),
+        }
+    }
+
+    #[test]
+    fn span_is_covered_only_with_a_base_whose_segments_it_reaches() {
+        let log = [(2, 2), (2, 9), (2, 5), (5, 7), (9, 12), (13, 20), (30, 40)];
+        let catalog = create_catalog(&log, &[(5, 12), (13, 21), (40, 40)]);
+        assert_eq!(catalog.list_spans(), [2..=12, 13..=20, 30..=40]);
+        assert_eq!(catalog.list_covered_heights(), [2..=12, 30..=40]);
+        let find_end = |height| Some(iter_log_from(&catalog.log, height)?.next()?.last_height);
+        assert_eq!(
+            [2, 3, 6, 8, 13, 14].map(find_end),
+            [None, Some(9), Some(7), Some(9), None, Some(20)]
+        );
+    }
+
+    #[test]
+    fn retention_keeps_the_last_usable_base_before_the_cutoff() {
+        let catalog = create_catalog(
+            &[(0, 25), (30, 50)],
+            &[(0, 1), (10, 11), (20, 26), (30, 31)],
+        );
+        let heights = [0, 9, 10, 29, 30, 99].map(|it| catalog.find_retained_height(get_time(it)));
+        assert_eq!(heights, [0, 0, 10, 10, 30, 30]);
+    }
+}

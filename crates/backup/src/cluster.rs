@@ -1,0 +1,268 @@
+//! Reading segments and blocks from a running cluster, with the calls of an export.
+
+use std::{
+    collections::VecDeque,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kiroa_client::ClientError;
+use kiroa_config::{ClientRole, Cluster, ClusterConfig};
+use kiroa_recovery::{ExportOptions, ExportSource, prevents_election};
+use kiroa_storage::{
+    BlockRecord, CommittedHeader, PieceSource, RangeRecords, SnapshotError, StorageError,
+    TransferPiece, TransferRequest,
+};
+use kiroa_trie::Layout;
+use kiroa_types::{Hash, Header, Partitioning, Rules};
+use tokio::runtime::Handle;
+
+use crate::{
+    BackupError,
+    error::Result,
+    log::{KEY_BYTE_COUNT, LogBatch, LogIndex, RootedHeader},
+};
+
+/// A log object ends with the block that reaches this size.
+const LOG_OBJECT_BYTES: usize = 32 << 20;
+/// A log object has at most this many blocks, so that its index stays small.
+const MAX_OBJECT_BLOCKS: u64 = 1024;
+
+/// One partition's blocks that have arrived and are not joined yet.
+type BlockQueue = VecDeque<(BlockRecord, CommittedHeader)>;
+
+/// A running cluster, with the partitions that its directory had when it was opened.
+pub struct ClusterReader {
+    pub(crate) directory: PathBuf,
+    pub(crate) runtime: Handle,
+    source: ExportSource,
+    partitioning: Partitioning,
+    timeout: Duration,
+}
+
+fn join_headers(parts: &[CommittedHeader]) -> Result<RootedHeader> {
+    let joined = RootedHeader {
+        header: parts[0].header,
+        roots: parts.iter().map(|part| part.subtree_root).collect(),
+    };
+    // The roots also show that the partitions that were asked had every key at that height.
+    if parts.iter().any(|part| part.header != joined.header) || !joined.has_valid_roots() {
+        return Err(BackupError::Invalid(format!(
+            "the {} partitions do not form one state at height {}",
+            parts.len(),
+            joined.get_height()
+        )));
+    }
+    Ok(joined)
+}
+
+impl ClusterReader {
+    /// Opens a cluster directory or a client's bundle. A call fails once no replica of a partition
+    /// has answered usefully for `timeout`.
+    pub fn open(runtime: Handle, directory: &Path, timeout: Duration) -> Result<Self> {
+        let cluster = Cluster::open(directory).map_err(ClientError::from)?;
+        let partitioning = cluster.config.topology.partitioning;
+        let options = ExportOptions {
+            timeout,
+            exact_height: None,
+            is_loss_accepted: false,
+            partitions: (0..partitioning.partition_count()).collect(),
+            report_line: |line| tracing::info!("{line}"),
+        };
+        let source = ExportSource::open(runtime.clone(), directory, options)?;
+        if source.client().role() == ClientRole::Query {
+            return Err(BackupError::QueryRole(directory.to_owned()));
+        }
+        Ok(Self {
+            source,
+            directory: directory.to_owned(),
+            runtime,
+            partitioning,
+            timeout,
+        })
+    }
+
+    /// Opens the directory again, whose partitions or history may have changed.
+    pub(crate) fn reopen(&self) -> Result<Self> {
+        Self::open(self.runtime.clone(), &self.directory, self.timeout)
+    }
+
+    pub(crate) fn get_config(&self) -> ClusterConfig {
+        self.source.client().get_config()
+    }
+
+    /// Returns the committed header of a coordinator that has won its election.
+    pub(crate) fn query_leader_header(&self) -> Result<Header> {
+        let (_, status) = self.runtime.block_on(self.source.client().get_status())?;
+        match status
+            .problem
+            .filter(|it| !status.is_active || prevents_election(it))
+        {
+            Some(problem) => Err(ClientError::from(problem).into()),
+            None => Ok(status.committed),
+        }
+    }
+
+    /// Returns the heights that the replicas that answer can supply.
+    pub(crate) fn query_heights(&self) -> Option<RangeInclusive<u64>> {
+        self.source.query_heights()
+    }
+
+    /// Returns whether a partition's replicas answer, and none has the block after `height`.
+    pub(crate) fn is_block_dropped(&self, height: u64) -> bool {
+        self.source.check_retention(height).is_err()
+    }
+
+    fn fetch_piece(
+        &self,
+        partition: u16,
+        request: TransferRequest,
+        is_usable: impl Fn(&TransferPiece) -> bool,
+    ) -> Result<TransferPiece> {
+        let result = self.source.fetch_piece(partition, request, &is_usable);
+        Ok(result.map_err(|reason| SnapshotError::Partition { partition, reason })?)
+    }
+
+    /// Calls `task` concurrently with each partition and its element of `inputs`.
+    fn map_partitions<I: Send, O: Send>(
+        inputs: impl Iterator<Item = I>,
+        task: impl Fn(u16, I) -> Result<O> + Sync,
+    ) -> Result<Vec<O>> {
+        thread::scope(|scope| {
+            let task = &task;
+            let spawn_task = |(partition, input)| scope.spawn(move || task(partition, input));
+            let threads = Vec::from_iter((0..).zip(inputs).map(spawn_task));
+            let results = threads.into_iter().map(thread::ScopedJoinHandle::join);
+            results.map(|it| it.expect("no task panics")).collect()
+        })
+    }
+
+    /// Fetches the committed header of `height`.
+    pub(crate) fn fetch_header(&self, height: u64) -> Result<RootedHeader> {
+        let partitions = 0..self.partitioning.partition_count();
+        join_headers(&Self::map_partitions(partitions, |partition, _| {
+            Ok(kiroa_storage::fetch_header(
+                &self.source,
+                partition,
+                height,
+            )?)
+        })?)
+    }
+
+    /// Fetches at least one of the consecutive committed headers from `first_height` on.
+    pub(crate) fn fetch_headers(&self, first_height: u64) -> Result<Vec<Header>> {
+        let list_headers = |piece: &TransferPiece| match piece {
+            TransferPiece::Headers { headers, .. } => headers.iter().map(|it| it.header).collect(),
+            _ => Vec::new(),
+        };
+        let request = TransferRequest::Headers { first_height };
+        let piece = self.fetch_piece(0, request, |piece| !list_headers(piece).is_empty())?;
+        Ok(list_headers(&piece))
+    }
+
+    /// Fetches the rules of the blocks up to `height`.
+    pub(crate) fn fetch_rules(&self, height: u64) -> Result<Rules> {
+        Ok(kiroa_storage::fetch_rules(&self.source, 0, height)?)
+    }
+
+    /// Fetches consecutive segments from `first_prefix` on, each at `min_height` or above.
+    pub(crate) fn fetch_segments(
+        &self,
+        first_prefix: u64,
+        min_height: u64,
+    ) -> Result<Vec<RangeRecords>> {
+        let mut first_key = Hash::ZERO;
+        first_key.0[..8].copy_from_slice(&first_prefix.to_be_bytes());
+        let partition = self.partitioning.find_partition(&first_key);
+        let layout = Layout::new(self.partitioning, partition, 1).map_err(StorageError::from)?;
+        let is_usable = |piece: &TransferPiece| match piece {
+            TransferPiece::Segments { segments, .. } => {
+                kiroa_storage::decode_headers(layout.get_partition_range(), first_prefix, segments)
+                    .is_some_and(|headers| headers.iter().all(|it| it.height() >= min_height))
+            }
+            _ => false,
+        };
+        let request = TransferRequest::Segments { first_prefix };
+        let TransferPiece::Segments { segments, .. } =
+            self.fetch_piece(partition, request, is_usable)?
+        else {
+            unreachable!("only segments are usable");
+        };
+        let decode_segment = |bytes: &Bytes| {
+            let (header, records) =
+                kiroa_trie::decode_segment(bytes).map_err(StorageError::from)?;
+            Ok(RangeRecords {
+                range: header.range(),
+                height: header.height(),
+                records: records.to_vec(),
+            })
+        };
+        segments.iter().map(decode_segment).collect()
+    }
+
+    /// Fetches at least the first of the blocks of `heights`. The replica then holds them in its log.
+    fn fetch_blocks(&self, partition: u16, heights: RangeInclusive<u64>) -> Result<BlockQueue> {
+        let request = TransferRequest::Blocks {
+            first_height: *heights.start(),
+            last_height: *heights.end(),
+            should_hold_log: true,
+        };
+        let is_usable = |piece: &TransferPiece| {
+            matches!(piece, TransferPiece::Blocks { blocks, .. }
+                if blocks.first().is_some_and(|(it, _)| it.version.height == *heights.start()))
+        };
+        match self.fetch_piece(partition, request, is_usable)? {
+            TransferPiece::Blocks { blocks, .. } => Ok(blocks.into()),
+            _ => unreachable!("only blocks are usable"),
+        }
+    }
+
+    /// Fetches the log object that follows `parent`. It ends at `last_height` or earlier, but has a
+    /// block if that is above the parent's height.
+    pub(crate) fn fetch_log(&self, parent: &RootedHeader, last_height: u64) -> Result<LogBatch> {
+        let last_height = last_height.min(parent.get_height().saturating_add(MAX_OBJECT_BLOCKS));
+        let mut queues = vec![BlockQueue::new(); self.partitioning.partition_count().into()];
+        let (mut headers, mut parts) = (vec![parent.clone()], vec![Vec::new(); KEY_BYTE_COUNT]);
+        let (mut parent, mut byte_count) = (parent.header, 0);
+        while parent.version.height < last_height && byte_count < LOG_OBJECT_BYTES {
+            if queues.iter().any(VecDeque::is_empty) {
+                Self::map_partitions(queues.iter_mut(), |partition, queue| {
+                    if queue.is_empty() {
+                        *queue =
+                            self.fetch_blocks(partition, parent.version.height + 1..=last_height)?;
+                    }
+                    Ok(())
+                })?;
+            }
+            let (records, committed): (Vec<_>, Vec<_>) =
+                queues.iter_mut().filter_map(VecDeque::pop_front).unzip();
+            let joined = join_headers(&committed)?;
+            if parent.version.derive_child(&joined.header.block_hash) != joined.header.version {
+                return Err(BackupError::Diverged(parent.version.height));
+            }
+            let key_byte_count = KEY_BYTE_COUNT / records.len();
+            for (partition, record) in records.iter().enumerate() {
+                let divided =
+                    kiroa_trie::divide_write_set(&record.write_set).map_err(StorageError::from)?;
+                let pairs = parts.iter_mut().zip(divided);
+                for (write_sets, part) in
+                    pairs.skip(partition * key_byte_count).take(key_byte_count)
+                {
+                    byte_count += part.len();
+                    write_sets.push(part.into());
+                }
+            }
+            parent = joined.header;
+            headers.push(joined);
+        }
+        let index = LogIndex {
+            runtime: self.get_config().runtime,
+            rules: self.fetch_rules(parent.version.height)?,
+            headers,
+        };
+        Ok(LogBatch::from_parts(index, &parts))
+    }
+}

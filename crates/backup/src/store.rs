@@ -1,0 +1,357 @@
+//! The directory or bucket that holds a backup's objects.
+
+use std::{
+    collections::BTreeMap,
+    fmt, fs, io,
+    path::{Path, PathBuf},
+    str::FromStr,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use kiroa_types::HistoryId;
+use object_store::{
+    GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
+    local::LocalFileSystem, prefix::PrefixStore,
+};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{runtime::Handle, task::JoinHandle};
+
+use crate::{
+    BackupError,
+    error::Result,
+    object::{Chunk, Object, encode_object, find_index_end, report_damage},
+};
+
+/// Retries of one S3 request. The callers repeat a failed step, or use another source.
+const MAX_RETRY_COUNT: usize = 4;
+/// Number of objects that are downloaded ahead of a sequential reader.
+const PREFETCHED_COUNT: usize = 4;
+/// The first read of an index takes this many bytes, which usually include all of it.
+const INDEX_READ_BYTES: u64 = 32 << 10;
+
+/// Where a backup is: `s3://BUCKET/PREFIX`, or a directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    /// A directory.
+    Directory(PathBuf),
+    /// A prefix in a bucket of the server that the `AWS_*` environment variables name.
+    Bucket {
+        /// The bucket.
+        name: String,
+        /// May be empty.
+        prefix: String,
+    },
+}
+
+impl FromStr for Location {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once("://") {
+            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            Some(("s3", path)) if !path.is_empty() && !path.starts_with('/') => {
+                let (name, prefix) = path.split_once('/').unwrap_or((path, ""));
+                Ok(Self::Bucket {
+                    name: name.to_owned(),
+                    prefix: prefix.trim_matches('/').to_owned(),
+                })
+            }
+            _ => Err("expected a directory or s3://BUCKET/PREFIX".to_owned()),
+        }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(formatter),
+            Self::Bucket { name, prefix } if prefix.is_empty() => write!(formatter, "s3://{name}"),
+            Self::Bucket { name, prefix } => write!(formatter, "s3://{name}/{prefix}"),
+        }
+    }
+}
+
+/// The history of a store's objects, and the object or cluster that showed it first.
+struct KnownHistory {
+    id: HistoryId,
+    origin: String,
+}
+
+/// The objects of one history.
+pub(crate) struct Store {
+    pub(crate) location: Location,
+    runtime: Handle,
+    objects: Arc<dyn ObjectStore>,
+    history: OnceLock<KnownHistory>,
+    downloads: Mutex<BTreeMap<String, JoinHandle<object_store::Result<Bytes>>>>,
+}
+
+/// An object with all its chunks, which are checked.
+pub(crate) struct Content<T> {
+    pub(crate) body: T,
+    pub(crate) chunks: Vec<Bytes>,
+}
+
+fn connect_store(location: &Location) -> object_store::Result<Arc<dyn ObjectStore>> {
+    Ok(match location {
+        Location::Directory(path) => {
+            let directory = LocalFileSystem::new_with_prefix(path)?;
+            Arc::new(directory.with_fsync(true).with_automatic_cleanup(true))
+        }
+        Location::Bucket { name, prefix } => {
+            let retry = RetryConfig {
+                max_retries: MAX_RETRY_COUNT,
+                ..RetryConfig::default()
+            };
+            let builder = AmazonS3Builder::from_env().with_bucket_name(name);
+            Arc::new(PrefixStore::new(
+                builder.with_retry(retry).build()?,
+                &**prefix,
+            ))
+        }
+    })
+}
+
+/// Removes the files `NAME#NUMBER` below `directory`, which interrupted writes left.
+fn remove_staged_files(
+    directory: &Path,
+    is_object: fn(&str) -> bool,
+    prefix: &str,
+) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = format!("{prefix}{}", entry.file_name().to_string_lossy());
+        if name
+            .split_once('#')
+            .is_some_and(|(name, _)| is_object(name))
+        {
+            fs::remove_file(entry.path())?;
+        } else if entry.file_type()?.is_dir() && name != "lost+found" {
+            remove_staged_files(&entry.path(), is_object, &format!("{name}/"))?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn wrap_cause<E: ToString>(
+    operation: &'static str,
+    path: impl fmt::Display,
+) -> impl FnOnce(E) -> BackupError {
+    move |cause| BackupError::Store {
+        operation,
+        path: path.to_string(),
+        cause: cause.to_string(),
+    }
+}
+
+impl Store {
+    /// Opens `location`. The first object that is read determines the history.
+    pub(crate) fn open(runtime: Handle, location: Location) -> Result<Self> {
+        Ok(Self {
+            objects: connect_store(&location).map_err(wrap_cause("open", &location))?,
+            location,
+            runtime,
+            history: OnceLock::new(),
+            downloads: Mutex::default(),
+        })
+    }
+
+    /// Opens or creates `location`, and removes the unfinished objects whose names `is_object` accepts.
+    pub(crate) fn create(
+        runtime: Handle,
+        location: Location,
+        is_object: fn(&str) -> bool,
+    ) -> Result<Self> {
+        if let Location::Directory(path) = &location {
+            kiroa_types::create_durable_directory(path)
+                .and_then(|()| remove_staged_files(path, is_object, ""))
+                .map_err(wrap_cause("prepare", &location))?;
+        }
+        Self::open(runtime, location)
+    }
+
+    pub(crate) fn format_path(&self, name: &str) -> String {
+        format!("{}/{name}", self.location)
+    }
+
+    /// Fails if an earlier object or cluster had another history than `path`.
+    pub(crate) fn check_history(&self, path: &str, id: HistoryId) -> Result<()> {
+        let origin = path.to_owned();
+        match self.history.get_or_init(|| KnownHistory { id, origin }) {
+            known if known.id == id => Ok(()),
+            known => Err(BackupError::Foreign {
+                path: path.to_owned(),
+                found: id,
+                origin: known.origin.clone(),
+                expected: known.id,
+            }),
+        }
+    }
+
+    /// Lists the names of the objects below `prefix`, in no order.
+    pub(crate) fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
+        let names = self.objects.list(Some(&prefix.into()));
+        let result = self
+            .runtime
+            .block_on(names.map_ok(|it| it.location.into()).try_collect());
+        result.map_err(wrap_cause("list", self.format_path(prefix)))
+    }
+
+    /// Durably creates or replaces the object `name`, which appears whole or not at all. Returns its size.
+    pub(crate) fn write_object(
+        &self,
+        name: &str,
+        body: &impl Serialize,
+        chunks: Vec<Bytes>,
+    ) -> Result<usize> {
+        let history = self
+            .history
+            .get()
+            .expect("a writer checks its history first");
+        let parts = encode_object(history.id, name, body, chunks);
+        let (byte_count, path) = (parts.iter().map(Bytes::len).sum(), name.into());
+        let result = self
+            .runtime
+            .block_on(self.objects.put(&path, parts.into_iter().collect()));
+        result.map_err(wrap_cause("write", self.format_path(name)))?;
+        Ok(byte_count)
+    }
+
+    /// Deletes the objects `names`, of which some may be missing.
+    pub(crate) fn delete_objects(&self, names: Vec<String>) -> Result<()> {
+        let paths = stream::iter(names).map(|name| Ok(name.into())).boxed();
+        let results = self
+            .objects
+            .delete_stream(paths)
+            .map(|result| match result {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                result => result.map(drop),
+            });
+        let result = self.runtime.block_on(results.try_collect());
+        result.map_err(wrap_cause("delete objects in", &self.location))
+    }
+
+    fn convert_read_error(&self, name: &str, error: object_store::Error) -> BackupError {
+        match error {
+            object_store::Error::NotFound { .. } => {
+                report_damage(&self.format_path(name), "it is missing")
+            }
+            error => wrap_cause("read", self.format_path(name))(error),
+        }
+    }
+
+    fn decode_object<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        length: u64,
+    ) -> Result<Object<T>> {
+        let path = self.format_path(name);
+        let object = Object::decode(&path, name, bytes, length)?;
+        self.check_history(&path, object.history_id)?;
+        Ok(object)
+    }
+
+    /// Reads the whole object `name`.
+    pub(crate) fn read_object<T: DeserializeOwned>(&self, name: &str) -> Result<Content<T>> {
+        self.read_first_object([name.to_owned()].into_iter())
+    }
+
+    /// Reads the first of `names`, and begins to download the next ones for later calls.
+    pub(crate) fn read_first_object<T: DeserializeOwned>(
+        &self,
+        names: impl Iterator<Item = String>,
+    ) -> Result<Content<T>> {
+        let names = Vec::from_iter(names.take(1 + PREFETCHED_COUNT));
+        let mut downloads = self.downloads.lock();
+        let mut previous_downloads = std::mem::take(&mut *downloads);
+        for name in &names {
+            let (objects, path) = (self.objects.clone(), name.as_str().into());
+            let download = async move { objects.get(&path).await?.bytes().await };
+            let task = previous_downloads.remove(name);
+            downloads.insert(
+                name.clone(),
+                task.unwrap_or_else(|| self.runtime.spawn(download)),
+            );
+        }
+        previous_downloads.values().for_each(JoinHandle::abort);
+        let (name, path) = (&names[0], self.format_path(&names[0]));
+        let task = downloads.remove(name).expect("the loop has inserted it");
+        let result = self
+            .runtime
+            .block_on(task)
+            .map_err(wrap_cause("read", &path))?;
+        let bytes = result.map_err(|error| self.convert_read_error(name, error))?;
+        let object = self.decode_object(name, &bytes, bytes.len() as u64)?;
+        Ok(Content {
+            chunks: object.extract_chunks(&path, &bytes)?,
+            body: object.body,
+        })
+    }
+
+    /// Reads the object `name` without its chunks.
+    pub(crate) fn read_index<T: DeserializeOwned>(&self, name: &str) -> Result<Object<T>> {
+        let read_prefix = |byte_count: u64| {
+            let result = self.runtime.block_on(async {
+                let (path, options) = (
+                    name.into(),
+                    GetOptions::new().with_range(Some(0..byte_count)),
+                );
+                let response = match self.objects.get_opts(&path, options).await {
+                    // No range of an empty object is valid.
+                    Err(_) if self.objects.head(&path).await?.size == 0 => {
+                        return Ok((0, Bytes::new()));
+                    }
+                    result => result?,
+                };
+                Ok((response.meta.size, response.bytes().await?))
+            });
+            result.map_err(|error| self.convert_read_error(name, error))
+        };
+        let (length, mut bytes) = read_prefix(INDEX_READ_BYTES)?;
+        let index_end = find_index_end(&self.format_path(name), &bytes, length)?;
+        if index_end > bytes.len() {
+            (_, bytes) = read_prefix(index_end as u64)?;
+        }
+        self.decode_object(name, &bytes, length)
+    }
+
+    /// Reads one `chunk` of the object `name`, which must not be empty.
+    pub(crate) fn read_chunk(&self, name: &str, chunk: &Chunk) -> Result<Bytes> {
+        let path = name.into();
+        let result = self
+            .runtime
+            .block_on(self.objects.get_range(&path, chunk.offsets.clone()));
+        let bytes = result.map_err(|error| self.convert_read_error(name, error))?;
+        chunk.check_bytes(&self.format_path(name), bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn location_is_a_directory_or_a_bucket_with_a_prefix() {
+        for text in [
+            "backups",
+            "/var/backups/kiroa",
+            "s3://bucket",
+            "s3://bucket/a/b",
+        ] {
+            assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
+        }
+        for text in [
+            "",
+            "s3://",
+            "s3:///prefix",
+            "https://host/bucket",
+            "gs://bucket",
+        ] {
+            assert!(text.parse::<Location>().is_err(), "{text}");
+        }
+    }
+}

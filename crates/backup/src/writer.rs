@@ -1,0 +1,407 @@
+//! Keeping a backup current.
+//!
+//! The writer has no state but the objects of the backup, and changes its copy of them only after a
+//! write has succeeded. So a failed step is repeated, and a new process continues where another ended.
+
+use std::{
+    num::NonZeroU64,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use kiroa_config::ClusterConfig;
+
+use crate::{
+    BackupError, BackupMetrics, ClusterReader, Location,
+    base::{BaseIndex, PartName, write_part},
+    catalog::{Catalog, Head, is_object_name, separate_damage},
+    error::Result,
+    log::{LogIndex, RootedHeader},
+    store::Store,
+};
+
+/// What the operator asked for.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupOptions {
+    /// The time between two writes of the log.
+    pub log_interval: Duration,
+    /// The time from the completion of a base to the start of the next.
+    pub base_interval: Duration,
+    /// The state of any time within this duration stays restorable.
+    pub retention: Duration,
+    /// Limit on the bytes a second at which a base reads records from the replicas.
+    pub max_base_rate: NonZeroU64,
+    /// Returns the settings that a base stores for a restore.
+    pub format_settings: fn(&ClusterConfig) -> String,
+}
+
+/// A part of a base ends with the piece that reaches this size, or the bytes of one second.
+const PART_BYTES: u64 = 16 << 20;
+
+/// A base that has no index yet.
+struct PendingBase {
+    height: u64,
+    /// Consecutive parts from the lowest key on.
+    parts: Vec<PartName>,
+}
+
+impl PendingBase {
+    fn find_next_prefix(&self) -> Option<u64> {
+        let last_part = self.parts.last();
+        last_part.map_or(Some(0), |part| part.last_prefix.checked_add(1))
+    }
+}
+
+/// Backs up one cluster to one location.
+pub struct BackupWriter {
+    cluster: ClusterReader,
+    store: Store,
+    options: BackupOptions,
+    metrics: BackupMetrics,
+    catalog: Catalog,
+    head: Head,
+    /// The last header of the log; `None` if the next object begins a new one.
+    log_end: Option<RootedHeader>,
+    /// When the cluster's height was last asked for a log object that then reached it.
+    polled_at: Option<Instant>,
+    /// When a leader last had no block above the log's end.
+    log_current_at: Option<SystemTime>,
+    pending_base: Option<PendingBase>,
+}
+
+impl BackupWriter {
+    /// Opens the backup of `cluster` at `location`, or begins one. It refuses that of another history.
+    pub fn open(
+        cluster: ClusterReader,
+        location: Location,
+        options: BackupOptions,
+    ) -> Result<Self> {
+        let store = Store::create(cluster.runtime.clone(), location, is_object_name)?;
+        store.check_history("the cluster", cluster.get_config().history_id)?;
+        let stored_head = separate_damage(store.read_object::<Head>(Head::NAME))?;
+        let mut writer = Self {
+            catalog: Catalog::load(&store)?,
+            head: stored_head.map(|it| it.body).unwrap_or(Head {
+                height: None,
+                current_at: SystemTime::now(),
+            }),
+            cluster,
+            store,
+            options,
+            metrics: BackupMetrics::default(),
+            log_end: None,
+            polled_at: None,
+            log_current_at: None,
+            pending_base: None,
+        };
+        for cause in writer
+            .catalog
+            .bases
+            .values()
+            .filter_map(|it| it.as_ref().err())
+        {
+            tracing::warn!(cause, "a base is unusable");
+        }
+        writer.find_log_end()?;
+        // This claims the location for the history, and shows at once whether it is writable.
+        writer.write_head(writer.head)?;
+        Ok(writer)
+    }
+
+    /// Sets `log_end`. It deletes the damaged objects at the end, whose blocks are then fetched again.
+    fn find_log_end(&mut self) -> Result<()> {
+        while let Some(&name) = self.catalog.log.iter().max_by_key(|it| it.last_height) {
+            match separate_damage(self.store.read_object::<LogIndex>(&name.to_string()))? {
+                Ok(batch) => {
+                    batch
+                        .body
+                        .check_shape(&self.store, name, batch.chunks.len())?;
+                    self.log_end = Some(batch.body.get_last_header().clone());
+                    break;
+                }
+                Err(cause) => tracing::warn!(cause, "deleting the last object of the log"),
+            }
+            self.store.delete_objects(vec![name.to_string()])?;
+            self.catalog.log.remove(&name);
+        }
+        Ok(())
+    }
+
+    /// Returns the metrics, which follow the writer.
+    pub fn get_metrics(&self) -> BackupMetrics {
+        self.metrics.clone()
+    }
+
+    /// Returns the latest base that the log brings to its end.
+    fn find_latest_base(&self) -> Option<&BaseIndex> {
+        let span = self.catalog.list_spans().pop()?;
+        self.log_end.as_ref()?;
+        self.catalog.iter_bases(&span).next_back()
+    }
+
+    fn write_head(&mut self, head: Head) -> Result<()> {
+        self.store.write_object(Head::NAME, &head, Vec::new())?;
+        self.head = head;
+        let base_completed_at = self.find_latest_base().map(|base| base.completed_at);
+        let mut metrics = self.metrics.0.lock();
+        (metrics.height, metrics.current_at) = (head.height, Some(head.current_at));
+        metrics.base_completed_at = base_completed_at.or(metrics.base_completed_at);
+        Ok(())
+    }
+
+    /// Moves the head to the log's end, if a base makes that restorable.
+    fn update_head(&mut self) -> Result<()> {
+        let Some(end) = self.find_latest_base().and(self.log_end.as_ref()) else {
+            return Ok(());
+        };
+        self.write_head(Head {
+            height: Some(end.get_height()),
+            current_at: self.log_current_at.unwrap_or(self.head.current_at),
+        })
+    }
+
+    /// Writes the next log object towards `last_height`, and returns the new end of the log.
+    fn extend_log(&mut self, last_height: u64) -> Result<RootedHeader> {
+        let parent = match &self.log_end {
+            Some(end) if end.get_height() >= last_height => return Ok(end.clone()),
+            Some(end) => end.clone(),
+            None => self.cluster.fetch_header(last_height)?,
+        };
+        let batch = match self.cluster.fetch_log(&parent, last_height) {
+            Err(error)
+                if self.log_end.is_some()
+                    && !error.is_fatal()
+                    && self.cluster.is_block_dropped(parent.get_height()) =>
+            {
+                let first_height = parent.get_height() + 1;
+                tracing::warn!(
+                    first_height,
+                    "the cluster no longer has the next block, so the backup has a gap"
+                );
+                self.metrics.0.lock().gap_count += 1;
+                (self.log_end, self.pending_base) = (None, None);
+                (self.polled_at, self.log_current_at) = (None, None);
+                return self.extend_log(last_height);
+            }
+            result => result?,
+        };
+        let byte_count = batch.write_to(&self.store)?;
+        self.metrics.0.lock().written_bytes += byte_count as u64;
+        self.catalog.log.insert(batch.get_name());
+        Ok(self
+            .log_end
+            .insert(batch.body.get_last_header().clone())
+            .clone())
+    }
+
+    /// Writes at most one log object towards the cluster's committed height.
+    fn advance_log(&mut self) -> Result<()> {
+        let (polled_at, now) = (Instant::now(), SystemTime::now());
+        let committed = match self.cluster.query_leader_header() {
+            Ok(header) => header,
+            // The last blocks matter most when the cluster has failed, and replicas may still have them.
+            Err(error) => {
+                if let Some(heights) = self.cluster.query_heights() {
+                    while self.extend_log(*heights.end())?.get_height() < *heights.end() {}
+                    self.update_head()?;
+                }
+                return Err(error);
+            }
+        };
+        let (end, height) = (
+            self.extend_log(committed.version.height)?,
+            committed.version.height,
+        );
+        self.polled_at = None;
+        if end.get_height() > height {
+            return Err(BackupError::NotCovered(format!(
+                "the cluster has committed height {height}, below the backup's {}",
+                end.get_height()
+            )));
+        } else if end.get_height() == height {
+            if end.header != committed {
+                return Err(BackupError::Diverged(height));
+            }
+            (self.polled_at, self.log_current_at) = (Some(polled_at), Some(now));
+        }
+        self.update_head()
+    }
+
+    /// Resumes the last unfinished base of the log, or begins one if that is due.
+    fn select_base(&self) -> Option<PendingBase> {
+        let (span, latest) = (self.catalog.list_spans().pop()?, self.find_latest_base());
+        let is_resumable =
+            |height: &u64| span.contains(height) && latest.is_none_or(|base| base.height < *height);
+        let last_part_height = self.catalog.parts.last().map(|part| part.base_height);
+        if let Some(height) = last_part_height.filter(is_resumable) {
+            let parts = self.catalog.list_consecutive_parts(height);
+            tracing::info!(height, part_count = parts.len(), "resuming a base");
+            return Some(PendingBase { height, parts });
+        }
+        let is_due = latest.is_none_or(|base| {
+            base.completed_at.elapsed().unwrap_or_default() >= self.options.base_interval
+        });
+        // A base at the end of a log that lags would need blocks that the cluster may have dropped.
+        let height = Some(*span.end())
+            .filter(|it| is_due && self.polled_at.is_some() && is_resumable(it))?;
+        tracing::info!(height, "beginning a base");
+        Some(PendingBase {
+            height,
+            parts: Vec::new(),
+        })
+    }
+
+    /// Writes the part of the base of `height` that begins at `first_prefix`.
+    fn copy_part(&mut self, height: u64, first_prefix: u64) -> Result<PartName> {
+        let max_rate = self.options.max_base_rate.get();
+        let (mut segments, mut byte_count, mut next_prefix) = (Vec::new(), 0, Some(first_prefix));
+        // The log must not wait for a part for much more than a second.
+        while let Some(prefix) = next_prefix.filter(|_| byte_count < PART_BYTES.min(max_rate)) {
+            let requested_at = Instant::now();
+            let piece = self.cluster.fetch_segments(prefix, height)?;
+            let piece_bytes: u64 = piece.iter().map(|it| it.records.len() as u64).sum();
+            next_prefix = piece.last().and_then(|it| it.range.last().checked_add(1));
+            segments.extend(piece);
+            byte_count += piece_bytes;
+            let duration = Duration::from_secs_f64(piece_bytes as f64 / max_rate as f64);
+            thread::sleep(duration.saturating_sub(requested_at.elapsed()));
+        }
+        let (name, byte_count) = write_part(&self.store, height, segments)?;
+        self.metrics.0.lock().written_bytes += byte_count as u64;
+        self.catalog.parts.insert(name);
+        Ok(name)
+    }
+
+    /// Writes one part of the pending base, or its index after the last one.
+    fn advance_base(&mut self) -> Result<()> {
+        let Some(pending) = &self.pending_base else {
+            return Ok(());
+        };
+        let height = pending.height;
+        if let Some(first_prefix) = pending.find_next_prefix() {
+            let part = self.copy_part(height, first_prefix)?;
+            self.pending_base
+                .iter_mut()
+                .for_each(|it| it.parts.push(part));
+            return Ok(());
+        }
+        let base = BaseIndex {
+            height,
+            completed_at: SystemTime::now(),
+            settings: (self.options.format_settings)(&self.cluster.get_config()),
+            parts: pending.parts.clone(),
+        };
+        let highest_height = base.find_highest_height();
+        // A gap meanwhile cancels the base.
+        if self.extend_log(highest_height)?.get_height() < highest_height
+            || self.pending_base.is_none()
+        {
+            return Ok(());
+        }
+        self.store
+            .write_object(&BaseIndex::format_name(height), &base, Vec::new())?;
+        tracing::info!(height, part_count = base.parts.len(), "completed a base");
+        self.catalog.bases.insert(height, Ok(base));
+        self.pending_base = None;
+        self.update_head()
+    }
+
+    /// Deletes what the retention no longer needs, and the parts of abandoned bases.
+    fn delete_expired_objects(&mut self) -> Result<()> {
+        let cutoff = SystemTime::now().checked_sub(self.options.retention);
+        let min_height = cutoff.map_or(0, |cutoff| self.catalog.find_retained_height(cutoff));
+        let Catalog { log, parts, bases } = &mut self.catalog;
+        // The indexes go first, so that an interruption leaves no base without its parts.
+        let heights = bases.range(..min_height).map(|(&height, _)| height);
+        self.store
+            .delete_objects(heights.map(BaseIndex::format_name).collect())?;
+        *bases = bases.split_off(&min_height);
+
+        let pending_height = self.pending_base.as_ref().map(|base| base.height);
+        let is_used = |part: &PartName| {
+            bases.contains_key(&part.base_height) || pending_height == Some(part.base_height)
+        };
+        let part_names = parts
+            .iter()
+            .filter(|it| !is_used(it))
+            .map(ToString::to_string);
+        let log_names = log.iter().take_while(|it| it.parent_height < min_height);
+        let log_names = log_names
+            .filter(|it| it.last_height < min_height)
+            .map(ToString::to_string);
+        let names = Vec::from_iter(part_names.chain(log_names));
+        if !names.is_empty() {
+            tracing::info!(
+                object_count = names.len(),
+                min_height,
+                "deleting expired objects"
+            );
+            self.store.delete_objects(names)?;
+            parts.retain(is_used);
+            log.retain(|name| name.last_height >= min_height);
+        }
+        Ok(())
+    }
+
+    fn get_log_delay(&self) -> Duration {
+        let get_delay = |time: Instant| self.options.log_interval.saturating_sub(time.elapsed());
+        self.polled_at.map_or(Duration::ZERO, get_delay)
+    }
+
+    /// Writes a log object if that is due, and a part of a base. Returns whether nothing is left to
+    /// do until the next log object.
+    fn run_step(&mut self) -> Result<bool> {
+        if self.get_log_delay().is_zero() {
+            self.advance_log()?;
+            if self.pending_base.is_none() {
+                self.pending_base = self.select_base();
+            }
+        }
+        self.advance_base()?;
+        let is_idle = self.polled_at.is_some() && self.pending_base.is_none();
+        if is_idle {
+            self.delete_expired_objects()?;
+        }
+        Ok(is_idle && self.find_latest_base().is_some())
+    }
+
+    /// Returns the highest restorable height once the backup has every block that was committed
+    /// before the call, and any base that is due.
+    pub fn run_until_current(&mut self) -> Result<u64> {
+        self.polled_at = None;
+        while !self.run_step()? {}
+        Ok(self
+            .head
+            .height
+            .expect("the head follows a log with a base"))
+    }
+
+    /// Keeps the backup current, across failures of the cluster and the store, until an error
+    /// [is fatal](BackupError::is_fatal).
+    pub fn run_continuously(&mut self) -> BackupError {
+        loop {
+            let error = match self.run_until_current() {
+                Ok(_) => {
+                    thread::sleep(self.get_log_delay());
+                    continue;
+                }
+                Err(error) if error.is_fatal() => return error,
+                Err(error) => error,
+            };
+            tracing::warn!(%error, "the backup makes no progress");
+            self.metrics.0.lock().error_count += 1;
+            thread::sleep(self.options.log_interval);
+            // A directory that is being replaced is read again after the next error.
+            if let Ok(cluster) = self.cluster.reopen() {
+                let (path, config) = (
+                    cluster.directory.display().to_string(),
+                    cluster.get_config(),
+                );
+                if let Err(error) = self.store.check_history(&path, config.history_id) {
+                    return error;
+                }
+                self.cluster = cluster;
+            }
+        }
+    }
+}

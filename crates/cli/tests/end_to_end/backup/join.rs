@@ -1,0 +1,149 @@
+//! `kiroa join`.
+
+use super::{
+    damage::{corrupt_file, forge_part},
+    *,
+};
+
+fn get_header_hash(fixture: &Fixture) -> String {
+    fixture.get_status()["header_hash"]
+        .as_str()
+        .unwrap()
+        .to_owned()
+}
+
+fn create_join_command(header_hash: &str, sources: &[(&str, &Path)]) -> Command {
+    let mut command = create_command(&format!("join --trusted-header-hash {header_hash}"));
+    for (flag, path) in sources {
+        command.arg(flag).arg(path);
+    }
+    command
+}
+
+/// Backs up `height` with a base of many parts. Returns a part of the first and of the last keys.
+fn back_up_in_parts(fixture: &Fixture, height: usize) -> [PathBuf; 2] {
+    back_up_prefix(fixture, height, "--max-base-rate 8000");
+    let parts = list_files(&get_location(fixture).join("segments"));
+    assert!(parts.len() >= 4, "{parts:?}");
+    [parts[0].clone(), parts[parts.len() - 1].clone()]
+}
+
+#[test]
+fn validator_joins_from_another_that_keeps_committing_without_its_admin_credentials() {
+    let layout = format!("--shards 1 --partitions 2 --replicas 3 {SMALL_PIECES}");
+    let mut fixture = Fixture::start("dense", &layout);
+    let bundle = add_backup_client(&fixture);
+    fixture.submit_prefix(3);
+    let header_hash = get_header_hash(&fixture);
+    fixture.submit_prefix(6);
+    let replica = NodeId::State {
+        partition: 1,
+        replica: 0,
+    };
+    fixture.supervisor.kill_node(replica).unwrap();
+    let joined = std::thread::scope(|scope| {
+        scope.spawn(|| fixture.submit_prefix(14));
+        let command = create_join_command(&header_hash, &[("--validator", &bundle)]);
+        Fixture::create_with_command(Vector::load("dense"), command, "--shards 1 --partitions 4")
+    });
+    assert!(!joined.cluster.get_client_bundle("archive").exists());
+    assert_cluster_continues(joined, 3);
+
+    let directory = fixture.directory.path().join("new");
+    for (arguments, cause) in [
+        (
+            "",
+            "does not have that header among its retained heights, 0 to 14",
+        ),
+        ("--height 3", "but the trusted header hash is 0000"),
+    ] {
+        let mut command = create_join_command(&"0".repeat(64), &[("--validator", &bundle)]);
+        command.args(arguments.split_whitespace()).arg("--dir");
+        assert_refused(command.arg(&directory), cause);
+        assert!(!directory.exists());
+    }
+}
+
+#[test]
+fn each_bad_piece_comes_from_another_source_of_any_partition_count() {
+    let fixtures = [4, 1].map(|count| {
+        Fixture::start(
+            "dense",
+            &format!("--shards 1 --partitions {count} {SMALL_PIECES}"),
+        )
+    });
+    let parts = [
+        back_up_in_parts(&fixtures[0], 4),
+        back_up_in_parts(&fixtures[1], 7),
+    ];
+    back_up_prefix(&fixtures[0], 7, "");
+    let header_hash = get_header_hash(&fixtures[0]);
+    back_up_prefix(&fixtures[0], 9, "");
+    forge_part(&parts[0][0]);
+    corrupt_file(&parts[1][1]);
+    let locations = fixtures.each_ref().map(get_location);
+    let sources = locations.each_ref().map(|it| ("--backup", it.as_path()));
+
+    // The first piece is refused before a later one is fetched.
+    let directory = TempDir::new().unwrap();
+    let mut command = create_join_command(&header_hash, &sources[..1]);
+    let cause = "cannot get the keys that begin with 00 to 3f";
+    assert_refused(command.arg("--dir").arg(directory.path()), cause);
+    assert_eq!(
+        list_files(&directory.path().join("state.partial/state")),
+        [] as [PathBuf; 0]
+    );
+    let mut command = create_join_command(&header_hash, &sources[1..]);
+    assert_refused(
+        command.arg("--dir").arg(directory.path()),
+        "has a wrong checksum",
+    );
+
+    let missing_path = directory.path().join("missing");
+    let sources = [("--backup", missing_path.as_path()), sources[0], sources[1]];
+    assert_creates_height(create_join_command(&header_hash, &sources), 7);
+}
+
+#[test]
+fn killed_join_resumes_without_the_pieces_that_it_has() {
+    let mut fixture = Fixture::start(
+        "dense",
+        &format!("--shards 1 --partitions 4 {SMALL_PIECES}"),
+    );
+    let (bundle, location) = (add_backup_client(&fixture), get_location(&fixture));
+    let [first_part, last_part] = back_up_in_parts(&fixture, 5);
+    let (header_hash, last_bytes) = (get_header_hash(&fixture), fs::read(&last_part).unwrap());
+    let directory = fixture.directory.path().join("new");
+    let create_command = |sources: &[(&str, &Path)]| {
+        let mut command = create_join_command(&header_hash, sources);
+        command
+            .args(["--json", "--timeout", "1h", "--dir"])
+            .arg(&directory);
+        command
+    };
+    // The join then waits for the validator, which is down.
+    corrupt_file(&last_part);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let sources = [("--backup", location.as_path()), ("--validator", &bundle)];
+    let join = Process(create_command(&sources).spawn().unwrap());
+    let state_directory = directory.join("state.partial/state");
+    wait_until("two pieces have arrived", || {
+        list_files(&state_directory).len() >= 128
+    });
+    assert_refused(
+        &mut create_command(&sources),
+        "another process may be writing",
+    );
+    drop(join);
+
+    // A staged file is checked again, and the first part is not needed.
+    corrupt_file(&state_directory.join("partition-127.snapshot"));
+    corrupt_file(&first_part);
+    fs::write(&last_part, last_bytes).unwrap();
+    let summary = parse_lines(&run_successfully(&mut create_command(&sources[..1]))).remove(0);
+    assert_eq!(summary["header_hash"], header_hash);
+    assert_eq!(
+        summary["state_root"],
+        fixture.vector.expected[5]["state_root"]
+    );
+}

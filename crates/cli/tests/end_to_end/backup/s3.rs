@@ -1,0 +1,162 @@
+//! A backup in a real S3 server, SeaweedFS.
+
+use std::fs::File;
+
+use super::*;
+
+const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
+    "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]}]}"#;
+/// Each of these flags of the server takes the next reserved port.
+const PORT_FLAGS: [&str; 8] = [
+    "s3.port",
+    "filer.port",
+    "master.port",
+    "volume.port",
+    "s3.port.grpc",
+    "filer.port.grpc",
+    "master.port.grpc",
+    "volume.port.grpc",
+];
+const LOCATION: &str = "s3://backups/chain/1";
+
+/// SeaweedFS on loopback, with the bucket `backups`.
+struct S3Server {
+    process: Process,
+    ports: PortReservation,
+    directory: TempDir,
+}
+
+impl S3Server {
+    fn start() -> Self {
+        let (directory, ports) = (
+            TempDir::new().unwrap(),
+            PortReservation::new(PORT_FLAGS.len()).unwrap(),
+        );
+        fs::write(directory.path().join("s3.json"), IDENTITIES).unwrap();
+        let flags = "server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
+            -master.peers=none -master.volumeSizeLimitMB=64 -volume.max=32 -volume.minFreeSpace=0 \
+            -filer.localSocket=filer.sock -s3 -s3.ip.bind=127.0.0.1 -s3.port.iceberg=0 \
+            -s3.localSocket=s3.sock -s3.config=s3.json";
+        let port_flags = PORT_FLAGS.iter().zip(ports.base_port..);
+        let mut command = Command::new("weed");
+        command
+            .env_clear()
+            .env("PATH", std::env::var_os("PATH").unwrap())
+            .args(flags.split_whitespace())
+            .args(port_flags.map(|(flag, port)| format!("-{flag}={port}")))
+            .current_dir(directory.path())
+            .stderr(File::create(directory.path().join("log")).unwrap());
+        let process = Process(command.spawn().expect("SeaweedFS's `weed` is on PATH"));
+        let has_status = |port, method, path, status| {
+            let status_line = send_request(port, method, path).and_then(|mut lines| lines.next());
+            status_line.is_some_and(|it| it.split(' ').nth(1) == Some(status))
+        };
+        wait_until("the S3 server answers", || {
+            has_status(ports.base_port, "GET", "/healthz", "200")
+        });
+        wait_until("the bucket exists", || {
+            has_status(ports.base_port + 1, "POST", "/buckets/backups/", "201")
+        });
+        Self {
+            process,
+            ports,
+            directory,
+        }
+    }
+
+    /// With an endpoint and a key, and no other variable, the command contacts only this server.
+    fn configure_command(&self, mut command: Command) -> Command {
+        command.env_clear().envs([
+            (
+                "AWS_ENDPOINT",
+                &*format!("http://127.0.0.1:{}", self.ports.base_port),
+            ),
+            ("AWS_ALLOW_HTTP", "true"),
+            ("AWS_REGION", "us-east-1"),
+            ("AWS_ACCESS_KEY_ID", "test-key"),
+            ("AWS_SECRET_ACCESS_KEY", "test-secret"),
+        ]);
+        command
+    }
+
+    fn send_signal(&self, signal: rustix::process::Signal) {
+        let pid = rustix::process::Pid::from_child(&self.process.0);
+        rustix::process::kill_process(pid, signal).unwrap();
+    }
+}
+
+impl Drop for S3Server {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let log = fs::read_to_string(self.directory.path().join("log"));
+            eprintln!("--- weed\n{}", log.unwrap_or_default());
+        }
+        // No flag moves these sockets into the server's directory.
+        for (flag, port) in PORT_FLAGS.iter().zip(self.ports.base_port..) {
+            if let Some(name) = flag.strip_suffix(".port.grpc") {
+                fs::remove_file(format!("/tmp/seaweedfs-{name}-grpc-{port}.sock")).ok();
+            }
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs SeaweedFS, which .ci/run installs"]
+fn backup_in_an_s3_server_outlasts_its_pause_expires_and_is_restored_and_joined() {
+    let (server, fixture) = (
+        S3Server::start(),
+        Fixture::start("dense", "--shards 1 --partitions 2"),
+    );
+    let create_backup = |arguments: &str| {
+        server.configure_command(fixture.create_command(&format!("backup {arguments}")))
+    };
+    let create_restore = |arguments: &str| {
+        server.configure_command(create_restore_command(LOCATION.as_ref(), arguments))
+    };
+    let wait_for_heights = |expected: &str| {
+        wait_until(expected, || {
+            list_covered_heights(create_restore("")) == [expected]
+        });
+    };
+    let mut command = create_backup(&format!("--to {LOCATION}"));
+    assert_refused(
+        command.env("AWS_SECRET_ACCESS_KEY", "wrong"),
+        "SignatureDoesNotMatch",
+    );
+    assert_refused(
+        &mut create_restore("--list"),
+        "s3://backups/chain/1 has no backup",
+    );
+
+    fixture.submit_prefix(1);
+    let backup = Process(
+        create_backup(&format!("--log-interval 50ms --to {LOCATION}"))
+            .spawn()
+            .unwrap(),
+    );
+    wait_for_heights("1 to 1");
+    server.send_signal(rustix::process::Signal::STOP);
+    fixture.submit_prefix(4);
+    server.send_signal(rustix::process::Signal::CONT);
+    wait_for_heights("1 to 4");
+    drop(backup);
+    assert_creates_height(create_restore("--height 3"), 3);
+
+    for (height, arguments) in [(6, "--base-interval 0s"), (8, "--retention 0s")] {
+        fixture.submit_prefix(height);
+        run_successfully(&mut create_backup(&format!(
+            "--once {arguments} --to {LOCATION}"
+        )));
+    }
+    wait_for_heights("4 to 8");
+    assert_creates_height(create_restore(""), 8);
+    let header_hash = fixture.get_status()["header_hash"].clone();
+    let join = format!(
+        "join --backup {LOCATION} --trusted-header-hash {}",
+        header_hash.as_str().unwrap()
+    );
+    let command = server.configure_command(create_command(&join));
+    let joined =
+        Fixture::create_with_command(Vector::load("dense"), command, "--shards 1 --partitions 1");
+    assert_cluster_continues(joined, 8);
+}

@@ -1,0 +1,119 @@
+//! A snapshot that is assembled from one file for each first key byte, in any order, and over any
+//! number of processes.
+
+use std::{fs, io, path::PathBuf};
+
+use bytes::Bytes;
+use kiroa_trie::Layout;
+use kiroa_types::{Header, Partitioning, Rules, SubtreeRoot, limits::MAX_PARTITIONS};
+
+use super::{
+    Metadata, Snapshot, SnapshotError, SnapshotFile, check_root, get_partition_path,
+    rebuild::Rebuild, wrap_io, writer::SnapshotWriter,
+};
+use crate::{RangeRecords, StorageError};
+
+/// The records of one key byte are rebuilt in this many stripes.
+const STRIPE_COUNT: usize = 32;
+
+/// The files of a snapshot that is not complete yet.
+pub struct StagedSnapshot {
+    directory: PathBuf,
+    metadata: Metadata,
+    /// The root of the file of each key byte that has one.
+    roots: Vec<Option<SubtreeRoot>>,
+}
+
+impl StagedSnapshot {
+    /// A segment for [`Self::write_file`] has at least this depth.
+    pub const SEGMENT_DEPTH: u32 = (MAX_PARTITIONS * STRIPE_COUNT).ilog2();
+
+    /// Opens or creates `directory`. It keeps and hashes the intact files of this snapshot, and
+    /// removes those of another.
+    pub fn open(
+        directory: PathBuf,
+        header: Header,
+        runtime: String,
+        rules: Rules,
+    ) -> Result<Self, StorageError> {
+        kiroa_types::create_durable_directory(&directory).map_err(wrap_io("create", &directory))?;
+        let metadata = Metadata {
+            header,
+            runtime: Some(runtime),
+            rules: Some(rules),
+            // They are unknown until the last file is written, and only a missing file needs them.
+            partition_roots: vec![SubtreeRoot::Empty; MAX_PARTITIONS],
+        };
+        let mut staged = Self {
+            directory,
+            metadata,
+            roots: vec![None; MAX_PARTITIONS],
+        };
+        for key_byte in 0..=u8::MAX {
+            match staged.hash_file(key_byte) {
+                Some(root) => staged.roots[usize::from(key_byte)] = Some(root),
+                None => staged.remove_file(key_byte)?,
+            }
+        }
+        Ok(staged)
+    }
+
+    fn get_path(&self, key_byte: u8) -> PathBuf {
+        get_partition_path(&self.directory, key_byte.into())
+    }
+
+    fn hash_file(&self, key_byte: u8) -> Option<SubtreeRoot> {
+        let file = SnapshotFile::open(&self.get_path(key_byte)).ok()?;
+        let file = Some(file).filter(|file| file.index.metadata == self.metadata)?;
+        let snapshot = Snapshot::from_files(vec![file]);
+        snapshot.hash_key_byte(key_byte.into()).ok()
+    }
+
+    /// Returns the root of the records in the file of `key_byte`, if there is one.
+    pub fn get_root(&self, key_byte: u8) -> Option<SubtreeRoot> {
+        self.roots[usize::from(key_byte)]
+    }
+
+    /// Removes the file of `key_byte`, if there is one.
+    pub fn remove_file(&mut self, key_byte: u8) -> Result<(), StorageError> {
+        self.roots[usize::from(key_byte)] = None;
+        let path = self.get_path(key_byte);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.map_err(wrap_io("remove", &path)),
+        }
+    }
+
+    /// Writes the missing file of `key_byte` from `segments`, which must cover its keys in order.
+    /// `read_write_set` returns the changes of those keys at a height between a segment's and the
+    /// snapshot's. Memory holds about 128 MiB of records, or one stripe if that is larger.
+    pub fn write_file<E: From<StorageError> + From<SnapshotError>>(
+        &mut self,
+        key_byte: u8,
+        segments: impl Iterator<Item = Result<RangeRecords, E>>,
+        read_write_set: impl FnMut(u64) -> Result<Bytes, E>,
+    ) -> Result<(), E> {
+        let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
+        let layout = Layout::new(partitioning, key_byte.into(), STRIPE_COUNT);
+        let rebuild = Rebuild {
+            layout: layout.expect("each key byte is a partition"),
+            version: self.metadata.header.version,
+            read_write_set,
+        };
+        let mut writer = SnapshotWriter::create(&self.get_path(key_byte))?;
+        let root = rebuild.write_records(segments, &mut writer)?;
+        writer.finish(self.metadata.clone(), key_byte.into())?;
+        self.roots[usize::from(key_byte)] = Some(root);
+        Ok(())
+    }
+
+    /// Returns the snapshot, whose records have its header's state root. Every file must exist.
+    pub fn finish(self) -> Result<Snapshot, SnapshotError> {
+        let roots: Option<Vec<_>> = self.roots.into_iter().collect();
+        let roots = roots.expect("every key byte has a file");
+        check_root(&self.metadata.header, &roots)?;
+        let snapshot = Snapshot::open(&self.directory)?;
+        snapshot.range_roots.get_or_init(|| roots);
+        Ok(snapshot)
+    }
+}
