@@ -120,6 +120,15 @@ impl Fixture {
         });
     }
 
+    /// Waits until every coordinator has stored its first commit. A slow standby would otherwise store
+    /// a later height, and know it after every restart.
+    fn wait_for_first_commit_records(&self) {
+        for index in self.cluster.config.list_coordinators() {
+            let path = self.get_data_path(NodeId::Coordinator(index), "first_commit.toml");
+            wait_until("the coordinator has its record", || path.exists());
+        }
+    }
+
     /// Waits until `kiroa status` fails with an error that contains `cause`.
     #[track_caller]
     fn wait_for_refusal(&self, cause: &str) {

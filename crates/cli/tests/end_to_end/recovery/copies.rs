@@ -59,10 +59,7 @@ fn reinstall_markers(layout: &str) -> Fixture {
     let copies = Vec::from_iter(replicas.map(|node| (node, fixture.stop_and_read_files(node))));
     fixture.start_all_nodes();
     fixture.submit_prefix(3);
-    for index in fixture.cluster.config.list_coordinators() {
-        let path = fixture.get_data_path(NodeId::Coordinator(index), "first_commit.toml");
-        wait_until("the coordinator has its record", || path.exists());
-    }
+    fixture.wait_for_first_commit_records();
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     for (node, files) in &copies {
         fixture.stop_and_replace_files(*node, files);

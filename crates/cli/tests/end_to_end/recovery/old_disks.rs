@@ -30,6 +30,7 @@ fn wait_for_known_height(fixture: &Fixture, node: NodeId, height: u64) {
 fn restart_with_old_disks(select_witness: fn(&Fixture) -> NodeId) -> (Fixture, NodeId) {
     let mut fixture = Fixture::start("dense", LAYOUT);
     fixture.submit_prefix(3);
+    fixture.wait_for_first_commit_records();
     let copy = fixture.stop_and_read_files(RESTORED);
     fixture.supervisor.start_node(RESTORED).unwrap();
     fixture.wait_for_admission(RESTORED);
@@ -129,6 +130,7 @@ fn empty_replica_and_recover_wait_for_a_silent_shard_unless_the_loss_is_accepted
 fn empty_replica_completes_a_quorum_while_a_shard_and_a_coordinator_are_stopped() {
     let mut fixture = Fixture::start("dense", LAYOUT);
     fixture.submit_prefix(3);
+    fixture.wait_for_first_commit_records();
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     fixture.restart_with_files(MISSING, &Files::new());
     let nodes = [RESTORED, LAGGING, COORDINATORS[1]];
