@@ -63,12 +63,16 @@ pub(crate) fn restore_process_name() {
 
 /// Replaces this process with a new start of its program. Returns only after a failure.
 pub(crate) fn restart_process() -> io::Error {
-    let mut arguments = env::args_os();
-    let program = arguments.next().unwrap_or_default();
-    Command::new(EXECUTABLE_PATH)
-        .arg0(program)
-        .args(arguments)
-        .exec()
+    // `Command::exec` would first restore the default action of SIGPIPE, so a thread that still writes
+    // to a closed connection would kill the process.
+    let convert_text = |text: OsString| CString::new(text.as_bytes()).expect("it was a C string");
+    let path = convert_text(EXECUTABLE_PATH.into());
+    let arguments = Vec::from_iter(env::args_os().map(convert_text));
+    let pointers = arguments.iter().map(|argument| argument.as_ptr());
+    let pointers = Vec::from_iter(pointers.chain([std::ptr::null()]));
+    // SAFETY: the strings outlive the call, and a null pointer ends their list.
+    unsafe { libc::execv(path.as_ptr(), pointers.as_ptr()) };
+    io::Error::last_os_error()
 }
 
 /// How a [`Supervisor`] starts nodes.
@@ -310,5 +314,49 @@ impl Drop for Supervisor {
         if let Err(error) = self.kill_nodes(self.list_running_nodes()) {
             tracing::warn!(%error, "cannot stop every node");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, sync::Barrier};
+
+    use super::*;
+
+    /// The test runs itself in a child process, which restarts until the file has this many bytes.
+    const RESTART_COUNT: u64 = 20;
+    const COUNTER_VARIABLE: &str = "KIROA_TEST_RESTART_COUNTER";
+
+    fn restart_beside_failing_writes() -> ! {
+        let (mut writer, barrier) = (io::pipe().unwrap().1, Barrier::new(2));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                barrier.wait();
+                while writer.write(&[0]).is_err() {}
+            });
+            barrier.wait();
+            eprintln!("{}", restart_process());
+            std::process::exit(1)
+        })
+    }
+
+    #[test]
+    fn restart_survives_the_writes_of_other_threads_to_closed_connections() {
+        if let Some(path) = env::var_os(COUNTER_VARIABLE) {
+            let mut file = File::options().append(true).open(path).unwrap();
+            if file.metadata().unwrap().len() < RESTART_COUNT {
+                file.write_all(&[0]).unwrap();
+                restart_beside_failing_writes();
+            }
+            return;
+        }
+        let counter = tempfile::NamedTempFile::new().unwrap();
+        let output = Command::new(EXECUTABLE_PATH)
+            .args(["--exact", thread::current().name().unwrap()])
+            .env(COUNTER_VARIABLE, counter.path())
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(counter.as_file().metadata().unwrap().len(), RESTART_COUNT);
     }
 }
