@@ -11,15 +11,17 @@ use crate::ShardOptions;
 const MAX_DELAY: Duration = Duration::from_millis(25);
 
 /// Returns how long after its program's arrival `slice` sends a request of `request_bytes`. That is
-/// the transfer time of the earlier requests beyond the first group, if they have the same size.
+/// the transfer time of the earlier requests, if they have the same size and fill the first group.
 pub(crate) fn compute_request_delay(
     options: &ShardOptions,
     slice: u16,
     request_bytes: usize,
 ) -> Duration {
     let earlier_bytes = request_bytes.saturating_mul(slice.into());
-    let paced_bytes = earlier_bytes.saturating_sub(options.reply_group_bytes);
-    let seconds = paced_bytes as f64 / options.request_bytes_per_second as f64;
+    if earlier_bytes < options.reply_group_bytes {
+        return Duration::ZERO;
+    }
+    let seconds = earlier_bytes as f64 / options.request_bytes_per_second as f64;
     Duration::from_secs_f64(seconds.min(MAX_DELAY.as_secs_f64()))
 }
 
@@ -34,7 +36,10 @@ mod tests {
             request_bytes_per_second: 1_000_000,
             ..ShardOptions::default()
         };
-        let delays = [0, 2, 3, 6, 255].map(|slice| compute_request_delay(&options, slice, 500));
-        assert_eq!(delays, [0, 0, 500, 2000, 25_000].map(Duration::from_micros));
+        let delays = [0, 1, 2, 6, 255].map(|slice| compute_request_delay(&options, slice, 500));
+        assert_eq!(
+            delays,
+            [0, 0, 1000, 3000, 25_000].map(Duration::from_micros)
+        );
     }
 }

@@ -67,14 +67,21 @@ impl HostedChain {
 #[derive(Default)]
 pub(crate) struct SerialHost {
     chains: BTreeMap<ChainKey, HostedChain>,
+    /// The memory of a retired chain. Every lone block starts a chain, and a first touch of a page
+    /// costs up to 20 µs in a virtual machine.
+    spare_executor: Option<SerialExecutor>,
 }
 
 impl SerialHost {
     /// Drops the chains without a live attempt.
     pub(crate) fn remove_retired_chains(&mut self, fence: &Fence<Attempt>) {
         let attempts = &fence.live_attempts().attempts;
-        self.chains
-            .retain(|&key, _| attempts.iter().any(|live| get_chain_key(live) == Some(key)));
+        let is_retired = |&key: &ChainKey, _: &mut HostedChain| {
+            attempts.iter().all(|live| get_chain_key(live) != Some(key))
+        };
+        for (_, chain) in self.chains.extract_if(.., is_retired) {
+            self.spare_executor = chain.executor.and_then(|it| it.recycle_memory());
+        }
     }
 
     /// Starts the next group of requests of each idle chain, if it has arrived.
@@ -139,7 +146,7 @@ impl SerialHost {
         }
         let group = attempt.serial_work.take_group(&attempt.exchange, scope)?;
         let chain = self.chains.entry(key).or_insert_with(|| HostedChain {
-            executor: Some(Box::default()),
+            executor: Some(Box::new(self.spare_executor.take().unwrap_or_default())),
             versions: VecDeque::new(),
             tag: None,
         });

@@ -1,6 +1,6 @@
 //! The working state of keys during execution.
 
-use crate::Value;
+use crate::{Value, prefetch_line};
 
 /// Flag of a value that is neither a counter nor absent.
 const IS_OTHER: u32 = 1;
@@ -9,6 +9,7 @@ const IS_WRITTEN: u32 = 2;
 
 /// The state of one key. A counter is stored inline, so that the cells of a block fit the cache.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
 struct Cell {
     /// A little-endian counter or, with [`IS_OTHER`], an index of `other_values`.
     word: [u8; 8],
@@ -118,6 +119,15 @@ impl Cells {
     pub fn remove_cells(&mut self) {
         self.cells.clear();
         self.other_values.clear();
+    }
+
+    /// Starts loading cell `index`, which need not exist, into the cache.
+    #[inline(always)]
+    pub fn prefetch_cell(&self, index: usize) {
+        // A cell can span two cache lines.
+        let start = self.cells.as_ptr().wrapping_add(index);
+        prefetch_line(start);
+        prefetch_line(start.wrapping_byte_add(std::mem::offset_of!(Cell, flags)));
     }
 
     /// Sets the value of cell `index` without marking it written, and keeps its credits. Returns

@@ -1,14 +1,17 @@
 //! A slice of a chain: it executes its independent transactions, and leaves the dependent ones and
 //! the changes of shared keys to the serial executor.
 
+use std::iter::zip;
+
 use bytes::Bytes;
 use kiroa_planner::{AccessMarks, CellIdentity, ChainProgram};
-use kiroa_types::{AccessMode, AccessSets, Cells, TransactionState, take_varint};
+use kiroa_types::{Access, AccessMode, AccessSets, Cells, Key, SlotState, take_varint};
 
 use super::{
     ExecutionError, SliceContext,
     datum::Datum,
     prefetched::PrefetchedValues,
+    records::Records,
     serial_message::{CellGroup, ItemWriter, RequestHeader, RequestSlot},
     slice::{DeclaredTransactions, ReadLayout},
 };
@@ -41,15 +44,18 @@ fn find_dependent_transactions(
     let mut key_uses = Vec::from_iter(key_marks.iter().map(create_use));
     let visit_transaction = |index| {
         let range = sets.get_range(index);
-        let accesses = std::iter::zip(&sets.accesses[range.clone()], &layout.key_indexes[range]);
-        let is_dependent = accesses.clone().fold(false, |found, (access, &key)| {
-            found | (key_uses[key as usize].is_serial & (access.mode != AccessMode::Credit))
+        let accesses = zip(
+            &layout.access_modes[range.clone()],
+            &layout.key_indexes[range],
+        );
+        let is_dependent = accesses.clone().fold(false, |found, (&mode, &key)| {
+            found | (key_uses[key as usize].is_serial & (mode != AccessMode::Credit))
         });
-        for (access, &key) in accesses {
+        for (&mode, &key) in accesses {
             let key_use = &mut key_uses[key as usize];
             key_use.access_count += u32::from(is_dependent);
-            key_use.is_observed |= is_dependent & (access.mode != AccessMode::Credit);
-            key_use.is_modified |= access.mode != AccessMode::Read;
+            key_use.is_observed |= is_dependent & (mode != AccessMode::Credit);
+            key_use.is_modified |= mode != AccessMode::Read;
             // A dependent transaction also takes over the earlier changes of a key that it reads.
             key_use.is_serial |= is_dependent & key_use.is_modified;
         }
@@ -144,56 +150,51 @@ impl ChainSlice {
         cell_count as usize
     }
 
-    /// Executes the independent transactions and returns the request. `verdicts` has one element
-    /// for each transaction.
+    /// Executes the independent transactions and returns the request.
     pub(super) fn execute_independent(
         &mut self,
         context: &SliceContext,
         (declared, layout): (&DeclaredTransactions, &ReadLayout),
         values: &PrefetchedValues<'_>,
-        verdicts: &[bool],
+        records: &Records,
     ) -> Result<Bytes, ExecutionError> {
-        let (runtime, block) = (&*context.runtime, &context.block);
-        let compact_form = runtime
-            .get_compact_form()
-            .ok_or(ExecutionError::NoCompactForm)?;
+        let runtime = context.runtime.get_compact_form();
+        let runtime = runtime.ok_or(ExecutionError::NoCompactForm)?;
         self.cells = values.load_unchanged(&self.key_marks);
         let mut writer = ItemWriter::new(self.assign_cells(values));
         let dependent_count = self.count_dependent();
-        let (mut slots, mut record) = (Vec::new(), Vec::new());
-        self.statuses = vec![0; verdicts.len()];
-        for (index, (transaction, &is_verified)) in
-            declared.transactions.iter().zip(verdicts).enumerate()
-        {
+        let (mut slots, mut accesses) = (Vec::new(), Vec::new());
+        self.statuses = vec![0; self.is_dependent.len()];
+        for (index, record) in records.iter().enumerate() {
             let range = declared.sets.get_range(index);
-            let (accesses, keys) = (
-                &declared.sets.accesses[range.clone()],
+            let (modes, keys) = (
+                &layout.access_modes[range.clone()],
                 &layout.key_indexes[range],
             );
             if !self.is_dependent[index] {
-                let state = TransactionState::new(accesses, keys, &mut self.cells);
-                self.statuses[index] = state.execute(runtime, block, transaction, is_verified);
+                let (key, mode) = (Key::ZERO, AccessMode::Read);
+                accesses.resize(modes.len(), Access { key, mode });
+                zip(&mut accesses, modes).for_each(|(access, &mode)| access.mode = mode);
+                let state = SlotState::new(&accesses, keys, &mut self.cells);
+                self.statuses[index] = state.execute_record(runtime, &context.block, record);
                 continue;
             }
             slots.clear();
-            for (access, &key) in accesses.iter().zip(keys) {
+            for (&mode, &key) in zip(modes, keys) {
                 let key_use = self.key_uses[key as usize];
                 // Credits commute, so earlier credits wait until a transaction observes the key.
                 if (self.cells.get_change(key as usize)).is_some_and(|change| {
-                    key_use.is_observed
-                        && (change.value.is_some() || access.mode != AccessMode::Credit)
+                    key_use.is_observed && (change.value.is_some() || mode != AccessMode::Credit)
                 }) {
                     move_change(&mut self.cells, key, key_use, &mut writer);
                 }
                 slots.push(RequestSlot {
                     cell: key_use.cell,
-                    mode: access.mode,
+                    mode,
                     is_frequent: key_use.access_count as usize > dependent_count / 2 + 1,
                 });
             }
-            record.clear();
-            compact_form.append_record(block, transaction, is_verified, &mut record);
-            writer.append_transaction(&slots, &record);
+            writer.append_transaction(&slots, record);
         }
         Ok(self.finish_request(values, writer))
     }

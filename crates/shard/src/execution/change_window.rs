@@ -11,8 +11,9 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::{datum::Datum, prefetched::Prefetched, serial_message::CellGroup};
 
-/// The number of cells by which loads from the index run ahead.
-const PREFETCH_DISTANCE: usize = 24;
+/// The number of cells by which loads of entries run ahead. Loads from the index, which name those
+/// entries, run ahead twice as far.
+pub(super) const PREFETCH_DISTANCE: usize = 16;
 /// The number of cells whose searches of earlier blocks advance together.
 const MAX_LOOKUPS: usize = 128;
 /// The least number of buckets for each entry.
@@ -101,6 +102,20 @@ impl ChangeWindow {
         self.floor = (self.floor).wrapping_add((previous_count - self.block_start) as u32);
         self.has_current_block = true;
         Some(())
+    }
+
+    /// Removes every block and keeps the memory.
+    pub(super) fn remove_blocks(&mut self) {
+        self.floor = self.floor.wrapping_add(self.entries.count_items() as u32);
+        self.entries.remove_first(self.entries.count_items());
+        self.other_values.clear();
+        self.blocks.clear();
+        (self.block_start, self.has_current_block) = (0, false);
+    }
+
+    /// Returns the number of entries for which the index has memory.
+    pub(super) fn get_capacity(&self) -> usize {
+        self.stamps.len() / BUCKETS_PER_ENTRY
     }
 
     /// Makes room for `added_count` more cells, or returns `None` if the window cannot hold them.
@@ -198,9 +213,14 @@ impl ChangeWindow {
         let content = [Content::UNLOADED_CELL, Content::LOADED_CELL][usize::from(IS_OBSERVED)];
         let mut lookups = Vec::with_capacity(MAX_LOOKUPS);
         for (offset, (identity, cell)) in identities.iter().zip(cell_indexes).enumerate() {
-            if let Some(later) = identities.get(offset + PREFETCH_DISTANCE) {
+            if let Some(later) = identities.get(offset + 2 * PREFETCH_DISTANCE) {
                 prefetch_line(&self.stamps[self.find_bucket(later)]);
                 prefetch_ahead(later);
+            }
+            if IS_STALE && let Some(later) = identities.get(offset + PREFETCH_DISTANCE) {
+                let index = (self.get_newest_position(later) as usize).wrapping_sub(1);
+                self.entries.prefetch_item(index);
+                cells.prefetch_cell(index.saturating_sub(self.block_start));
             }
             prefetch_ahead(rest.as_ptr());
             // No earlier request of the block names a fresh cell: its slice would have modified the

@@ -16,6 +16,7 @@ use super::{
     declaration::Declaration,
     output::build_contributions,
     prefetched::PrefetchedValues,
+    records::Records,
     slice::{DeclaredTransactions, ReadLayout},
 };
 
@@ -137,6 +138,8 @@ pub struct SliceExecutor {
     program: Option<Bytes>,
     values: Option<Vec<ValueList>>,
     verdicts: Option<Vec<bool>>,
+    /// In a chain, from the verdicts until the request.
+    records: Option<Records>,
     payloads: Payloads,
     serial_reply: Option<Bytes>,
     phase: Phase,
@@ -156,6 +159,7 @@ impl SliceExecutor {
             program: None,
             values: None,
             verdicts: None,
+            records: None,
             payloads: Payloads::new(),
             serial_reply: None,
             phase: Phase::Created(None),
@@ -189,6 +193,16 @@ impl SliceExecutor {
 
     /// Returns whether [`Self::run_steps`] has work.
     pub fn is_runnable(&self) -> bool {
+        self.can_derive_records() || self.can_advance_phase()
+    }
+
+    fn can_derive_records(&self) -> bool {
+        matches!(self.phase, Phase::Declared(Some(_)) | Phase::ChainLinked(_))
+            && self.verdicts.is_some()
+            && self.records.is_none()
+    }
+
+    fn can_advance_phase(&self) -> bool {
         match &self.phase {
             Phase::Created(_) => true,
             Phase::Declared(_) => self.program.is_some(),
@@ -221,6 +235,11 @@ impl SliceExecutor {
     pub fn run_steps(&mut self) -> Result<Progress, ExecutionError> {
         let mut progress = Progress::default();
         while progress.summary.is_none() && progress.messages.is_empty() && self.is_runnable() {
+            if self.can_derive_records() {
+                let verdicts = check_verdicts(&self.verdicts, &self.transactions)?;
+                self.records = Some(Records::new(&self.context, &self.transactions, verdicts)?);
+                continue;
+            }
             self.phase = match std::mem::replace(&mut self.phase, Phase::Finished) {
                 Phase::Created(unordered) => self.summarize_accesses(unordered, &mut progress),
                 Phase::Declared(classes) => self.link_program(classes, &mut progress)?,
@@ -350,15 +369,15 @@ impl SliceExecutor {
         let (declared, layout) = self.declared.take().expect(STEP_INVARIANT);
         let lists = self.values.take().expect(STEP_INVARIANT);
         let values = PrefetchedValues::new(&layout, &lists).ok_or(ExecutionError::WrongCount)?;
-        let verdicts = check_verdicts(&self.verdicts, &self.transactions)?;
+        let records = self.records.take().expect(STEP_INVARIANT);
         let payload =
-            chain.execute_independent(&self.context, (&declared, &layout), &values, verdicts)?;
+            chain.execute_independent(&self.context, (&declared, &layout), &values, &records)?;
         progress.messages.push(DependencyMessage {
             destination: SERIAL_SLICE,
             round: 0,
             payload,
         });
-        progress.executed_count += verdicts.len() - chain.count_dependent();
+        progress.executed_count += self.transactions.len() - chain.count_dependent();
         let needs_reply = chain.needs_reply();
         Ok(Phase::ChainRequested {
             chain,

@@ -12,6 +12,7 @@ mod linking;
 mod output;
 mod payload;
 mod prefetched;
+mod records;
 mod serial_executor;
 mod serial_message;
 mod serial_replies;

@@ -52,6 +52,19 @@ impl SerialExecutor {
         Self::default()
     }
 
+    /// Ends the chain. Returns an executor for another one that has no change but the same memory,
+    /// unless that is more than a lone block needs.
+    pub fn recycle_memory(mut self) -> Option<Self> {
+        self.window.remove_blocks();
+        self.cells.remove_cells();
+        let is_small = self.window.get_capacity() <= MAX_ANTICIPATED_CELLS;
+        is_small.then_some(Self {
+            block: None,
+            has_failed: false,
+            ..self
+        })
+    }
+
     /// Starts the block with `context`, whose `slice_count` slices prefetched at `read_height`. It
     /// must follow a block whose requests were all executed, unless it reads at its base.
     pub fn begin_block(
@@ -123,8 +136,9 @@ impl SerialExecutor {
     ) -> Option<()> {
         let mut identities = header.identities;
         // Growing the window for each request would rebuild its index several times.
+        // A slice shares new cells with the later ones, so the mean slice has half as many as the first.
         let anticipated_count = match block.next_slice {
-            0 => MAX_ANTICIPATED_CELLS.min(identities.len() * usize::from(block.slice_count)),
+            0 => MAX_ANTICIPATED_CELLS.min(identities.len() * usize::from(block.slice_count) / 2),
             _ => 0,
         };
         self.window

@@ -6,9 +6,9 @@
 //! therefore reported without the credits that earlier groups have reported.
 
 use bytes::Bytes;
-use kiroa_types::{Cells, append_varint};
+use kiroa_types::{Cells, append_varint, prefetch_line};
 
-use super::datum::Datum;
+use super::{change_window::PREFETCH_DISTANCE, datum::Datum};
 
 /// What the block's groups have reported of one shared cell.
 #[derive(Clone, Copy, Default)]
@@ -74,8 +74,13 @@ impl PendingReplies {
         self.group_count += 1;
         self.reports.resize(cells.count_cells(), Report::default());
         let (group, mut shared_cells) = (self.group_count, self.shared_cells.iter());
+        let mut later_cells = self.shared_cells.iter().skip(PREFETCH_DISTANCE);
         let complete_reply = |mut reply: PendingReply| {
             for &cell in shared_cells.by_ref().take(reply.shared_count) {
+                if let Some(&later) = later_cells.next() {
+                    prefetch_line(&self.reports[later as usize]);
+                    cells.prefetch_cell(later as usize);
+                }
                 let (cell, report) = (cell as usize, &mut self.reports[cell as usize]);
                 if std::mem::replace(&mut report.group, group) == group {
                     Datum::NONE.append_to(&mut reply.bytes);

@@ -68,6 +68,8 @@ pub(super) struct ReadLayout {
     pub(super) keys: Vec<Key>,
     /// For each access, the index of its key.
     pub(super) key_indexes: Vec<u32>,
+    /// For each access, its mode. The access sets hold these too, but in 33 times as many bytes.
+    pub(super) access_modes: Vec<AccessMode>,
     /// For each key, the mode of all its accesses, or a write if they differ.
     pub(super) key_modes: Vec<AccessMode>,
     /// For each key, the index of its base value, or [`NOT_READ`] if it is only credited.
@@ -123,6 +125,7 @@ impl ReadLayout {
             .map(|count| KeyList::try_from(rest.split_to(count * 32)).expect("keys are whole"))
             .collect();
         let layout = Self {
+            access_modes: accesses.iter().map(|access| access.mode).collect(),
             key_modes,
             keys: table.into_keys(),
             key_indexes,

@@ -80,7 +80,7 @@ impl Chain {
         )
     }
 
-    fn run_blocks(mut self, blocks: &[ChainBlock]) -> Result<Trace, ExecutionError> {
+    fn run_blocks(&mut self, blocks: &[ChainBlock]) -> Result<Trace, ExecutionError> {
         for (block, read_height, slice_count) in blocks {
             self.execute_through(*read_height)?;
             let mut pipeline = Pipeline::new(
@@ -102,7 +102,7 @@ impl Chain {
         }
         self.execute_through(u64::MAX)?;
         assert_eq!(self.planner.plan_blocks(1), []);
-        Ok(self.trace)
+        Ok(std::mem::take(&mut self.trace))
     }
 
     fn execute_through(&mut self, height: u64) -> Result<(), ExecutionError> {
@@ -217,7 +217,7 @@ fn run_toy_blocks(blocks: &[&[&[u8]]], read_heights: &[u64]) -> Trace {
 fn random_chains_match_the_reference_with_and_without_collisions() {
     let (mut transaction_count, mut dependent_count) = (0, 0);
     for seed in 0..3000 {
-        let (chain, blocks) = draw_toy_chain(seed, 16);
+        let (mut chain, blocks) = draw_toy_chain(seed, 16);
         dependent_count += chain
             .run_blocks(&blocks)
             .unwrap()
@@ -230,6 +230,22 @@ fn random_chains_match_the_reference_with_and_without_collisions() {
             .sum::<u32>();
     }
     assert!((transaction_count / 5..transaction_count * 4 / 5).contains(&dependent_count));
+}
+
+/// All chains have the same keys and the same seed, so a retained change would be found.
+#[test]
+fn p2_recycled_executor_retains_nothing_of_its_chain() {
+    let mut executor = SerialExecutor::new();
+    for seed in 0..200 {
+        let (mut chain, blocks) = draw_toy_chain(seed, 6);
+        chain.serial_executor = executor;
+        let expected = draw_toy_chain(seed, 6).0.run_blocks(&blocks);
+        assert_eq!(chain.run_blocks(&blocks), expected);
+        executor = chain.serial_executor.recycle_memory().unwrap();
+        assert_eq!(executor.count_changes(), 0);
+    }
+    let next_block = toy::build_block(7, &[]);
+    assert!(executor.begin_block(next_block.context(), 5, 0).is_err());
 }
 
 #[test]
@@ -352,10 +368,13 @@ fn wrong_number_of_values_or_verdicts_is_refused() {
         let mut chain = Chain::with_toy(0, FINGERPRINT_BITS);
         let mut pipeline = Pipeline::new(Arc::new(Toy), &block, 1, FINGERPRINT_BITS, true);
         pipeline.executors[0].push_input(input);
-        pipeline.run_slice(0, &chain.reference).unwrap();
-        chain.planner.push_block(1, 0, &pipeline.summaries).unwrap();
-        chain.unsealed.push_back((block.clone(), 0, pipeline));
-        assert_eq!(chain.execute_through(1), Err(ExecutionError::WrongCount));
+        // The verdicts are used before the program arrives, and the values after it.
+        let result = pipeline.run_slice(0, &chain.reference).and_then(|()| {
+            chain.planner.push_block(1, 0, &pipeline.summaries).unwrap();
+            chain.unsealed.push_back((block.clone(), 0, pipeline));
+            chain.execute_through(1)
+        });
+        assert_eq!(result, Err(ExecutionError::WrongCount));
     }
 }
 

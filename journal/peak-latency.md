@@ -1,0 +1,42 @@
+# The latency of a preloaded peak block
+
+## Question and method
+
+Where does a preloaded `skewed` block of 300,000 transactions spend its time on the production layout, and what sets its
+tail? One machine cannot answer that: its links are free, and its twelve replicas share cores.
+
+A temporary patch logged every message, large frame and job, the latter with its wait, CPU time and page faults. A script
+aligned the clocks by the fastest messages. All runs had 50 million keys and CUBIC, and verified every root unless stated.
+Each borrowed set of machines differs: one verified a batch in 52 ms of CPU, the next in 88. So only runs on one set are compared,
+and the time of a single job is better evidence than a p50 of 20 blocks.
+
+## The baseline
+
+`646e9e2` on set A, in ms after the coordinator had the manifest; first to last node, medians of 20 blocks:
+
+| assigned | summaries arrive | prefetched | planned | requests arrive | replies leave | collected | staged | hashed, logged | committed |
+|---|---|---|---|---|---|---|---|---|---|
+| 2 to 3 | 5 to 8 | 7 to 15 | 12 | 20 to 36 | 40 to 81 | 89 to 93 | 94 to 103 | 105 to 128 | 121 |
+
+The p50 / p99 from the scheduled time was 127 / 169 ms, and 360 / 1,375 ms with late messages.
+
+Three earlier beliefs were wrong:
+
+- **The executor's link was not the limit.** Its 6.1 MB arrived in 16 ms. The executor then needed 40 ms of CPU, where its benchmark
+  reports 10.6. The benchmark takes the best of seven passes, in which 9 MB of tables stay in a cache that it has to itself.
+- **The planner was not slow.** It took 3.2 ms. The 22 ms of an earlier run did not recur.
+- **Late messages did not cause the tail.** One shard was three times slower than the others, and had not verified its batch when
+  the block was ordered. It was suspected, the block then went whole through the coordinator, and the next blocks queued behind it.
+  A run without late messages did the same: 127 / 552 ms.
+
+## Changes
+
+| change | cause | effect by itself |
+|---|---|---|
+| The executor prefetches a cell's entry, value and report, and sizes its index for half as many cells. | Four dependent cache misses for each of 177,000 shared cells. | A replay on a loaded machine: 25 to 27 ms before, 14 to 18 after. |
+| A new chain reuses the last one's memory. | 13% of the replay was the zeroing of huge pages. | With the previous row, on set B: 28 ms of CPU before, 13 to 20 after, and no page fault. |
+| The digest of a write set uses a buffer of 64 KiB. | It allocated 2.8 MB: 700 page faults at up to 20 µs each, with the log and the root waiting for it. | Set A: the log job took 13 to 23 ms of CPU and ended with the root. Set B: it ends 9 ms before the root. |
+| A slice derives its records while it awaits its program, and executes every transaction from its record. | It read 9 MB of transactions and access sets after the program. | Small: 13 ns of 303 for each transaction, in a warm benchmark. |
+| Requests are paced from the first one, not from the end of the first group. | The delay was shorter than the slice's own job for six slices, so those competed. | See below. |
+| The client hashes batches when it preloads them. | It checked its references after the scheduled time, by hashing 52 MB. | One machine: the coordinator had the manifest after 6 ms. |
+| The harness preloads once the previous block has committed, at the latest two thirds of an interval ahead. | Upload and verification take 130 to 180 ms, and had 150. One slow block then made the next one slow. | A change of the load, not of the nodes. Batches still arrive within the preceding interval. |
