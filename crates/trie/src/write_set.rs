@@ -17,6 +17,8 @@ use crate::{
 /// The share of a change in a filter and an undo tree, which are built later or never.
 const DERIVED_BYTES_PER_CHANGE: usize = 12;
 
+const DIGEST_BUFFER_BYTES: usize = 64 << 10;
+
 struct Contents {
     layout: Layout,
     base: StateVersion,
@@ -103,10 +105,17 @@ impl WriteSet {
 
     /// Computes the digest of the changes, each as `key, length u8, new value`.
     pub fn digest(&self) -> Hash {
-        let mut bytes = Vec::with_capacity(self.len() * size_of::<Record>());
-        self.iter()
-            .for_each(|record| append_record(&mut bytes, record));
-        Hash::digest(&bytes)
+        // A buffer for all changes would take megabytes of fresh pages from the path to the commit.
+        let mut bytes = Vec::with_capacity(DIGEST_BUFFER_BYTES + 2 * size_of::<Record>());
+        let mut hasher = blake3::Hasher::new();
+        self.iter().for_each(|record| {
+            append_record(&mut bytes, record);
+            if bytes.len() >= DIGEST_BUFFER_BYTES {
+                // BLAKE3 fills its SIMD lanes only with inputs that are aligned to their size.
+                hasher.update(bytes.drain(..DIGEST_BUFFER_BYTES).as_slice());
+            }
+        });
+        Hash(hasher.update(&bytes).finalize().into())
     }
 
     /// Encodes the changes relative to the base version, in about 7 bytes for an existing counter.

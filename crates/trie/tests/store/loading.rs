@@ -164,6 +164,21 @@ fn replay_hashes_only_the_last_of_many_write_sets() {
 }
 
 #[test]
+fn digest_of_a_write_set_that_exceeds_its_buffer_covers_every_change() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let keys = draw_keys(&mut rng, 50_000, 0.0);
+    let store = create_store(create_layout(1, 0, 16), &Default::default());
+    let mut updates = kiroa_types::UpdateListBuilder::default();
+    for key in std::collections::BTreeSet::from_iter(keys) {
+        updates.push_credit(&key, 1);
+    }
+    let write_set = store.resolve(GENESIS, &[updates.finish()]).unwrap();
+    let changes = extract_changes(&write_set.encode_self_contained()).unwrap();
+    assert!(changes.len() > 1 << 20);
+    assert_eq!(write_set.digest(), Hash::digest(&changes));
+}
+
+#[test]
 fn undoing_write_sets_of_either_encoding_restores_segments_of_later_heights() {
     for seed in 0..20 {
         let mut rng = StdRng::seed_from_u64(seed);
