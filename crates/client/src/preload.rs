@@ -55,9 +55,7 @@ impl Submission {
                 references.len()
             )));
         }
-        // The block waits for this check, so the batches are hashed on all worker threads.
-        let hash_batch = |batch: Bytes| run_in_task(async move { Hash::digest(&batch) });
-        let digests = join_all(batches.map(hash_batch)).await;
+        let digests = compute_batch_digests(&self.block).await;
         match (digests.iter().zip(references)).position(|(digest, it)| *digest != it.digest) {
             Some(index) => Err(ApiError::InvalidRequest(format!(
                 "reference {index} of height {height} does not have the digest of batch {index}"
@@ -72,6 +70,15 @@ impl Submission {
             content: Some(content),
         }
     }
+}
+
+/// Hashes the batches of `block` on all worker threads. The block retains the digests.
+async fn compute_batch_digests(block: &Block) -> Vec<Hash> {
+    let hash_batch = |index| {
+        let block = block.clone();
+        run_in_task(async move { block.get_batch_digest(index) })
+    };
+    join_all((0..block.iter_batches().len()).map(hash_batch)).await
 }
 
 /// Returns whether `cause` says that the shards cannot get a block's transactions.
@@ -216,6 +223,8 @@ impl Client {
                 }
             }
         }
+        // The submission needs these for its check, which would otherwise delay the ordered block.
+        compute_batch_digests(&block).await;
         let references = references.into_iter().collect();
         Submission { block, references }
     }

@@ -3,7 +3,10 @@
 mod cutter;
 mod parser;
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 pub use cutter::RunCutter;
@@ -205,15 +208,26 @@ impl Transactions {
     }
 }
 
-/// A block whose framing and limits are valid.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A block whose framing and limits are valid. Cloning is cheap.
+#[derive(Clone, Debug)]
 pub struct Block {
     bytes: Bytes,
     context: BlockContext,
     batches: Vec<Range<usize>>,
     /// Offset of each transaction's length prefix.
-    transaction_offsets: Vec<u32>,
+    transaction_offsets: Arc<Vec<u32>>,
+    /// One for each batch. Clones share them.
+    batch_digests: Arc<[OnceLock<Hash>]>,
 }
+
+/// The other fields are derived from the bytes.
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Block {}
 
 impl Block {
     /// Validates `bytes`, which must hold exactly one block.
@@ -276,11 +290,13 @@ impl Block {
 
     /// Computes `block_hash`.
     pub fn compute_hash(&self) -> Hash {
-        let digests: Vec<_> = self
-            .batches
-            .iter()
-            .map(|range| Hash::digest(&self.bytes[range.clone()]))
-            .collect();
+        let digests = Vec::from_iter((0..self.batches.len()).map(|it| self.get_batch_digest(it)));
         compute_block_hash(&self.context, &digests)
+    }
+
+    /// Returns the digest of batch `index`, which must exist. Only the first call hashes the batch.
+    pub fn get_batch_digest(&self, index: usize) -> Hash {
+        let hash_batch = || Hash::digest(&self.bytes[self.batches[index].clone()]);
+        *self.batch_digests[index].get_or_init(hash_batch)
     }
 }

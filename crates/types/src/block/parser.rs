@@ -169,8 +169,9 @@ impl BlockParser {
         Ok(Block {
             bytes,
             context: self.context.expect("`new` checked that the header fits"),
+            batch_digests: self.batches.iter().map(|_| Default::default()).collect(),
             batches: self.batches,
-            transaction_offsets: self.transaction_offsets,
+            transaction_offsets: self.transaction_offsets.into(),
         })
     }
 }
