@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use futures::{Stream, StreamExt};
 use kiroa_client::{ChainSubmission, Client, ClientOptions, Commit, SubmitOptions};
 use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep_until},
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 /// Number of blocks that are uploaded ahead at a time.
@@ -23,8 +23,9 @@ pub struct LoadArguments {
     /// scheduled time. Without it, blocks are sent as fast as the cluster accepts them.
     #[arg(long, value_parser = crate::parse_duration)]
     pub interval: Option<Duration>,
-    /// Upload each block to the shards ahead of its submission, by half the interval. A block
-    /// with a batch for every shard is sent as unordered batches, and submitted by reference.
+    /// Upload each block to the shards once the previous one has committed, and at the latest two
+    /// thirds of an interval before its submission. A block with a batch for every shard is sent as
+    /// unordered batches, and submitted by reference.
     #[arg(long)]
     pub preload: bool,
     /// Send whole blocks to the coordinator, as a plain gRPC caller does, and nothing to the shards.
@@ -103,14 +104,7 @@ async fn sleep_precisely(deadline: Instant) {
 }
 
 /// Preloads the batches of `block` if they can occupy every shard, and otherwise uploads its runs.
-async fn preload_block(
-    client: Client,
-    mut block: ChainSubmission,
-    start: Option<Instant>,
-) -> ChainSubmission {
-    if let Some(start) = start {
-        sleep_until(start).await;
-    }
+async fn preload_block(client: Client, mut block: ChainSubmission) -> ChainSubmission {
     let (content, shards) = (block.submission.block.clone(), client.list_upload_shards());
     if content.iter_batches().len() >= shards.len() {
         block.submission = client.preload_block(content, &shards).await;
@@ -121,6 +115,17 @@ async fn preload_block(
     block
 }
 
+/// Waits until the `block_count` earlier blocks have committed, or until `deadline`. An earlier upload
+/// would compete with those blocks, and a later one leaves a slow shard no time to verify.
+async fn wait_for_commits(
+    mut commit_count: watch::Receiver<usize>,
+    block_count: usize,
+    deadline: Instant,
+) {
+    let commits = commit_count.wait_for(|&count| count >= block_count);
+    timeout_at(deadline, commits).await.ok();
+}
+
 /// Passes `blocks` to `submitter` at their scheduled times. The schedule starts with the first.
 async fn schedule_blocks(
     client: &Client,
@@ -128,26 +133,33 @@ async fn schedule_blocks(
     arguments: LoadArguments,
     submitter: mpsc::Sender<ChainSubmission>,
     schedule: mpsc::UnboundedSender<ScheduledBlock>,
+    commit_count: watch::Receiver<usize>,
 ) -> Result<()> {
     let lead = arguments
         .interval
         .filter(|_| arguments.preload)
-        .unwrap_or_default()
-        / 2;
+        .map_or(Duration::ZERO, |interval| interval * 2 / 3);
     let mut next_time = None;
-    let prepared = blocks.map(|block| {
+    let prepared = blocks.enumerate().map(|(index, block)| {
         let scheduled_at = arguments.interval.map(|interval| {
             let time = next_time.unwrap_or_else(|| Instant::now() + lead);
             next_time = Some(time + interval);
             time
         });
         let (client, block) = (client.clone(), block.map(Into::into));
+        let commit_count = commit_count.clone();
         async move {
             let block = match arguments.preload {
                 false => block?,
                 true => {
-                    let start = scheduled_at.map(|time| time - lead);
-                    tokio::spawn(preload_block(client, block?, start)).await?
+                    let block = block?;
+                    let task = async move {
+                        if let Some(time) = scheduled_at {
+                            wait_for_commits(commit_count, index, time - lead).await;
+                        }
+                        preload_block(client, block).await
+                    };
+                    tokio::spawn(task).await?
                 }
             };
             anyhow::Ok((block, scheduled_at))
@@ -190,11 +202,13 @@ pub async fn drive_load(
     });
     // The submitter's window bounds this channel.
     let (schedule_sender, mut schedule) = mpsc::unbounded_channel();
-    let sending =
-        async { Ok(schedule_blocks(client, blocks, arguments, submitter, schedule_sender).await) };
+    let (count_sender, count) = watch::channel(0);
+    let sending = schedule_blocks(client, blocks, arguments, submitter, schedule_sender, count);
+    let sending = async { Ok(sending.await) };
     let receiving = async {
         while let Some(commit) = commits.recv().await {
             let commit = commit?;
+            count_sender.send_modify(|count| *count += 1);
             let block = schedule
                 .try_recv()
                 .context("a result has no scheduled block")?;
