@@ -246,3 +246,30 @@ def test_indexer_refuses_to_resume_on_another_chain(start_cluster, dense, tmp_pa
     assert run_indexer(cluster, blocks).returncode == 0
     with closing(sqlite3.connect(database_path)) as database:
         assert database.execute("SELECT count(*) FROM blocks").fetchone() == (len(blocks),)
+
+
+def test_feed_and_proofs_continue_through_two_splits(start_cluster, dense):
+    cluster = start_cluster(FEED)
+    client = cluster.open_client()
+    feed, blocks, changes = client.stream_changes(1), iter(dense.blocks), []
+
+    def commit_block():
+        result = client.submit_block(next(blocks))
+        changes.append(next(feed))
+        assert (changes[-1].header, changes[-1].receipts) == (result.header, result.receipts)
+        assert list(changes[-1].records) == sorted(changes[-1].records)
+        proven = client.get_records(changes[-1].records).records
+        assert changes[-1].records == {record.key: record.value for record in proven}
+
+    for _ in range(2):
+        commit_block()
+        children = run_command("cluster", "--dir", cluster.directory, "split").split()
+        # Only the parents can answer, each for both of its children.
+        with closing(cluster.open_client().stream_changes(1)) as replay:
+            assert list(islice(replay, len(changes))) == changes
+        commit_block()
+        for node in children:
+            cluster.start_node(node)
+        run_command("cluster", "--dir", cluster.directory, "wait", "--timeout", "120s")
+    commit_block()
+    assert list(islice(client.stream_changes(1), len(changes))) == changes

@@ -11,12 +11,13 @@ use kiroa_protocol::{
 };
 use kiroa_trie::{Proof, ProofLeaf};
 use kiroa_types::{
-    Block, BlockContext, Hash, Header, MembershipRecord, NodeId, RulesDigest, Run, RunDescriptor,
-    Runtime, RuntimeDescription, StateVersion, SubtreeRoot, VoterSet,
+    Block, BlockContext, Hash, Header, LayoutPhase, MembershipRecord, NodeId, RecordPosition,
+    RulesDigest, Run, RunDescriptor, Runtime, RuntimeDescription, StateVersion, SubtreeRoot,
+    VoterSet,
     limits::{MAX_QUERY_KEYS, MAX_SLICES},
 };
 
-use crate::proto::{self, block::Content, subtree_root::Node};
+use crate::proto::{self, block::Content, membership_record::Phase, subtree_root::Node};
 
 fn encode_hash(hash: Hash) -> Bytes {
     Bytes::copy_from_slice(&hash.0)
@@ -474,6 +475,19 @@ define_conversions!(
 );
 
 define_conversions!(
+    RecordPosition,
+    proto::RecordPosition,
+    |position| Self {
+        epoch: position.epoch,
+        sequence: position.sequence,
+    },
+    |message| Self {
+        epoch: message.epoch,
+        sequence: message.sequence,
+    }
+);
+
+define_conversions!(
     MembershipRecord,
     proto::MembershipRecord,
     |record| Self {
@@ -484,6 +498,11 @@ define_conversions!(
         set: Some(record.set.into()),
         next_set: record.next_set.map(Into::into),
         learners: record.learners.into_iter().map(Into::into).collect(),
+        phase: match record.phase {
+            LayoutPhase::Pending => None,
+            LayoutPhase::Serving { origin } => Some(Phase::Origin(origin.into())),
+            LayoutPhase::Sealed { successor } => Some(Phase::Successor(successor.into())),
+        },
     },
     |message| Self {
         epoch: message.epoch,
@@ -493,6 +512,15 @@ define_conversions!(
         set: parse_required("set", message.set)?,
         next_set: message.next_set.map(TryInto::try_into).transpose()?,
         learners: parse_replica_indexes(message.learners)?,
+        phase: match message.phase {
+            None => LayoutPhase::Pending,
+            Some(Phase::Origin(origin)) => LayoutPhase::Serving {
+                origin: origin.try_into()?,
+            },
+            Some(Phase::Successor(successor)) => LayoutPhase::Sealed {
+                successor: successor.try_into()?,
+            },
+        },
     }
 );
 

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use kiroa_client::ClientError;
-use kiroa_config::{ClientRole, Cluster, ClusterConfig};
+use kiroa_config::{ClientRole, ClusterConfig};
 use kiroa_recovery::{ExportOptions, ExportSource, prevents_election};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, PieceSource, RangeRecords, SnapshotError, StorageError,
@@ -34,7 +34,7 @@ const MAX_OBJECT_BLOCKS: u64 = 1024;
 /// One partition's blocks that have arrived and are not joined yet.
 type BlockQueue = VecDeque<(BlockRecord, CommittedHeader)>;
 
-/// A running cluster, with the partitions that its directory had when it was opened.
+/// A running cluster, with the partitions that were serving when it was opened.
 pub struct ClusterReader {
     pub(crate) directory: PathBuf,
     pub(crate) runtime: Handle,
@@ -63,13 +63,11 @@ impl ClusterReader {
     /// Opens a cluster directory or a client's bundle. A call fails once no replica of a partition
     /// has answered usefully for `timeout`.
     pub fn open(runtime: Handle, directory: &Path, timeout: Duration) -> Result<Self> {
-        let cluster = Cluster::open(directory).map_err(ClientError::from)?;
-        let partitioning = cluster.config.topology.partitioning;
         let options = ExportOptions {
             timeout,
             exact_height: None,
             is_loss_accepted: false,
-            partitions: (0..partitioning.partition_count()).collect(),
+            partitions: Vec::new(),
             report_line: |line| tracing::info!("{line}"),
         };
         let source = ExportSource::open(runtime.clone(), directory, options)?;
@@ -77,10 +75,10 @@ impl ClusterReader {
             return Err(BackupError::QueryRole(directory.to_owned()));
         }
         Ok(Self {
+            partitioning: source.get_partitioning(),
             source,
             directory: directory.to_owned(),
             runtime,
-            partitioning,
             timeout,
         })
     }

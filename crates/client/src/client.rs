@@ -14,7 +14,7 @@ use hyper_util::rt::TokioIo;
 use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, HistoryInterceptor};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
 use kiroa_protocol::LatencyEstimator;
-use kiroa_types::{Block, Hash, Header, HistoryId, NodeId, Topology};
+use kiroa_types::{Block, Hash, Header, HistoryId, NodeId, PartitionId, Topology};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::{
@@ -177,10 +177,18 @@ impl Client {
         revision.coordinators.addresses.keys().copied().collect()
     }
 
-    /// Lists the state nodes of `partition`, including its spares.
-    pub(crate) fn list_replicas(&self, partition: u16) -> Vec<NodeId> {
+    /// Lists the state nodes that may have the keys of `partition`, by name: its replicas and spares,
+    /// and during a split those of its parent.
+    pub(crate) fn list_replicas(&self, partition: PartitionId) -> Vec<NodeId> {
         let revision = self.shared.directory.get_revision();
-        revision.cluster.config.list_replicas(partition)
+        let partitions = partition.get_parent().into_iter().chain([partition]);
+        Vec::from_iter(partitions.flat_map(|it| revision.cluster.config.list_partition_nodes(it)))
+    }
+
+    /// Returns whether the directory's targets have the layout of `partition`.
+    pub(crate) fn has_partition(&self, partition: PartitionId) -> bool {
+        let revision = self.shared.directory.get_revision();
+        revision.cluster.config.get_partition_id(partition.index) == partition
     }
 
     /// Returns the history of every result of this client. Store it with them, and pass it as

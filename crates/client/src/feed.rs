@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, future::try_join_all, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::BlockResult;
-use kiroa_types::{Hash, Header, Key, StateVersion};
+use kiroa_types::{Hash, Header, Key, Partitioning, StateVersion};
 
 /// A committed block with the records that it changed.
 // docs/feed.md destructures every field, so a new one would break its readers.
@@ -33,6 +33,24 @@ fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<
         records.push((key, packed.split_to(start + length).slice(start..)));
     }
     Some(())
+}
+
+/// Returns those of a parent's `packed` records that belong to its child `partition`. Truncated ones
+/// stay, so that the join refuses them.
+fn select_half(packed: Bytes, partitioning: Partitioning, partition: u16) -> Bytes {
+    let mut offset = 0;
+    while let Some((key, [length, ..])) = packed[offset..].split_first_chunk()
+        && partitioning.find_partition(&Hash(*key)) % 2 == 0
+    {
+        offset += size_of::<Key>() + 1 + usize::from(*length);
+        if offset > packed.len() {
+            return packed;
+        }
+    }
+    match partition % 2 {
+        0 => packed.slice(..offset),
+        _ => packed.slice(offset..),
+    }
 }
 
 /// Joins every partition's part of the block at `height`, whose `parent` may be known.
@@ -70,6 +88,16 @@ fn join_partitions(
     })
 }
 
+fn create_partition_feeds(client: &Client) -> Vec<PartitionFeed> {
+    let config = client.get_config();
+    let partitioning = config.topology.partitioning;
+    let indexes = 0..partitioning.partition_count();
+    Vec::from_iter(
+        indexes
+            .map(|index| PartitionFeed::new(client, partitioning, config.get_partition_id(index))),
+    )
+}
+
 struct ChangeFeed {
     client: Client,
     height: u64,
@@ -82,7 +110,10 @@ impl ChangeFeed {
         let (client, height) = (&self.client, self.height);
         // The recovery may have given up the buffered blocks too.
         client.check_history()?;
-        if self.partitions.iter().any(|feed| feed.blocks.is_empty()) {
+        while self.partitions.iter().any(|feed| feed.blocks.is_empty()) {
+            if !client.has_partition(self.partitions[0].partition) {
+                self.partitions = create_partition_feeds(client);
+            }
             try_join_all((self.partitions.iter_mut()).map(|feed| feed.fill_buffer(client, height)))
                 .await?;
         }
@@ -100,8 +131,8 @@ impl ChangeFeed {
 
 impl Client {
     /// Yields every committed block from `start_height` on, with its receipts and changed records,
-    /// across failures and changes of replicas. It waits for the next block without a limit. An error skips no
-    /// height: it is [`NotRetained`](crate::ApiError::NotRetained) if no replica of a partition has the next block.
+    /// across failures, changes of replicas and splits. It waits for the next block without a limit. An error
+    /// skips no height: it is [`NotRetained`](crate::ApiError::NotRetained) if no replica of a partition has the next block.
     ///
     /// To resume in another process, store [`Self::history_id`] with the last height, and pass it as
     /// [`ClientOptions::history_id`](crate::ClientOptions::history_id).
@@ -111,14 +142,11 @@ impl Client {
         &self,
         start_height: u64,
     ) -> impl Stream<Item = Result<BlockChanges, ClientError>> + use<> {
-        let partitions = 0..self.topology().partitioning.partition_count();
         let feed = ChangeFeed {
             client: self.clone(),
             height: start_height,
             parent: None,
-            partitions: partitions
-                .map(|partition| PartitionFeed::new(self, partition))
-                .collect(),
+            partitions: create_partition_feeds(self),
         };
         stream::unfold(feed, async |mut feed| Some((feed.read_block().await, feed)))
     }

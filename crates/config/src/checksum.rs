@@ -48,7 +48,8 @@ impl ClusterConfig {
     fn format_replication_values(&self) -> String {
         let mut values = format!("{} {}", self.initial_replica_count, self.min_tolerance);
         values.extend(self.get_recovered_history_id().map(|id| format!(" {id}")));
-        for table in &self.targets {
+        values.extend(self.splits.iter().map(|index| format!(" split {index}")));
+        for table in self.targets.iter().chain(&self.parents) {
             values += &format!("\n{}", table.next_replica);
             for group in [&table.replicas, &table.spares, &table.leaving] {
                 values += ";";
@@ -77,9 +78,9 @@ impl ClusterConfig {
             Checksum {
                 prefix: "# checksum of history and replicas: ",
                 values: self.format_replication_values(),
-                mismatch: "its history_id, initial_replicas, min_tolerance or [[targets]] do not \
-                    match their checksum; take the file from a bundle or a host, and change them \
-                    only with `kiroa cluster` and `kiroa recover`",
+                mismatch: "its history_id, initial_replicas, min_tolerance, splits, [[targets]] or \
+                    [[parents]] do not match their checksum; take the file from a bundle or a host, \
+                    and change them only with `kiroa cluster` and `kiroa recover`",
             },
         ]
     }

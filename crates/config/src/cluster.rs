@@ -117,6 +117,10 @@ pub struct ClusterConfig {
     pub initial_replica_count: u16,
     /// The replicas of each partition.
     pub targets: Vec<TargetTable>,
+    /// During a split, the replicas of the previous layout. Otherwise empty.
+    pub parents: Vec<TargetTable>,
+    /// For each earlier layout, the oldest first, the highest `next_replica` of its partitions.
+    pub splits: Vec<u16>,
     /// As [`kiroa_types::ClusterMembers::min_tolerance`].
     pub min_tolerance: u16,
     /// The address of every current node.
@@ -154,8 +158,12 @@ struct ConfigFile {
     replicas: u16,
     initial_replicas: Option<u16>,
     min_tolerance: Option<u16>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    splits: Vec<u16>,
     base: Header,
     targets: Option<Vec<TargetTable>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    parents: Vec<TargetTable>,
     #[serde(default, skip_serializing_if = "Tuning::is_empty")]
     tuning: Tuning,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -218,6 +226,8 @@ impl ClusterConfig {
                 .targets
                 .unwrap_or_else(|| TargetTable::create_tables(topology)),
             min_tolerance: file.min_tolerance.unwrap_or(topology.get_tolerance()),
+            parents: file.parents,
+            splits: file.splits,
             nodes: BTreeMap::new(),
             zones: file.zones,
             tuning: file.tuning,
@@ -227,6 +237,7 @@ impl ClusterConfig {
         config.check_targets()?;
         let names = ClusterMembers {
             targets: config.list_members().targets,
+            parents: config.list_members().parents,
             ..ClusterMembers::new(topology)
         };
         let mut addresses = BTreeSet::new();
@@ -273,6 +284,8 @@ impl ClusterConfig {
             min_tolerance: Some(self.min_tolerance),
             base: self.base,
             targets: Some(self.targets.clone()),
+            parents: self.parents.clone(),
+            splits: self.splits.clone(),
             zones: self.zones.clone(),
             tuning: self.tuning.clone(),
             nodes: nodes

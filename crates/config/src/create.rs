@@ -142,6 +142,8 @@ pub fn write_cluster(
         topology: spec.topology,
         initial_replica_count: spec.topology.replica_count,
         targets: TargetTable::create_tables(spec.topology),
+        parents: Vec::new(),
+        splits: Vec::new(),
         min_tolerance: spec.topology.get_tolerance(),
         nodes: spec.hosts.assign_addresses(spec.topology, spec.base_port)?,
         zones: spec.hosts.collect_zones()?,

@@ -195,15 +195,8 @@ fn count_same_role(nodes: &[NodeId], node: NodeId) -> usize {
 
 /// Returns whether two nodes have one role and, if they are replicas, one partition.
 fn are_substitutes(node: NodeId, other: NodeId) -> bool {
-    match (node, other) {
-        (
-            NodeId::State { partition, .. },
-            NodeId::State {
-                partition: other, ..
-            },
-        ) => partition == other,
-        _ => std::mem::discriminant(&node) == std::mem::discriminant(&other),
-    }
+    std::mem::discriminant(&node) == std::mem::discriminant(&other)
+        && node.get_partition_id() == other.get_partition_id()
 }
 
 pub(crate) fn holds_same_partition(nodes: &[NodeId], node: NodeId) -> bool {

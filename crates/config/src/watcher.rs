@@ -104,7 +104,7 @@ impl Cluster {
 
 fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), String> {
     let list_constants = |config: &ClusterConfig| {
-        let layout = (config.topology.partitioning, config.initial_replica_count);
+        let layout = (config.count_partitions(0), config.initial_replica_count);
         let origin = (config.genesis_digest, config.base);
         (config.cluster_id, config.runtime.clone(), origin, layout)
     };
@@ -127,6 +127,8 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
             "it has revision {}, but revision {} was loaded",
             next.revision, loaded.revision
         ))
+    } else if !next.splits.starts_with(&loaded.splits) {
+        Err("it lacks a split of the partitions that was loaded".into())
     } else if let Some(node) = loaded.list_removed_nodes().into_iter().find(is_reused) {
         Err(format!("{node} was removed, and ids are never reused"))
     } else if let Some((name, record)) = loaded.credentials.iter().find(is_restored) {

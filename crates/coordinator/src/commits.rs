@@ -106,6 +106,8 @@ pub(crate) struct Commits {
     receipt_requests: ReceiptRequests,
     /// Set once results disagree. Nothing commits until the process restarts.
     divergence: Option<ApiError>,
+    /// Whether a split holds the watermark.
+    is_paused: bool,
     block_count: u64,
     transaction_count: u64,
 }
@@ -117,6 +119,7 @@ impl Commits {
             receipts: BTreeMap::new(),
             receipt_requests: ReceiptRequests::default(),
             divergence: None,
+            is_paused: false,
             block_count: 0,
             transaction_count: 0,
         }
@@ -138,6 +141,15 @@ impl Commits {
     /// Returns the version whose receipts the heartbeat round at `now` must ask for.
     pub(crate) fn take_receipt_request(&mut self, now: Timestamp) -> Option<StateVersion> {
         self.receipt_requests.take_due_request(now)
+    }
+
+    pub(crate) fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+    }
+
+    /// Forgets the partitions' roots, because another layout has replaced them.
+    pub(crate) fn leave_layout(&mut self) {
+        self.history.clear_partition_roots();
     }
 
     /// Stops commits for good.
@@ -249,7 +261,7 @@ impl Commits {
         epoch: u64,
         session: SessionId,
     ) -> bool {
-        if session.base_version != self.history.committed().version {
+        if self.is_paused || session.base_version != self.history.committed().version {
             return false;
         }
         let Some((result, roots)) =

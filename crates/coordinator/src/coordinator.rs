@@ -1,6 +1,7 @@
 //! The coordinator's state machine, which connects the components.
 
 mod description;
+mod layout;
 mod refusals;
 mod rounds;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use crate::{
     pipeline::{Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
+    split::Split,
     timing::TIMING,
 };
 
@@ -68,7 +70,12 @@ pub struct Coordinator {
     election: Election,
     /// The epoch that `health`, `pipeline` and `requests` belong to, while this coordinator leads it.
     led_epoch: Option<u64>,
+    /// The replicas of the layout in which this coordinator elects.
     replicas: Replicas,
+    /// Present while `cluster.toml` has a later layout.
+    split: Option<Split>,
+    /// The replicas that the split in `cluster.toml` replaces.
+    parent_nodes: Vec<NodeId>,
     reconciler: Reconciler,
     heartbeats: Heartbeats,
     next_shard_heartbeat: Timestamp,
@@ -110,6 +117,8 @@ impl Coordinator {
             election,
             led_epoch: None,
             replicas: Replicas::new(topology),
+            split: None,
+            parent_nodes: Vec::new(),
             reconciler: Reconciler::default(),
             heartbeats: Heartbeats::new(incarnation),
             next_shard_heartbeat: Timestamp::ZERO,
@@ -159,6 +168,7 @@ impl Coordinator {
             },
             latency: self.measure_latency(),
             replicas: &mut self.replicas,
+            children: self.split.as_ref().map(Split::children),
             heartbeats: &mut self.heartbeats,
             commits: &mut self.commits,
         };
@@ -266,6 +276,9 @@ impl Coordinator {
             (NodeId::Shard(id), Message::ShardStatus(status))
                 if Some(status.epoch) == self.led_epoch =>
             {
+                if let Some(split) = &mut self.split {
+                    split.record_shard_revision(id, status.config_revision);
+                }
                 self.health.record_status(id, status, &self.replicas)
             }
             (NodeId::Shard(id), Message::PathProbe(probe)) => self
@@ -273,9 +286,11 @@ impl Coordinator {
                 .detector_mut()
                 .record_probe_reply(self.now, id, probe.sent_at),
             (NodeId::State { .. }, Message::ReplicaStatus(status))
-                if self.heartbeats.is_issued(status.heartbeat) && self.replicas.contains(from) =>
+                if self.heartbeats.is_issued(status.heartbeat)
+                    && (self.replicas.contains(from) || self.is_child(from)) =>
             {
                 match self.rules_fence.admit_claim(from, status.as_ref().into()) {
+                    Ok(true) if self.is_child(from) => self.handle_child_status(from, *status),
                     Ok(true) => self.handle_replica_status(from, *status),
                     Ok(false) => self.ignored_message_count += 1,
                     Err(error) => outbox.stop_node(error),
@@ -378,6 +393,9 @@ impl Coordinator {
             }
             NodeId::State { .. } => {
                 self.replicas.record_reachability(peer, is_reachable);
+                if let Some(split) = &mut self.split {
+                    split.children_mut().record_reachability(peer, is_reachable);
+                }
                 self.heartbeats.request_round(self.now);
             }
             NodeId::Coordinator(_) => self.election.record_reachability(peer, is_reachable),
@@ -407,6 +425,7 @@ impl Coordinator {
 
     /// Takes every step that the current state permits.
     fn advance_state(&mut self, change: Change, outbox: &mut Outbox<Self>) {
+        self.advance_split();
         self.follow_election();
         let (election, context) = &mut self.borrow_election();
         for session in election.advance(context) {
@@ -490,7 +509,7 @@ impl Machine for Coordinator {
                 self.election.set_members(&members);
                 self.health
                     .set_members(&members.shards, self.election.is_leading());
-                self.replicas.set_members(self.now, members);
+                self.set_targets(&members);
             }
             Input::Timeout => {}
         }
@@ -498,7 +517,12 @@ impl Machine for Coordinator {
             return;
         }
         self.advance_state(change, outbox);
-        let deadlines = [self.pipeline.poll_timeout(), self.requests.poll_timeout()];
+        // A seal stops the pipeline with its attempts still live.
+        let pipeline_deadline = self
+            .pipeline
+            .poll_timeout()
+            .filter(|_| self.election.is_active());
+        let deadlines = [pipeline_deadline, self.requests.poll_timeout()];
         let deadlines = deadlines.into_iter().flatten();
         self.deadline = Some(deadlines.fold(self.heartbeats.poll_timeout(), Ord::min));
     }

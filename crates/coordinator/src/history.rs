@@ -80,6 +80,10 @@ impl History {
         }
     }
 
+    pub(crate) fn clear_partition_roots(&mut self) {
+        self.partition_roots.clear();
+    }
+
     /// Lists the root of `partition` at each of the committed `headers`.
     pub(crate) fn list_roots(
         &self,

@@ -25,6 +25,7 @@ mod pipeline;
 mod receipt_requests;
 mod replicas;
 mod requests;
+mod split;
 mod status;
 #[cfg(test)]
 mod test_support;

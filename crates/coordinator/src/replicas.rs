@@ -6,7 +6,10 @@ mod quorums;
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{PartitionReplicas, ReplicaStatus, Timestamp, VersionReport, VotingStatus};
-use kiroa_types::{ClusterMembers, NodeId, Partitioning, SessionId, StateVersion, Topology};
+use kiroa_types::{
+    ClusterMembers, LayoutPhase, NodeId, PartitionTarget, Partitioning, RecordPosition, SessionId,
+    StateVersion, Topology,
+};
 
 pub(crate) use self::{
     partition::{Partition, Quorum},
@@ -168,29 +171,66 @@ pub(crate) struct Replicas {
 }
 
 impl Replicas {
-    /// Creates the replicas of a new cluster. [`Self::set_members`] replaces them.
+    /// Creates the replicas of a new cluster. [`Self::set_targets`] replaces them.
     pub(crate) fn new(topology: Topology) -> Self {
-        let targets = (0..).zip(ClusterMembers::new(topology).targets);
+        Self::from_targets(&ClusterMembers::new(topology).targets)
+    }
+
+    /// Creates the replicas of the layout that has `targets`, without statuses.
+    pub(crate) fn from_targets(targets: &[PartitionTarget]) -> Self {
+        let create_partition = |(index, target)| Partition::new(index, target);
         Self {
-            partitioning: topology.partitioning,
-            partitions: Vec::from_iter(
-                targets.map(|(index, target)| Partition::new(index, target)),
-            ),
+            partitioning: Partitioning::new(targets.len()).expect("cluster.toml is validated"),
+            partitions: Vec::from_iter((0..).zip(targets.to_vec()).map(create_partition)),
             config_revision: 0,
             config_sequence: 0,
         }
     }
 
-    pub(crate) fn set_members(&mut self, now: Timestamp, members: ClusterMembers) {
-        assert_eq!(
-            members.targets.len(),
-            self.partitions.len(),
+    /// Returns whether `targets` are those of this layout. Each layout has its own partition count.
+    pub(crate) fn is_same_layout(&self, targets: &[PartitionTarget]) -> bool {
+        targets.len() == self.partitions.len()
+    }
+
+    /// Applies the `targets` of revision `config_revision`.
+    pub(crate) fn set_targets(
+        &mut self,
+        now: Timestamp,
+        config_revision: u64,
+        targets: &[PartitionTarget],
+    ) {
+        assert!(
+            self.is_same_layout(targets),
             "the partition count has changed"
         );
-        self.config_revision = members.revision;
+        self.config_revision = config_revision;
         self.config_sequence = to_sequence(now);
-        for (partition, target) in self.partitions.iter_mut().zip(members.targets) {
-            partition.set_target(target);
+        for (partition, target) in self.partitions.iter_mut().zip(targets) {
+            partition.set_target(target.clone());
+        }
+    }
+
+    /// Lets elections use the pending records at `origin`, whose parents' seal is durable.
+    pub(crate) fn set_origin(&mut self, origin: RecordPosition) {
+        self.partitions
+            .iter_mut()
+            .for_each(|it| it.set_origin(origin));
+    }
+
+    pub(crate) fn has_origin(&self) -> bool {
+        self.get_first_partition().origin().is_some()
+    }
+
+    /// Returns the partition whose record can seal the layout. Every commit and election needs it.
+    pub(crate) fn get_first_partition(&self) -> &Partition {
+        &self.partitions[0]
+    }
+
+    /// Returns the origin of the next layout, if the current record seals this one.
+    pub(crate) fn find_successor(&self) -> Option<RecordPosition> {
+        match self.get_first_partition().record().phase {
+            LayoutPhase::Sealed { successor } => Some(successor),
+            LayoutPhase::Pending | LayoutPhase::Serving { .. } => None,
         }
     }
 

@@ -4,7 +4,7 @@ use kiroa_protocol::{
     Timestamp, VotingStatus,
     api::{ApiError, PartitionSummary, ReplicaSummary, Standing},
 };
-use kiroa_types::{MembershipRecord, NodeId};
+use kiroa_types::{LayoutPhase, MembershipRecord, NodeId};
 
 use crate::{
     membership::is_record_durable,
@@ -101,7 +101,9 @@ fn get_standing(now: Timestamp, partition: &Partition, replica: &Replica) -> Opt
     let status = replica.get_recent_status(now)?;
     // Operators stop the next replica once this one is `voting`, so an election without that one
     // must already find it in the only set.
-    let is_voter = |record: &MembershipRecord| record.set.voters.contains(&index);
+    let is_voter = |record: &MembershipRecord| {
+        record.phase != LayoutPhase::Pending && record.set.voters.contains(&index)
+    };
     Some(match status.voting_status {
         _ if !record.is_member(index) && target.spares.contains(&index) => Standing::Spare,
         VotingStatus::Loading => Standing::Loading,

@@ -34,7 +34,8 @@ pub fn get_storage_identity(config: &ClusterConfig, partition: u16, replica: u16
         cluster_id: config.cluster_id,
         partition,
         replica,
-        partition_count: config.topology.partitioning.partition_count(),
+        partition_count: config
+            .count_partitions(replica / kiroa_types::limits::REPLICAS_PER_LAYOUT),
         base: config.base,
     }
 }

@@ -255,6 +255,9 @@ pub enum Phase {
     },
     /// Follow the epoch of the live attempts, promising it first if necessary.
     Lead(Leadership),
+    /// Exit permanently: a split has replaced the replica's layout, and its children no longer need
+    /// it. No later epoch can change that.
+    Retire,
 }
 
 /// The state of an elected coordinator.

@@ -38,6 +38,11 @@ impl<T> DigestCache<T> {
         self.byte_count
     }
 
+    /// Removes every value.
+    pub fn clear_values(&mut self) {
+        *self = Self::new(self.max_bytes);
+    }
+
     /// Adds `value`, which has `byte_count` bytes, as the newest entry.
     pub fn insert_value(&mut self, digest: Hash, value: T, byte_count: usize) {
         self.take_value(&digest);

@@ -96,7 +96,7 @@ impl Message {
             Self::ShardStatus(status) => check_shard_status(status),
             Self::ReplicaHeartbeat(heartbeat) => match &heartbeat.phase {
                 Phase::Lead(leadership) => check_leadership(leadership),
-                Phase::Probe { .. } | Phase::Elect { .. } => true,
+                Phase::Probe { .. } | Phase::Elect { .. } | Phase::Retire => true,
             },
             Self::ReplicaStatus(status) => check_replica_status(status),
             Self::PathProbe(probe) => probe.peers.len() <= MAX_LIST_LENGTH,

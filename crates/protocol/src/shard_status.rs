@@ -68,6 +68,8 @@ pub struct ShardStatus {
     pub epoch: u64,
     /// Revision of the shard's live attempts, which shows how recent the status is.
     pub revision: u64,
+    /// The revision of the shard's `cluster.toml`.
+    pub config_revision: u64,
     /// The shard's executable.
     pub build: Build,
     /// Peers to which it has no path.

@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use kiroa_protocol::VotingStatus;
 use kiroa_state_service::ReplicaEvidence;
 use kiroa_storage::CommittedHeader;
-use kiroa_types::{Header, HistoryId, MembershipRecord, NodeId, StateVersion, VoterAnswer};
+use kiroa_types::{
+    ClusterMembers, Header, HistoryId, LayoutPhase, MembershipRecord, NodeId, RecordPosition,
+    StateVersion, VoterAnswer,
+};
 
-use crate::{Objection, PlanError};
+use crate::{Objection, Plan, PlanError};
 
 /// A version that a node knows to be committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +51,10 @@ pub struct Survey {
     pub silent_nodes: Vec<NodeId>,
     /// By height, the headers that [`Self::list_missing_heights`] asks for.
     pub older_headers: BTreeMap<u64, Header>,
+    /// During a split, the answers of the layout that is not surveyed.
+    other_layout: Option<Box<Survey>>,
+    /// The replicas of the children that have not answered, if the parents are surveyed.
+    absent_children: Vec<NodeId>,
 }
 
 /// Returns the header at the watermark, or `None` without state.
@@ -66,7 +73,97 @@ impl Survey {
             known_versions: Vec::new(),
             silent_nodes: Vec::new(),
             older_headers: BTreeMap::new(),
+            other_layout: None,
+            absent_children: Vec::new(),
         }
+    }
+
+    /// Returns the survey of the state nodes of `members` that gave `answers`. During a split it has
+    /// the children if one of them shows that they have taken over, and otherwise the parents.
+    pub fn from_answers(
+        history_id: HistoryId,
+        members: &ClusterMembers,
+        answers: impl IntoIterator<Item = (NodeId, ReplicaEvidence)>,
+    ) -> Self {
+        let [mut targets, mut parents] =
+            [&members.targets, &members.parents].map(|it| Self::new(history_id, it.len() as u16));
+        let parent_nodes = BTreeSet::from_iter(members.list_parent_nodes());
+        for (node, evidence) in answers {
+            match parent_nodes.contains(&node) {
+                true => parents.add_evidence(node, evidence),
+                false => targets.add_evidence(node, evidence),
+            }
+        }
+        if parent_nodes.is_empty() {
+            return targets;
+        }
+        let (mut survey, mut other) = match targets.find_origin() {
+            Some(_) => (targets, parents),
+            None => {
+                let is_absent = |it: &NodeId| {
+                    !parent_nodes.contains(it) && targets.find_evidence(*it).is_none()
+                };
+                parents.absent_children = members.list_state_nodes().filter(is_absent).collect();
+                (parents, targets)
+            }
+        };
+        survey.other_histories.append(&mut other.other_histories);
+        survey.outdated_nodes.append(&mut other.outdated_nodes);
+        survey.other_layout = Some(other.into());
+        survey
+    }
+
+    /// Returns the number of surveyed partitions.
+    pub fn count_partitions(&self) -> u16 {
+        self.partitions.len() as u16
+    }
+
+    fn find_origin(&self) -> Option<RecordPosition> {
+        let mut records = self
+            .iter_replicas()
+            .filter_map(|(_, it)| it.record.as_ref());
+        records.find_map(|record| match record.phase {
+            LayoutPhase::Serving { origin } => Some(origin),
+            LayoutPhase::Pending | LayoutPhase::Sealed { .. } => None,
+        })
+    }
+
+    /// Returns whether the surveyed partitions are sealed, and some child has no quorum that shows
+    /// whether it has later blocks.
+    fn lacks_successor_quorum(&self) -> bool {
+        let Some(LayoutPhase::Sealed { successor }) = self.find_latest_record(0).map(|it| it.phase)
+        else {
+            return false;
+        };
+        let children = self
+            .other_layout
+            .as_ref()
+            .filter(|it| it.partitions.len() > self.partitions.len());
+        let has_quorum = |children: &Self, partition| {
+            let record = children.find_latest_record(partition);
+            record.is_some_and(|it| it.is_electable(Some(successor)))
+                && children.has_quorum(partition)
+        };
+        children.is_some_and(|children| {
+            !(0..children.count_partitions()).all(|it| has_quorum(children, it))
+        })
+    }
+
+    /// As [`Self::iter_replicas`], in both layouts of a split.
+    pub fn iter_all_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaEvidence)> {
+        let others = self.other_layout.iter().flat_map(|it| it.iter_replicas());
+        self.iter_replicas().chain(others)
+    }
+
+    /// Lists, with its incarnation, each replica that must be detached before `plan` is executed:
+    /// its voters, and the other layout of a split, in which blocks could otherwise commit.
+    pub fn list_attached_replicas(&self, plan: &Plan) -> Vec<(NodeId, u64)> {
+        let mut voters = plan.list_voters();
+        voters.retain(|&(node, _)| self.find_evidence(node).is_some_and(|it| !it.is_detached));
+        let others = self.other_layout.iter().flat_map(|it| it.iter_replicas());
+        let others = others.filter(|(_, it)| !it.is_detached && !it.is_log_stalled);
+        voters.extend(others.map(|(node, it)| (node, it.incarnation)));
+        voters
     }
 
     /// Records the answer of the state node `node`.
@@ -179,16 +276,33 @@ impl Survey {
     /// without it, even the latest record that answers may have been replaced.
     pub(crate) fn list_silence_objections(&self) -> Vec<Objection> {
         let is_relevant = |node: &NodeId| match *node {
-            NodeId::State { partition, .. } => !self.has_quorum_among(partition, |_| true),
+            NodeId::State { partition, .. } => {
+                self.is_surveyed(*node) && !self.has_quorum_among(partition, |_| true)
+            }
             _ => true,
         };
         let nodes = self.silent_nodes.iter().copied().filter(is_relevant);
-        nodes.map(Objection::SilentNode).collect()
+        let children = self
+            .absent_children
+            .iter()
+            .copied()
+            .filter(|_| self.lacks_successor_quorum());
+        nodes.chain(children).map(Objection::SilentNode).collect()
+    }
+
+    /// Returns false for a state node of the other layout of a split.
+    fn is_surveyed(&self, node: NodeId) -> bool {
+        let get_layout = |node: NodeId| node.get_partition_id().map(|it| it.layout);
+        self.other_layout.is_none()
+            || self
+                .iter_replicas()
+                .any(|(it, _)| get_layout(it) == get_layout(node))
     }
 
     /// Returns whether the replicas of `partition` that can promise an epoch are a quorum.
     pub fn has_quorum(&self, partition: u16) -> bool {
         self.has_quorum_among(partition, |it| !it.is_detached && !it.is_log_stalled)
+            && !self.lacks_successor_quorum()
     }
 
     /// Returns whether the replicas of `partition` that `is_counted` accepts are a quorum of its

@@ -41,6 +41,7 @@ enum Preparation {
 /// The result of a preparation's job.
 pub(crate) struct PreparationCompletion {
     digest: Hash,
+    partitioning: Partitioning,
     batch: Option<Box<PreparedBatch>>,
 }
 
@@ -96,6 +97,14 @@ impl Preparations {
         self.cache.byte_count()
     }
 
+    /// Drops the preparations that divide their keys by another partitioning.
+    pub(crate) fn set_partitioning(&mut self, partitioning: Partitioning) {
+        if std::mem::replace(&mut self.partitioning, partitioning) != partitioning {
+            self.cache.clear_values();
+            self.unsent.clear();
+        }
+    }
+
     /// Starts to prepare `run`, which has `digest`, with the priority of `height`.
     pub(crate) fn start_preparation(
         &mut self,
@@ -122,6 +131,7 @@ impl Preparations {
             .map(Box::new);
             ShardCompletion(Completion::Prepared(PreparationCompletion {
                 digest,
+                partitioning,
                 batch,
             }))
         });
@@ -129,7 +139,12 @@ impl Preparations {
 
     /// Keeps the result of a job, unless a slice has started without it.
     pub(crate) fn handle_completion(&mut self, completion: PreparationCompletion) {
-        let PreparationCompletion { digest, batch } = completion;
+        let PreparationCompletion {
+            digest,
+            partitioning,
+            batch,
+        } = completion;
+        let batch = batch.filter(|_| partitioning == self.partitioning);
         let Some(batch) = self.cache.take_value(&digest).and(batch) else {
             return;
         };

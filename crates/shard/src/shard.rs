@@ -7,7 +7,9 @@ use kiroa_protocol::{
     Message, Metrics, Outbox, PartitionReplicas, SERIAL_SLICE, ShardStatus, SliceFailure,
     SliceProgress, SliceReport, Timestamp, get_epoch_owner,
 };
-use kiroa_types::{BuildId, ClusterMembers, NodeId, ParsedRun, Runtime, StateVersion, Topology};
+use kiroa_types::{
+    BuildId, ClusterMembers, NodeId, ParsedRun, Partitioning, Runtime, StateVersion, Topology,
+};
 
 use crate::{
     ExecutorInput, ShardOptions, ShardRequest, ShardResponse,
@@ -84,7 +86,6 @@ impl Shard {
         message: Message,
         outbox: &mut Outbox<Self>,
     ) {
-        let partition_count = usize::from(self.environment.topology.partitioning.partition_count());
         match message {
             Message::Session(envelope) => self.handle_envelope(now, from, envelope, outbox),
             Message::ShardHeartbeat {
@@ -92,7 +93,7 @@ impl Shard {
                 partitions,
                 is_status_requested,
             } if from == get_epoch_owner(live_attempts.epoch)
-                && partitions.len() == partition_count =>
+                && self.is_valid_layout(live_attempts.epoch, partitions.len()) =>
             {
                 let is_new_epoch = live_attempts.epoch > self.fence.live_attempts().epoch;
                 self.install_live_attempts(now, live_attempts, partitions, outbox);
@@ -155,6 +156,14 @@ impl Shard {
         Ok(())
     }
 
+    /// A split takes effect with a new epoch, so all live attempts have one partitioning.
+    fn is_valid_layout(&self, epoch: u64, partition_count: usize) -> bool {
+        Partitioning::new(partition_count).is_some_and(|partitioning| {
+            partitioning == self.environment.topology.partitioning
+                || epoch > self.fence.live_attempts().epoch
+        })
+    }
+
     fn install_live_attempts(
         &mut self,
         now: Timestamp,
@@ -166,6 +175,9 @@ impl Shard {
             return;
         };
         if *self.environment.partitions != *partitions {
+            let partitioning = Partitioning::new(partitions.len()).expect("the layout is valid");
+            self.environment.topology.partitioning = partitioning;
+            self.intake.preparations.set_partitioning(partitioning);
             self.environment.partitions = partitions.into();
             self.path_probes.repeat_probes(&self.environment, outbox);
         }
@@ -379,6 +391,7 @@ impl Shard {
         let status = ShardStatus {
             epoch: self.fence.live_attempts().epoch,
             revision: self.fence.live_attempts().revision,
+            config_revision: self.members.revision,
             unreachable: self.list_unreachable_nodes(),
             shard_id_count: Some(self.environment.topology.shard_count),
             build: self.build.clone(),

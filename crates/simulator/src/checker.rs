@@ -8,6 +8,7 @@ mod records;
 mod replicas;
 mod responses;
 mod results;
+mod splits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +16,8 @@ use foldhash::HashMap;
 use kiroa_protocol::{ReadId, Tag};
 use kiroa_storage::{Identity, MemoryDisk, ReplicaConfig};
 use kiroa_types::{
-    AttemptId, Hash, Header, HistoryId, KeyList, MembershipRecord, NodeId, SessionId, StateVersion,
-    Topology, VoterSet,
+    AttemptId, Hash, Header, HistoryId, KeyList, LayoutPhase, MembershipRecord, NodeId,
+    PartitionId, SessionId, StateVersion, Topology, VoterSet,
 };
 use memchr::memmem::Finder;
 pub(crate) use responses::{ApiResult, ReceivedRequest};
@@ -40,6 +41,7 @@ pub(crate) const FIRST_HISTORY_ID: HistoryId = HistoryId(Hash::ZERO);
 /// An epoch that a coordinator has led.
 struct Epoch {
     incarnation: u64,
+    layout: u16,
     start: StateVersion,
 }
 
@@ -47,7 +49,13 @@ struct Epoch {
 #[derive(Clone, Copy)]
 struct Commit {
     header: Header,
+    layout: u16,
     epoch: u64,
+}
+
+/// Returns the partition of the state node `node`.
+pub(crate) fn get_partition(node: NodeId) -> PartitionId {
+    node.get_partition_id().expect("the node is a replica")
 }
 
 pub(crate) struct Checker {
@@ -62,8 +70,11 @@ pub(crate) struct Checker {
     /// The build of the attempts at each epoch and height.
     attempt_builds: BTreeMap<(u64, u64), kiroa_types::BuildId>,
     logs: LogHistory,
-    /// Indexed by partition.
-    records: Vec<RecordHistory>,
+    records: BTreeMap<PartitionId, RecordHistory>,
+    /// The layout in which the history starts.
+    first_layout: u16,
+    /// The steps of each layout's first epochs that have started their faults.
+    split_steps: Vec<(u16, Trigger)>,
     /// The triggers that the messages since the last delivery have satisfied.
     pub(crate) satisfied_triggers: Vec<Trigger>,
     pub(crate) query_refusals: QueryRefusals,
@@ -149,12 +160,23 @@ impl Checker {
         Self {
             topology,
             history_id: FIRST_HISTORY_ID,
-            records: (0..topology.partitioning.partition_count())
-                .map(|_| RecordHistory::new(first_record.clone()))
+            records: nodes
+                .iter()
+                .filter_map(|node| node.get_partition_id())
+                .map(|partition| match partition.layout {
+                    0 => (partition, RecordHistory::new(first_record.clone())),
+                    _ => (partition, RecordHistory::for_child()),
+                })
                 .collect(),
+            first_layout: 0,
+            split_steps: Vec::new(),
             satisfied_triggers: Vec::new(),
             commits: (oracle.list_base_history().into_iter())
-                .map(|header| Commit { header, epoch: 0 })
+                .map(|header| Commit {
+                    header,
+                    layout: 0,
+                    epoch: 0,
+                })
                 .collect(),
             confirmed_results: are_rules_mixed
                 .then(|| ConfirmedResults::new(oracle.base().version.height)),
@@ -191,6 +213,21 @@ impl Checker {
         kiroa_protocol::get_epoch_owner(self.get_highest_led_epoch())
     }
 
+    /// Returns the layout in which `epoch` was elected.
+    fn get_layout(&self, epoch: u64) -> u16 {
+        self.epochs
+            .get(&epoch)
+            .map_or(self.first_layout, |it| it.layout)
+    }
+
+    fn iter_layout(&self, layout: u16) -> impl Iterator<Item = (PartitionId, &RecordHistory)> {
+        let partitions = self
+            .records
+            .iter()
+            .map(|(&partition, history)| (partition, history));
+        partitions.filter(move |(partition, _)| partition.layout == layout)
+    }
+
     fn get_highest_led_epoch(&self) -> u64 {
         self.epochs.keys().next_back().copied().unwrap_or(0)
     }
@@ -217,7 +254,8 @@ impl Checker {
             cluster_id: FIRST_HISTORY_ID.0,
             partition,
             replica,
-            partition_count: self.topology.partitioning.partition_count(),
+            partition_count: self.topology.partitioning.partition_count()
+                << get_partition(node).layout,
             base: self.oracle.base(),
         }
     }
@@ -303,14 +341,21 @@ impl Checker {
             "P3",
             "version {tip} committed, but does not descend from committed version {committed}"
         );
+        let layout = self.get_layout(epoch);
         for version in self.oracle.list_path(committed.height, tip)? {
             let header = self.get_final_header(version)?;
             self.check_durability(version, epoch)?;
-            self.commits.push(Commit { header, epoch });
+            self.commits.push(Commit {
+                header,
+                layout,
+                epoch,
+            });
             self.coverage.count_event("check.commit_durable");
         }
-        // Invariant 1 for the epochs that have begun before the commit.
-        for (later_epoch, Epoch { start, .. }) in self.epochs.range(epoch.saturating_add(1)..) {
+        // Invariant 1 for the epochs that have begun before the commit. Every epoch of a later layout
+        // counts as later, and none of a sealed one.
+        let is_later = |&(&other, it): &(&u64, &Epoch)| (it.layout, other) > (layout, epoch);
+        for (later_epoch, Epoch { start, .. }) in self.epochs.iter().filter(is_later) {
             require!(
                 self.is_beyond_tolerance || self.oracle.is_ancestor(tip, *start)?,
                 "P3",
@@ -333,7 +378,7 @@ impl Checker {
     /// A replica counts only if its log follows `epoch`. Otherwise a later election could prefer a
     /// rival log from an epoch in between.
     fn check_durability(&self, version: StateVersion, epoch: u64) -> CheckResult {
-        for (partition, history) in (0..).zip(&self.records) {
+        for (partition, history) in self.iter_layout(self.get_layout(epoch)) {
             let has_synced = |replica| {
                 let replica = self.get_replica(partition, replica);
                 let mut disks = std::iter::once(&replica.disk).chain(&replica.lost_disks);
@@ -341,6 +386,11 @@ impl Checker {
                     && disks.any(|disk| contains_version(disk, version, true))
             };
             let record = history.find_commit_record(epoch, version.height);
+            require!(
+                matches!(record.phase, LayoutPhase::Serving { .. }),
+                "P3",
+                "version {version} committed in epoch {epoch} under {record:?}"
+            );
             let is_durable = match &record.next_set {
                 None => is_majority(&record.set, has_synced),
                 // The leader applies the final record before a heartbeat shows it.

@@ -78,6 +78,14 @@ pub enum Trigger {
     JointRecord,
     /// A leader first sends the final record of a change.
     FinalRecord,
+    /// A leader pauses its commits for a split.
+    SplitPause,
+    /// A leader first sends the record that seals a layout.
+    Seal,
+    /// A coordinator first asks the replicas of a new layout for a promise.
+    LayoutElection,
+    /// A leader first sends a record under which a new layout commits.
+    LayoutAdoption,
     /// A replica first reports that it is verified.
     Verification,
     /// A replica receives its first request to install a new history.
@@ -231,6 +239,9 @@ pub enum FaultKind {
     /// Every partition gets this many replicas, unless more are faulty than that tolerates. The
     /// highest indexes leave first. Nodes that are not selected get the change when the fault ends.
     SetReplicaCount(u16),
+    /// The partitions are split, unless another change of the replicas is incomplete. The change spreads
+    /// as for [`Self::SetReplicaCount`].
+    Split,
     /// Every partition gets a spare. The change spreads as for [`Self::SetReplicaCount`].
     AddSpares,
     /// The operator recovers the selected replicas into a new history, and accepts any loss. The

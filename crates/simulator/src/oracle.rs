@@ -5,7 +5,9 @@ use std::sync::{Arc, atomic::Ordering};
 use foldhash::HashMap;
 use kiroa_ledger::Genesis;
 use kiroa_reference::Reference;
-use kiroa_types::{Block, Hash, Header, Partitioning, SessionId, StateVersion, SubtreeRoot};
+use kiroa_types::{
+    Block, Hash, Header, PartitionId, Partitioning, SessionId, StateVersion, SubtreeRoot,
+};
 
 use crate::{
     report::{CheckResult, violation},
@@ -16,16 +18,23 @@ use crate::{
 pub(crate) struct ExpectedVersion {
     pub(crate) state: Reference,
     pub(crate) statuses: Vec<u8>,
-    pub(crate) partition_roots: Vec<SubtreeRoot>,
+    /// By layout and index.
+    partition_roots: Vec<Vec<SubtreeRoot>>,
     /// Genesis is its own parent.
     pub(crate) parent: StateVersion,
+}
+
+impl ExpectedVersion {
+    pub(crate) fn get_root(&self, partition: PartitionId) -> SubtreeRoot {
+        self.partition_roots[usize::from(partition.layout)][usize::from(partition.index)]
+    }
 }
 
 /// A tree of versions. A block that was built for one parent may execute on another, because a
 /// submission does not name its parent.
 pub(crate) struct Oracle {
     runtime: Arc<ObservedLedger>,
-    partitioning: Partitioning,
+    layouts: Vec<Partitioning>,
     base: Header,
     versions: HashMap<StateVersion, ExpectedVersion>,
     blocks: HashMap<Hash, Block>,
@@ -35,13 +44,13 @@ impl Oracle {
     pub(crate) fn new(
         runtime: Arc<ObservedLedger>,
         genesis: &Genesis,
-        partitioning: Partitioning,
+        layouts: Vec<Partitioning>,
     ) -> Self {
         let state = Reference::new(runtime.clone(), genesis);
         let base = *state.header();
         let mut oracle = Self {
             runtime,
-            partitioning,
+            layouts,
             base,
             versions: HashMap::default(),
             blocks: HashMap::default(),
@@ -78,7 +87,7 @@ impl Oracle {
     pub(crate) fn pack_base_records(&self, partition: u16) -> Vec<u8> {
         let mut bytes = Vec::new();
         for (key, value) in self.versions[&self.base.version].state.list_records() {
-            if self.partitioning.find_partition(&key) == partition {
+            if self.layouts[0].find_partition(&key) == partition {
                 bytes.extend(key.0);
                 bytes.push(value.as_bytes().len() as u8);
                 bytes.extend(value.as_bytes());
@@ -92,7 +101,8 @@ impl Oracle {
     }
 
     fn insert_version(&mut self, state: Reference, statuses: Vec<u8>, parent: StateVersion) {
-        let partition_roots = state.get_partition_roots(self.partitioning);
+        let partition_roots =
+            Vec::from_iter(self.layouts.iter().map(|&it| state.get_partition_roots(it)));
         self.versions.insert(
             state.header().version,
             ExpectedVersion {

@@ -22,7 +22,7 @@ use kiroa_protocol::{
 use kiroa_shard::ShardRequest;
 use kiroa_state_service::{RecoveryRequest, ReplicaRequest};
 use kiroa_storage::MemoryDisk;
-use kiroa_types::{HistoryId, NodeId, Runtime, Topology};
+use kiroa_types::{HistoryId, NodeId, Runtime};
 use parking_lot::Mutex;
 
 use self::{
@@ -216,14 +216,10 @@ impl<'a> World<'a> {
         let mut oracle = Oracle::new(
             create_runtime(true, false),
             &genesis,
-            scenario.topology.partitioning,
+            targets::list_layouts(scenario),
         );
         advance_to_snapshot(&mut oracle, scenario).expect("the reference executes the workload");
-        let largest_topology = Topology {
-            replica_count: targets::count_replica_indexes(scenario),
-            ..scenario.topology
-        };
-        let names = Vec::from_iter(largest_topology.list_nodes());
+        let names = targets::list_names(scenario);
         let mut nodes = Vec::from_iter(names.iter().copied().map(Node::new));
         let name_count = nodes.len();
         nodes.extend(moves::create_slots(scenario));

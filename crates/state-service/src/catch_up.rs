@@ -10,9 +10,9 @@ mod transfer;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, VotingStatus};
+use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, VotingStatus, are_peers};
 use kiroa_storage::{AcceptOutcome, Identity, StorageError, TransferReceiver, TransferRequest};
-use kiroa_types::{HistoryId, NodeId, StateVersion};
+use kiroa_types::{HistoryId, NodeId, PartitionId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
 use peers::Peers;
 use serve::DurableChain;
@@ -85,6 +85,10 @@ pub(crate) struct CatchUp {
     repair_id: u64,
     /// The other replicas.
     repair_peers: Vec<NodeId>,
+    /// During a split that creates this partition, the replicas of its parent.
+    parent_peers: Vec<NodeId>,
+    /// Whether the last leader commits its blocks in the parent, which is then the source.
+    is_pending: bool,
     /// The indexes in `repair_peers` for the next request for headers, for blocks and for a segment.
     repair_indexes: [usize; 3],
     /// Moving average of the time by which late outputs followed their block's commit.
@@ -108,6 +112,8 @@ impl CatchUp {
             epoch: 0,
             repair_id: incarnation,
             repair_peers: Vec::new(),
+            parent_peers: Vec::new(),
+            is_pending: false,
             repair_indexes: [0; 3],
             peers: Peers::new(Vec::new(), incarnation, options.peer_timeout),
             transfer: Transfer::default(),
@@ -140,7 +146,30 @@ impl CatchUp {
             .map(|&replica| NodeId::State { partition, replica })
             .collect();
         self.repair_indexes = [0; 3];
-        self.peers.set_nodes(self.repair_peers.clone());
+        self.select_sources();
+    }
+
+    pub(crate) fn set_parent_peers(&mut self, nodes: Vec<NodeId>) {
+        self.parent_peers = nodes;
+        self.select_sources();
+    }
+
+    /// Records whether the leader's record of this partition is pending.
+    pub(crate) fn set_pending(&mut self, is_pending: bool) {
+        if std::mem::replace(&mut self.is_pending, is_pending) != is_pending {
+            self.select_sources();
+        }
+    }
+
+    fn select_sources(&mut self) {
+        self.peers.set_nodes(match self.is_pending {
+            true => self.parent_peers.clone(),
+            false => self.repair_peers.clone(),
+        });
+    }
+
+    fn get_partition_id(&self) -> Option<PartitionId> {
+        self.identity.get_node().get_partition_id()
     }
 
     pub(crate) fn set_reachability(&mut self, now: Timestamp, peer: NodeId, is_reachable: bool) {
@@ -213,8 +242,8 @@ impl CatchUp {
             .push(CatchUpAction::Send(peer, Box::new(message.into())));
     }
 
-    /// Handles a message from `peer`. Returns false if it is undecodable or not from another replica
-    /// of the partition.
+    /// Handles a message from `peer`. Returns false if it is undecodable, or not from another replica
+    /// of the partition, of its parent or of a child.
     pub(crate) fn handle_message(
         &mut self,
         now: Timestamp,
@@ -225,19 +254,17 @@ impl CatchUp {
         is_stop_requested: bool,
     ) -> Result<bool> {
         let peer_index = match peer {
-            NodeId::State { partition, replica }
-                if partition == self.identity.partition && replica != self.identity.replica =>
-            {
-                replica
-            }
+            NodeId::State { replica, .. } if are_peers(self.identity.get_node(), peer) => replica,
             _ => return Ok(false),
         };
+        let is_from_parent = peer.get_partition_id() < self.get_partition_id();
         let is_empty = slot.get_voting_status() == VotingStatus::Empty;
         let state = slot.get_loaded_mut();
         let is_stalled = state
             .as_ref()
             .is_some_and(|state| state.log().is_stalled(now));
         match kiroa_types::decode_bounded(bytes) {
+            Ok(CatchUpMessage::Request { .. }) if is_from_parent => return Ok(false),
             Ok(CatchUpMessage::Request { id, history_id, .. })
                 if is_empty || history_id != self.history_id =>
             {
@@ -333,8 +360,14 @@ impl CatchUp {
         self.counters.served_count += 1;
         let (epoch, max_bytes) = (self.epoch, self.max_reply_bytes);
         let chain = DurableChain::new(state.chain(), state.storage(), epoch);
+        let child = peer
+            .get_partition_id()
+            .filter(|&it| Some(it) != self.get_partition_id());
         let serve = move || {
-            let reply = chain.answer_request(target, request, max_bytes);
+            let mut reply = chain.answer_request(target, request, max_bytes);
+            if let Some(child) = child {
+                reply = reply.and_then(|reply| chain.restrict_reply(reply, child.index));
+            }
             let source = Some(chain.describe_rules());
             let message = Box::new(CatchUpMessage::Reply { id, reply, source }.into());
             CatchUpEvent::Served {

@@ -239,7 +239,9 @@ impl Chain {
         let staged = self.versions.get(&version)?;
         let own = staged.outcome?;
         if let Some((header, Some(root))) = self.headers.find_pending(version) {
-            return Some(own.root == root && has_receipts_of(&staged.output, own, &header));
+            return Some(
+                own.root.is_compatible(root) && has_receipts_of(&staged.output, own, &header),
+            );
         }
         let adopted = adopted.iter().find(|adopted| adopted.version == version)?;
         Some(own == adopted.outcome?)
@@ -573,7 +575,7 @@ pub(crate) fn check_peer_root(
     root: SubtreeRoot,
     peer_root: SubtreeRoot,
 ) -> Result {
-    if root == peer_root {
+    if root.is_compatible(peer_root) {
         return Ok(());
     }
     let detail = format!("the root is {root:?}, but a peer has {peer_root:?}");

@@ -144,7 +144,8 @@ impl Headers {
                 .pending
                 .entry(header.version.height)
                 .or_insert((header, None));
-            *root = root.or(peer_root);
+            let known_root = root.filter(|&root| root != SubtreeRoot::UNKNOWN);
+            *root = known_root.or(peer_root).or(*root);
         }
         // The lowest headers are needed next and the highest belong to the collected outputs.
         let middle_height = watermark_height.saturating_add(MAX_PENDING_HEADERS as u64 / 2);

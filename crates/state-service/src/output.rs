@@ -67,9 +67,13 @@ impl BlockOutput {
 
     /// As [`Self::from_record`], but it is encoded again for the log. The peer's encoding may refer
     /// to records that are resident there and on disk here, and a restart must not read those.
-    pub(crate) fn from_decoded_record(record: &BlockRecord, write_set: WriteSet) -> Self {
+    pub(crate) fn from_decoded_record(
+        record: &BlockRecord,
+        write_set: WriteSet,
+        digest: Hash,
+    ) -> Self {
         Self {
-            changes: Changes::Resolved(write_set, Arc::new(record.write_set_digest.into())),
+            changes: Changes::Resolved(write_set, Arc::new(digest.into())),
             ..Self::from_record(record)
         }
     }

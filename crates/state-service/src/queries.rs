@@ -6,7 +6,7 @@ use kiroa_protocol::{HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
 use kiroa_storage::{CommittedHeader, TransferPiece, TransferRequest};
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{
-    KeyList, NodeId, StateVersion,
+    KeyList, NodeId, StateVersion, SubtreeRoot,
     limits::{MAX_CHECK_KEYS, MAX_QUERY_KEYS},
 };
 
@@ -188,8 +188,11 @@ fn prepare_client_request(
         ReplicaRequest::GetRoot { height } => {
             let height = height.unwrap_or(state.chain().get_watermark().height);
             let find_header = prepare_header_lookup(state, height)?;
-            Ok(Box::new(move || {
-                find_header().map(|header| ReplicaResponse::Root(header.into()))
+            Ok(Box::new(move || match find_header()? {
+                header if header.subtree_root == SubtreeRoot::UNKNOWN => {
+                    Err(ReadRefusal::VersionUnavailable)
+                }
+                header => Ok(ReplicaResponse::Root(header.into())),
             }))
         }
     }

@@ -3,6 +3,7 @@
 
 use kiroa_storage::{BlockRecord, CommittedHeader, LogEntry, Storage};
 use kiroa_trie::Store;
+use kiroa_types::SubtreeRoot;
 
 use crate::{
     chain::{Chain, check_peer_root},
@@ -32,7 +33,7 @@ pub(crate) fn iter_replayable<'a>(
         let (header, peer_root) = chain.headers().find_pending(record.version)?;
         let header = CommittedHeader {
             header,
-            subtree_root: peer_root?,
+            subtree_root: peer_root.filter(|&root| root != SubtreeRoot::UNKNOWN)?,
         };
         (byte_count <= MAX_QUEUED_BYTES / 2).then_some((record, header))
     })

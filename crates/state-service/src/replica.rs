@@ -10,7 +10,7 @@ use kiroa_protocol::{
     ReadRefusal, ReplicaHeartbeat, RequestId, RulesFence, Timestamp, VotingStatus, get_epoch_owner,
 };
 use kiroa_storage::{Identity, StorageError};
-use kiroa_types::{ClusterMembers, HistoryId, NodeId, Topology};
+use kiroa_types::{ClusterMembers, HistoryId, LayoutPhase, NodeId, Partitioning, Topology};
 
 use self::{actions::run_job, recovery::Attachment};
 use crate::{
@@ -97,6 +97,9 @@ impl Replica {
         options: ReplicaOptions,
     ) -> Self {
         let members = ClusterMembers::new(topology);
+        // During a split, `topology` may have the other layout.
+        let partitioning = Partitioning::new(disk.identity.partition_count.into());
+        let partitioning = partitioning.unwrap_or(topology.partitioning);
         let mut replica = Self {
             identity: disk.identity,
             incarnation,
@@ -111,7 +114,7 @@ impl Replica {
             promisees: Promisees::default(),
             lease: Lease::default(),
             rules_fence: RulesFence::new(disk.rules.clone()),
-            intake: Intake::new(topology.partitioning, disk.identity.partition),
+            intake: Intake::new(partitioning, disk.identity.partition),
             queries: Queries::default(),
             catch_up: CatchUp::new(&disk.identity, incarnation, &options),
             stop: Stop::default(),
@@ -127,10 +130,19 @@ impl Replica {
     fn set_members(&mut self, members: &ClusterMembers) {
         self.known_nodes.extend(members.list_nodes());
         self.min_tolerance = members.min_tolerance;
-        let target = &members.targets[usize::from(self.identity.partition)];
+        // A replica that the file no longer names is about to stop.
+        let node = self.identity.get_node();
+        let Some(target) = members.find_target(node) else {
+            return;
+        };
         self.is_spare = target.spares.contains(&self.identity.replica);
         let indexes = target.list_replicas();
-        self.slot.set_has_peers(indexes.len() > 1);
+        let parent = node.get_partition_id().and_then(|it| it.get_parent());
+        let mut parent_peers = Vec::from_iter(members.list_parent_nodes());
+        parent_peers.retain(|peer| peer.get_partition_id() == parent);
+        self.slot
+            .set_has_peers(indexes.len() + parent_peers.len() > 1);
+        self.catch_up.set_parent_peers(parent_peers);
         // The peers of an installation are its sources.
         if self.is_attached() {
             self.catch_up.set_peers(&indexes);
@@ -279,6 +291,7 @@ impl Replica {
         self.request_pass();
         let (epoch, leadership) = match heartbeat.phase {
             Phase::Probe { .. } => return self.handle_probe(now, from, heartbeat.id),
+            Phase::Retire => return Err(ReplicaError::Removed),
             Phase::Elect { epoch } => (epoch, None),
             Phase::Lead(leadership) => (leadership.live_attempts.epoch, Some(leadership)),
         };
@@ -347,6 +360,8 @@ impl Replica {
         if leadership.is_removed {
             return Err(ReplicaError::Removed);
         }
+        self.catch_up
+            .set_pending(record.phase == LayoutPhase::Pending);
         let is_admitted = leadership.admitted_incarnation == Some(self.incarnation);
         self.epochs
             .follow_leader(*start, last.version, record, is_admitted);
@@ -501,7 +516,8 @@ impl Replica {
             return;
         }
         let is_verified = self.get_voting_status() == VotingStatus::Voting;
-        let record = self.slot.get_durable_record().filter(|_| is_verified);
+        let record = self.slot.get_durable_record();
+        let record = record.filter(|it| is_verified && it.phase != LayoutPhase::Pending);
         let survey = self.catch_up.advance_survey(deadlines);
         if let Some(id) = self
             .stop
@@ -594,7 +610,9 @@ impl Machine for Replica {
     fn is_ready(&self) -> bool {
         let record = self.slot.get_durable_record();
         let is_voter = record.is_some_and(|record| {
-            record.next_set.is_none() && record.is_voter(self.identity.replica)
+            record.phase != LayoutPhase::Pending
+                && record.next_set.is_none()
+                && record.is_voter(self.identity.replica)
         });
         let is_working = match self.slot.get_voting_status() {
             VotingStatus::Loading => false,

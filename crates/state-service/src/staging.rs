@@ -100,11 +100,12 @@ impl Input {
             }
             Self::Record(record) => {
                 let write_set = store.decode_write_set(record.base_version, &record.write_set)?;
-                if write_set.digest() != record.write_set_digest {
+                let digest = write_set.digest();
+                if ![digest, BlockRecord::UNKNOWN_DIGEST].contains(&record.write_set_digest) {
                     let reason = "the write set does not match its digest";
                     return Err(StoreError::Malformed { offset: 0, reason });
                 }
-                let output = BlockOutput::from_decoded_record(record, write_set.clone());
+                let output = BlockOutput::from_decoded_record(record, write_set.clone(), digest);
                 Ok((output, write_set))
             }
         }

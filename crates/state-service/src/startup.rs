@@ -54,11 +54,15 @@ impl Loaded {
         let start = end
             .saturating_sub(RECENT_HEADER_COUNT as u64)
             .max(base_height);
-        let headers = recovered.storage.read_headers(start..end)?;
+        let mut headers = recovered.storage.read_headers(start..end)?;
         // A read ends before a damaged header, and then this one fails.
         recovered
             .storage
             .read_headers(start + headers.len() as u64..end)?;
+        // The stored root may be unknown.
+        if let Some(last) = headers.last_mut() {
+            *last = recovered.committed;
+        }
         Ok(Self::State(recovered.into(), headers))
     }
 }

@@ -126,6 +126,7 @@ impl Coordinators {
         coordinator.request = match &heartbeat.phase {
             &Phase::Probe { committed_height } => Request::Probe { committed_height },
             &Phase::Elect { epoch } => Request::Elect { epoch },
+            Phase::Retire => coordinator.request,
             Phase::Lead(leadership) => Request::Lead {
                 committed_height: leadership
                     .headers

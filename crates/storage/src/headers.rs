@@ -24,7 +24,7 @@ pub(crate) const SLOT_BYTES: usize = 256;
 pub struct CommittedHeader {
     /// The header.
     pub header: Header,
-    /// The partition's root at `header.version`.
+    /// The partition's root at `header.version`, or [`SubtreeRoot::UNKNOWN`].
     pub subtree_root: SubtreeRoot,
 }
 
@@ -32,6 +32,11 @@ impl CommittedHeader {
     /// Returns the block's height.
     pub fn get_height(&self) -> u64 {
         self.header.version.height
+    }
+
+    /// Returns whether two replicas of one partition can have these entries for one height.
+    pub(crate) fn is_compatible(&self, other: &Self) -> bool {
+        self.header == other.header && self.subtree_root.is_compatible(other.subtree_root)
     }
 
     pub(crate) fn is_child_of(&self, parent: &Self) -> bool {

@@ -50,5 +50,6 @@ pub use startup::{
 };
 pub use storage::{ScrubCursor, Storage};
 pub use transfer::{
-    AcceptOutcome, TransferCursor, TransferPiece, TransferReceiver, TransferRequest, decode_headers,
+    AcceptOutcome, ChildFilter, TransferCursor, TransferPiece, TransferReceiver, TransferRequest,
+    decode_headers,
 };

@@ -146,6 +146,10 @@ pub(crate) fn recover(
         }
     })?;
 
+    let committed = CommittedHeader {
+        subtree_root: store.compute_root(committed.header.version)?,
+        ..committed
+    };
     let salvage = Salvage::load_from(directory)?;
     let writer = tail.repair(directory, options, &salvage, is_sole_voter)?;
     let (promised_epoch, record) = (index.promised_epoch, index.record.clone());
@@ -189,7 +193,7 @@ fn verify_store(
 ) -> Result<Vec<UncommittedBlock>> {
     let (directory, committed) = (&context.directory, index.get_committed());
     let root = store.compute_root(committed.header.version)?;
-    if root != committed.subtree_root {
+    if !root.is_compatible(committed.subtree_root) {
         return Err(directory.report_damage(format!(
             "the recovered root at version {} is {root:?}, expected {:?}",
             committed.header.version, committed.subtree_root

@@ -5,6 +5,7 @@
 //! its log, so ordinary recovery finishes the transfer. The source retains no version for it, and
 //! only holds its log.
 
+mod child;
 mod cursor;
 mod receiver;
 mod serve;
@@ -14,6 +15,7 @@ use kiroa_trie::SegmentRange;
 use kiroa_types::{Rules, StateVersion};
 use serde::{Deserialize, Serialize};
 
+pub use child::ChildFilter;
 pub use cursor::{TransferCursor, decode_headers};
 pub use receiver::{AcceptOutcome, TransferReceiver};
 

@@ -18,6 +18,7 @@ use crate::connect::HANDSHAKE_TIMEOUT;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
     pub(crate) history_id: HistoryId,
+    /// The number at the cluster's creation.
     pub(crate) partition_count: u16,
     /// The latest generation of the receiver's credentials that the sender knows.
     pub(crate) receiver_generation: u32,
@@ -27,7 +28,7 @@ impl Hello {
     pub(crate) fn new(config: &ClusterConfig) -> Self {
         Self {
             history_id: config.history_id,
-            partition_count: config.topology.partitioning.partition_count(),
+            partition_count: config.count_partitions(0),
             receiver_generation: 0,
         }
     }

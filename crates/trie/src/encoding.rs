@@ -364,6 +364,33 @@ pub fn divide_write_set(encoded: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
     Ok(parts)
 }
 
+/// Returns the write set that has the entries of `encoded` in the valid `range`. A rank refers only
+/// to keys in such a range, so it needs no base version.
+pub fn restrict_write_set(encoded: &[u8], range: PrefixRange) -> Result<Vec<u8>, StoreError> {
+    let (mut first, mut end) = (None, encoded.len());
+    visit_entries(encoded, |entry, _| {
+        if entry.prefix > range.last() {
+            end = end.min(entry.offset);
+        } else if entry.prefix >= range.first {
+            first.get_or_insert(entry);
+        }
+        Ok(())
+    })?;
+    let mut bytes = vec![encoded[0]];
+    if let Some(first) = first {
+        // Only the first entry has another predecessor.
+        let mut rest = &encoded[first.offset..end];
+        let header = take_number(&mut rest).expect("the entry was parsed");
+        let gap = first.prefix >> PREFIX_SHIFT;
+        append_number(
+            &mut bytes,
+            gap << GAP_SHIFT | header & ((1 << GAP_SHIFT) - 1),
+        );
+        bytes.extend_from_slice(rest);
+    }
+    Ok(bytes)
+}
+
 /// Applies one stripe's `entries` to `table`, which holds their base version, and appends a prefix
 /// in each changed bucket to `dirty_prefixes`. A key that is repeated may go undetected, so the
 /// caller must verify the resulting root.

@@ -69,7 +69,9 @@ mod workers;
 mod write_set;
 
 pub use builder::StoreBuilder;
-pub use encoding::{EMPTY_WRITE_SET, divide_write_set, extract_changes, is_reversible};
+pub use encoding::{
+    EMPTY_WRITE_SET, divide_write_set, extract_changes, is_reversible, restrict_write_set,
+};
 pub use error::StoreError;
 pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
 pub use loader::{LoggedBlock, StoreLoader, StoredSegment};
@@ -84,7 +86,7 @@ pub use range_root::hash_records;
 pub use record::decode_records;
 pub use segment::{
     EncodedSegment, SegmentFile, SegmentHeader, SegmentLimits, SegmentRead, SegmentReader,
-    decode_segment, encode_segments,
+    decode_segment, encode_segments, restrict_segment,
 };
 pub use shape::PrefixRange as SegmentRange;
 pub use store::Store;

@@ -253,6 +253,33 @@ pub fn encode_segments(
     Ok(segments)
 }
 
+/// Returns the segments of at least `min_depth` that have the keys of `segment` in `range`, which is
+/// not deeper than that.
+pub fn restrict_segment(
+    segment: Bytes,
+    range: SegmentRange,
+    min_depth: u32,
+    limits: SegmentLimits,
+) -> Result<Vec<Bytes>, StoreError> {
+    let header = SegmentHeader::decode(&segment)?;
+    let Some(bit_count @ 1..) = min_depth.checked_sub(header.range().depth) else {
+        return Ok(Vec::from_iter(
+            range.covers(header.range()).then_some(segment),
+        ));
+    };
+    let (_, records) = decode_segment(&segment)?;
+    let parts = (0..1 << bit_count).map(|index| header.range().select_part(bit_count, index));
+    let mut segments = Vec::new();
+    for part in parts.filter(|&part| range.covers(part)) {
+        let records = &records[measure_below(records, part.first)..];
+        let end_prefix = part.last().checked_add(1);
+        let length = end_prefix.map_or(records.len(), |end| measure_below(records, end));
+        let encoded = encode_segments(part, header.height(), &records[..length], limits)?;
+        segments.extend(encoded.into_iter().map(|segment| segment.bytes));
+    }
+    Ok(segments)
+}
+
 /// Returns the size of the leading packed `records` whose prefixes are below `prefix`.
 pub(crate) fn measure_below(records: &[u8], prefix: u64) -> usize {
     let mut offset = 0;

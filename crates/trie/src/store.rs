@@ -133,6 +133,16 @@ impl Store {
         self.hash_lineage(&self.find_version(version)?)
     }
 
+    /// Returns the roots of the lower and the upper half of the keys, if `version` is retained and
+    /// hashed, and the store has several stripes.
+    pub fn find_half_roots(&self, version: StateVersion) -> Option<[SubtreeRoot; 2]> {
+        let version = self.find_version(version).ok()?;
+        version.root.get()?;
+        let roots = version.list_stripe_roots();
+        let (lower, upper) = roots.split_at(roots.len() / 2);
+        (!lower.is_empty()).then(|| [lower, upper].map(crate::node::fold_subtrees))
+    }
+
     pub(crate) fn hash_lineage(&self, version: &Arc<Version>) -> Result<SubtreeRoot, StoreError> {
         if let Some(root) = version.root.get() {
             return Ok(*root);

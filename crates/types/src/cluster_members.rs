@@ -66,6 +66,9 @@ pub struct ClusterMembers {
     pub shards: Vec<u16>,
     /// The replicas of each partition.
     pub targets: Vec<PartitionTarget>,
+    /// During a split, the replicas of the previous layout, which has half as many partitions.
+    /// Otherwise empty.
+    pub parents: Vec<PartitionTarget>,
     /// A lower bound on the tolerance of every partition, which outlasts a replica's disk.
     pub min_tolerance: u16,
 }
@@ -79,6 +82,7 @@ impl ClusterMembers {
             coordinators: Vec::from_iter(0..topology.coordinator_count),
             shards: Vec::from_iter(0..topology.shard_count),
             min_tolerance: target.set.tolerance,
+            parents: Vec::new(),
             targets: vec![target; topology.partitioning.partition_count().into()],
         }
     }
@@ -88,19 +92,29 @@ impl ClusterMembers {
         match node {
             NodeId::Coordinator(index) => self.coordinators.contains(&index),
             NodeId::Shard(index) => self.shards.contains(&index),
-            NodeId::State { partition, replica } => {
-                let target = self.targets.get(usize::from(partition));
-                target.is_some_and(|target| target.contains(replica))
-            }
+            NodeId::State { .. } => self.find_target(node).is_some(),
         }
     }
 
-    /// Lists the state nodes, partition by partition.
+    /// Returns the target that names the state node `node`.
+    pub fn find_target(&self, node: NodeId) -> Option<&PartitionTarget> {
+        let NodeId::State { partition, replica } = node else {
+            return None;
+        };
+        let layouts = [&self.targets, &self.parents].into_iter();
+        let mut targets = layouts.filter_map(|targets| targets.get(usize::from(partition)));
+        targets.find(|target| target.contains(replica))
+    }
+
+    /// Lists the state nodes of [`Self::parents`].
+    pub fn list_parent_nodes(&self) -> impl Iterator<Item = NodeId> {
+        list_target_nodes(&self.parents)
+    }
+
+    /// Lists the state nodes, partition by partition, and those of the parents first.
     pub fn list_state_nodes(&self) -> impl Iterator<Item = NodeId> {
-        (0..).zip(&self.targets).flat_map(|(partition, target)| {
-            let replicas = target.list_replicas().into_iter();
-            replicas.map(move |replica| NodeId::State { partition, replica })
-        })
+        self.list_parent_nodes()
+            .chain(list_target_nodes(&self.targets))
     }
 
     /// Lists coordinators, then shards, then state nodes.
@@ -110,4 +124,11 @@ impl ClusterMembers {
             .chain(self.shards.iter().copied().map(NodeId::Shard))
             .chain(self.list_state_nodes())
     }
+}
+
+fn list_target_nodes(targets: &[PartitionTarget]) -> impl Iterator<Item = NodeId> {
+    (0..).zip(targets).flat_map(|(partition, target)| {
+        let replicas = target.list_replicas().into_iter();
+        replicas.map(move |replica| NodeId::State { partition, replica })
+    })
 }

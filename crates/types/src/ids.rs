@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Key, RulesDigest, limits::MAX_PARTITIONS};
+use crate::{
+    Hash, Key, RulesDigest,
+    limits::{MAX_PARTITIONS, REPLICAS_PER_LAYOUT},
+};
 
 /// Names the state after a sequence of blocks. It is known before the last block executes.
 #[derive(
@@ -129,6 +132,17 @@ pub enum SubtreeRoot {
     Internal(Hash),
 }
 
+impl SubtreeRoot {
+    /// Stands for a partition's root at a height from before the split that created the partition.
+    /// Only its parent has hashed that version. No records have this root.
+    pub const UNKNOWN: Self = Self::Internal(Hash::ZERO);
+
+    /// Returns whether the roots are equal, or either is [`Self::UNKNOWN`].
+    pub fn is_compatible(self, other: Self) -> bool {
+        self == other || self == Self::UNKNOWN || other == Self::UNKNOWN
+    }
+}
+
 /// Division of the key space into a power-of-two number of prefixes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Partitioning {
@@ -226,6 +240,60 @@ pub enum NodeId {
         /// Index of the replica within the partition.
         replica: u16,
     },
+}
+
+impl NodeId {
+    /// Returns the partition of a state node.
+    pub fn get_partition_id(self) -> Option<PartitionId> {
+        match self {
+            Self::State { partition, replica } => Some(PartitionId {
+                layout: replica / REPLICAS_PER_LAYOUT,
+                index: partition,
+            }),
+            Self::Coordinator(_) | Self::Shard(_) => None,
+        }
+    }
+}
+
+/// Names a partition across splits. A split replaces each partition by two *children* in the next
+/// *layout*. The replica indexes of a layout begin at its multiple of [`REPLICAS_PER_LAYOUT`], so a
+/// node's name implies its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PartitionId {
+    /// The number of splits before the partition.
+    pub layout: u16,
+    /// Index of the partition in its layout.
+    pub index: u16,
+}
+
+impl PartitionId {
+    /// Returns the partition of which this one has half the keys.
+    pub fn get_parent(self) -> Option<Self> {
+        Some(Self {
+            layout: self.layout.checked_sub(1)?,
+            index: self.index / 2,
+        })
+    }
+
+    /// Returns the indexes that the partition's replicas can have.
+    pub fn get_replica_indexes(self) -> std::ops::Range<u16> {
+        let first_index = self.layout.saturating_mul(REPLICAS_PER_LAYOUT);
+        first_index..first_index.saturating_add(REPLICAS_PER_LAYOUT)
+    }
+
+    /// Returns the name of the replica with index `replica`.
+    pub fn get_node(self, replica: u16) -> NodeId {
+        NodeId::State {
+            partition: self.index,
+            replica,
+        }
+    }
+}
+
+impl fmt::Display for PartitionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of layout {}", self.index, self.layout)
+    }
 }
 
 impl fmt::Display for NodeId {

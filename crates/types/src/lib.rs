@@ -39,10 +39,10 @@ pub use hash_many::{
 };
 pub use history_id::HistoryId;
 pub use ids::{
-    AttemptId, Header, NodeId, ParseNodeIdError, Partitioning, SessionId, StateVersion,
-    SubtreeRoot, Topology,
+    AttemptId, Header, NodeId, ParseNodeIdError, PartitionId, Partitioning, SessionId,
+    StateVersion, SubtreeRoot, Topology,
 };
-pub use membership::{MembershipRecord, RecordPosition, VoterAnswer, VoterSet};
+pub use membership::{LayoutPhase, MembershipRecord, RecordPosition, VoterAnswer, VoterSet};
 pub use packed::{
     KeyList, PackedError, Update, UpdateList, UpdateListBuilder, ValueList, ValueListBuilder,
 };

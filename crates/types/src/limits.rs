@@ -30,3 +30,6 @@ pub const MAX_LIVE_BYTES: usize = 512 << 20;
 pub const MAX_CHECK_TRANSACTIONS: usize = 1024;
 /// Maximum number of distinct keys that they declare.
 pub const MAX_CHECK_KEYS: usize = 8192;
+
+/// Number of replica indexes that each partition has between two splits.
+pub const REPLICAS_PER_LAYOUT: u16 = 1000;

@@ -90,6 +90,36 @@ pub struct MembershipRecord {
     pub next_set: Option<VoterSet>,
     /// Indexes of the replicas that receive blocks without voting.
     pub learners: BTreeSet<u16>,
+    /// Whether blocks commit in the partition's layout.
+    pub phase: LayoutPhase,
+}
+
+/// The part that a partition has in a split. Blocks commit in one layout at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LayoutPhase {
+    /// The partition is a child that copies its parent's commits. An election uses the record only
+    /// if it is the layout's origin.
+    Pending,
+    /// Blocks commit in the partition.
+    Serving {
+        /// The position of the pending records from which the layout's first election started. Any
+        /// such record thus proves that the seal of the previous layout is durable.
+        origin: RecordPosition,
+    },
+    /// No epoch with this record commits a block. Only the first partition of a layout has it.
+    Sealed {
+        /// The origin of the next layout, once this record is durable.
+        successor: RecordPosition,
+    },
+}
+
+impl Default for LayoutPhase {
+    /// Returns the phase of a layout that no split has created.
+    fn default() -> Self {
+        Self::Serving {
+            origin: RecordPosition::default(),
+        }
+    }
 }
 
 impl MembershipRecord {
@@ -103,6 +133,7 @@ impl MembershipRecord {
             set,
             next_set: None,
             learners: BTreeSet::new(),
+            phase: LayoutPhase::default(),
         }
     }
 
@@ -112,6 +143,13 @@ impl MembershipRecord {
             epoch: self.epoch,
             sequence: self.sequence,
         }
+    }
+
+    /// Returns whether an election may select the record, in a layout whose `origin` may be known.
+    ///
+    /// Other pending records may name other voters, which no later commit involves.
+    pub fn is_electable(&self, origin: Option<RecordPosition>) -> bool {
+        self.phase != LayoutPhase::Pending || origin == Some(self.get_position())
     }
 
     /// Lists `set`, and `next_set` if the record is joint.

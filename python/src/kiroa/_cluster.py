@@ -32,6 +32,7 @@ from kiroa._revocation import (
 Role = Literal["admin", "query"]
 
 _AUTHORITY_NAME = "ca"
+_REPLICAS_PER_LAYOUT = 1000
 _CHECKSUM_PREFIX = "# checksum of revision and credentials: "
 _CONFIG_VERSIONS = (1, 2, 3)
 _RELOAD_INTERVAL_SECONDS = 0.25
@@ -60,6 +61,22 @@ _CHANNEL_OPTIONS = (
 
 
 @dataclass(frozen=True)
+class Partition:
+    """Names a partition across splits."""
+
+    layout: int
+    """The number of splits before it."""
+    index: int
+
+
+def _find_partition(node: str) -> Partition | None:
+    match node.split("-"):
+        case ["state", index, replica]:
+            return Partition(int(replica) // _REPLICAS_PER_LAYOUT, int(index))
+    return None
+
+
+@dataclass(frozen=True)
 class _Revision:
     cluster_id: str
     history_id: str
@@ -67,6 +84,8 @@ class _Revision:
     addresses: dict[str, tuple[str, int]]
     target_replicas: list[set[str]]
     """For each partition, the replicas that are neither spare nor leaving."""
+    layout: int
+    """The number of splits before those partitions."""
     generations: dict[str, int]
     """That of each holder's latest certificate."""
     min_generations: dict[str, int]
@@ -167,6 +186,7 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             number,
             addresses,
             _list_target_replicas(config),
+            len(config.get("splits", [])),
             generations,
             min_generations,
             valid_keys,
@@ -240,7 +260,6 @@ class ClusterDirectory:
         has_admin_key = (directory / "credentials" / "admin.key").exists()
         self._role: Role = role or ("admin" if has_admin_key else "query")
         revision = _read_revision(directory, self._role, None)
-        self.partition_count = len(revision.target_replicas)
         self.history_id = revision.history_id if history_id is None else history_id
         # The lock protects the fields below it.
         self._lock = threading.Lock()
@@ -277,13 +296,22 @@ class ClusterDirectory:
             if number > self._reported_coordinators[0]:
                 self._reported_coordinators = number, addresses
 
-    def list_replicas(self, partition: int) -> list[str]:
-        """Lists the state nodes of `partition`, including its spares."""
-        prefix = f"state-{partition}-"
-        return [node for node in self._get_revision().addresses if node.startswith(prefix)]
+    def list_partitions(self) -> list[Partition]:
+        """Lists the partitions of the latest layout."""
+        revision = self._get_revision()
+        return [Partition(revision.layout, it) for it in range(len(revision.target_replicas))]
 
-    def get_target_replicas(self, partition: int) -> set[str]:
-        return self._get_revision().target_replicas[partition]
+    def has_partition(self, partition: Partition) -> bool:
+        """Returns false once the directory has a split of `partition`."""
+        return self._get_revision().layout == partition.layout
+
+    def list_replicas(self, partition: Partition) -> list[str]:
+        """Lists the state nodes of `partition` with its spares, and during a split its parent's."""
+        holders = (partition, Partition(partition.layout - 1, partition.index // 2))
+        return [it for it in self._get_revision().addresses if _find_partition(it) in holders]
+
+    def get_target_replicas(self, partition: Partition) -> set[str]:
+        return self._get_revision().target_replicas[partition.index]
 
     def has_other_history(self) -> bool:
         """Returns whether the directory has left `history_id`, whose nodes may still answer."""

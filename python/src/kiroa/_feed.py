@@ -12,7 +12,7 @@ from queue import SimpleQueue
 
 import grpc
 
-from kiroa._cluster import ClusterDirectory, NodeChannel, Route
+from kiroa._cluster import ClusterDirectory, NodeChannel, Partition, Route
 from kiroa._encoding import compute_digest
 from kiroa._errors import (
     ApiError,
@@ -71,7 +71,7 @@ class _Failures:
         refusals = self.refusals.values()
         return any(isinstance(it, ApiError) and not is_other_history(it) for it in refusals)
 
-    def check_limits(self, cluster: ClusterDirectory, partition: int, timeout: float) -> None:
+    def check_limits(self, cluster: ClusterDirectory, partition: Partition, timeout: float) -> None:
         """Fails once each replica was asked, and all of the target refused or `timeout` passed.
 
         A spare or leaving replica need not answer.
@@ -100,9 +100,10 @@ class _PartitionFeed:
     any one replica therefore suffices.
     """
 
-    def __init__(self, cluster: ClusterDirectory, partition: int, timeout: float) -> None:
+    def __init__(self, cluster: ClusterDirectory, partition: Partition, timeout: float) -> None:
         self._cluster, self._partition, self._timeout = cluster, partition, timeout
-        self._node = random.choice(cluster.list_replicas(partition))
+        self._node = ""
+        self._node = random.choice(self._list_replicas())
         self._blocks: deque[proto.PartitionChanges] = deque()
         self._download, self._selection = Download(), ReplicaSelection()
         self.committed_height = 0
@@ -122,6 +123,10 @@ class _PartitionFeed:
             self._is_closed = True
         for channel in self._channels.values():
             channel.close()
+
+    def _list_replicas(self) -> list[str]:
+        # After a split, the directory names none.
+        return self._cluster.list_replicas(self._partition) or [self._node]
 
     def _connect_replica(self, node: str) -> tuple[StateStub, Route]:
         with self._lock:
@@ -145,12 +150,12 @@ class _PartitionFeed:
         return min(self._timeout, _CALL_TIMEOUT_STEP_SECONDS * (failure_count + 1))
 
     def _rotate_replicas(self) -> None:
-        nodes = self._cluster.list_replicas(self._partition)
+        nodes = self._list_replicas()
         self._node = min((it for it in nodes if it > self._node), default=min(nodes))
 
     def _select_replica(self) -> None:
         """Changes to a replica that answers, and that is or may be faster than the current one."""
-        nodes = self._cluster.list_replicas(self._partition)
+        nodes = self._list_replicas()
         # The current replica, which would end the search, may have left the directory.
         for _ in nodes:
             if (node := self._selection.select_replica(nodes)) == self._node:
@@ -195,7 +200,7 @@ class _PartitionFeed:
         if self._height_probe and not self._height_probe.done():
             return
         probe, self._height_probe = self._height_probe, None
-        peer = random.choice(self._cluster.list_replicas(self._partition))
+        peer = random.choice(self._list_replicas())
         with suppress(grpc.RpcError, CallError):
             if peer != self._node:
                 self._height_probe = self._request_committed_height(
@@ -213,13 +218,16 @@ class _PartitionFeed:
             self._select_replica()
 
     def wait_for_block(self, height: int) -> None:
-        """Waits until the block at `height` has arrived, or `_Failures.check_limits` fails."""
+        """Waits until the block at `height` has arrived, or `_Failures.check_limits` fails.
+
+        It also returns once the directory has a later layout.
+        """
         started_at, failures, empty_count = time.monotonic(), _Failures(), 0
         while True:
             self._cluster.lifetime.check_open()
             # A recovery may have given up the buffered blocks too.
             self._cluster.check_history()
-            if self._blocks:
+            if self._blocks or not self._cluster.has_partition(self._partition):
                 return
             cause = self._request_blocks(height, self._compute_call_timeout(failures.count))
             if self._blocks:
@@ -288,6 +296,15 @@ def _fill_buffers(feeds: Sequence[_PartitionFeed], height: int, channels: ExitSt
             raise
 
 
+def _wait_for_parts(feeds: Sequence[_PartitionFeed], height: int, channels: ExitStack) -> bool:
+    """Waits until each feed has the block at `height`. Returns false if a split replaces them."""
+    for feed in feeds:
+        if feed.is_empty and any(it.committed_height > height for it in feeds):
+            _fill_buffers(feeds, height, channels)
+        feed.wait_for_block(height)
+    return not any(feed.is_empty for feed in feeds)
+
+
 def _iter_records(packed: bytes) -> Iterator[tuple[bytes, bytes]]:
     offset = 0
     while offset < len(packed):
@@ -309,6 +326,7 @@ def _join_partitions(
         raise InvalidResponseError(f"the changes of height {height} have different headers")
     if parent and compute_digest(parent.lineage + header.block_hash) != header.lineage:
         raise InvalidResponseError(f"height {height} does not follow the previous block")
+    # During a split, two parts may both have the changes of their parent.
     records = dict(record for part in parts for record in _iter_records(part.records))
     return BlockChanges(header, result.receipts, records, status_names=result.status_names)
 
@@ -318,16 +336,13 @@ def stream_changes(
 ) -> Generator[BlockChanges, None, None]:
     """Implements `Client.stream_changes`."""
     cluster.lifetime.check_open()
-    with ExitStack() as channels:
-        feeds = [_PartitionFeed(cluster, it, timeout) for it in range(cluster.partition_count)]
-        for feed in feeds:
-            channels.callback(feed.close)
-        height, parent = start_height, None
-        while True:
+    height, parent = start_height, None
+    while True:
+        with ExitStack() as channels:
+            feeds = [_PartitionFeed(cluster, it, timeout) for it in cluster.list_partitions()]
             for feed in feeds:
-                if feed.is_empty and any(it.committed_height > height for it in feeds):
-                    _fill_buffers(feeds, height, channels)
-                feed.wait_for_block(height)
-            block = _join_partitions([feed.pop_block() for feed in feeds], height, parent)
-            yield block
-            height, parent = height + 1, block.header
+                channels.callback(feed.close)
+            while _wait_for_parts(feeds, height, channels):
+                block = _join_partitions([feed.pop_block() for feed in feeds], height, parent)
+                yield block
+                height, parent = height + 1, block.header

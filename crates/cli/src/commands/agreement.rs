@@ -99,14 +99,14 @@ async fn fetch_partition_roots(
     height: u64,
     deadline: Instant,
 ) -> Vec<Option<Hash>> {
-    let topology = client.topology();
+    let config = &client.get_config();
     let fetch_root = |partition| async move {
-        let replicas = client.get_config().list_replicas(partition).into_iter();
+        let replicas = config.list_replicas(partition).into_iter();
         let calls = replicas.map(|node| Box::pin(poll_subtree_root(client, node, height)));
         let answer = timeout_at(deadline, future::select_all(calls)).await;
         answer.ok().map(|(root, ..)| root)
     };
-    future::join_all((0..topology.partitioning.partition_count()).map(fetch_root)).await
+    future::join_all((0..config.topology.partitioning.partition_count()).map(fetch_root)).await
 }
 
 /// Submits each block at `get_scheduled_time` of its height, if it has one, and prints the lines.

@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kiroa_config::{ClusterEditor, StatelessRole};
 use kiroa_types::NodeId;
 
 use crate::layout::{read_hosts, warn_of_critical_zones};
 
-/// Add, remove and move nodes and change the replica count, also while the cluster runs
+/// Add, remove and move nodes, change the replica count and split the partitions, also while the cluster runs
 ///
 /// Each change is written to the cluster directory and its bundles. Nodes and clients load it once
 /// their copy changes; see docs/operations.md.
@@ -89,6 +89,19 @@ enum Action {
         count: u16,
         /// Hosts for the replicas, separated by commas, or @FILE; those on other hosts leave first
         /// [default: the hosts of the state nodes, or all hosts if those are too few]
+        #[arg(long, value_name = "HOSTS")]
+        hosts: Option<String>,
+    },
+    /// Double the number of partitions, and print the names of their replicas
+    ///
+    /// The new replicas copy their halves of the state, and then take over from the old ones, which
+    /// exit. Until `wait` has completed the split, the command only repeats the names.
+    Split {
+        /// The resulting number of partitions. With it, a repetition never starts another split
+        #[arg(long, value_name = "COUNT")]
+        partitions: Option<u16>,
+        /// Hosts for the new replicas, separated by commas, or @FILE [default: the hosts of the
+        /// state nodes]
         #[arg(long, value_name = "HOSTS")]
         hosts: Option<String>,
     },
@@ -174,6 +187,25 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             commit_changes(editor)?;
             let mut added_nodes = nodes.iter().filter(|node| !previous_nodes.contains(node));
             Ok(added_nodes.try_for_each(|node| writeln!(io::stdout(), "{node}"))?)
+        }
+        Action::Split { partitions, hosts } => {
+            let mut editor = open_editor()?;
+            let count_partitions =
+                |editor: &ClusterEditor| editor.config().topology.partitioning.partition_count();
+            if partitions != Some(count_partitions(&editor)) {
+                editor.split_partitions(&read_hosts(hosts.as_deref())?)?;
+            }
+            let partition_count = count_partitions(&editor);
+            ensure!(
+                partitions.is_none_or(|it| it == partition_count),
+                "--partitions must be {partition_count}, because a split doubles the partitions"
+            );
+            let mut nodes = editor.config().list_state_nodes();
+            nodes.retain(|&node| !editor.config().is_leaving(node));
+            commit_changes(editor)?;
+            Ok(nodes
+                .iter()
+                .try_for_each(|node| writeln!(io::stdout(), "{node}"))?)
         }
         Action::Update => commit_changes(open_editor()?),
         Action::Wait { timeout } => wait::wait_for_change(&arguments.directory, timeout),

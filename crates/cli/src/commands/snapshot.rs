@@ -16,7 +16,7 @@ pub(super) use self::{new_cluster::NewCluster, settings::ClusterSettings, summar
 /// Export the state to a file, or create a cluster from one
 ///
 /// A snapshot does not depend on the number of partitions. It serves as a backup, to start a new
-/// validator, and to repartition.
+/// validator, and to reduce the partitions.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     /// Print one JSON object

@@ -27,7 +27,7 @@ use crate::{
 const CLUSTER: &str = "--shards 2 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true";
 
 /// P1: after each block, the genesis with the changes so far is the reference's state.
-fn assert_reference_states(fixture: &Fixture, blocks: &[BlockChanges]) {
+pub(crate) fn assert_reference_states(fixture: &Fixture, blocks: &[BlockChanges]) {
     let genesis = Genesis::load(fixture.cluster.get_genesis_path()).unwrap();
     let mut reference = Reference::new(Arc::new(Ledger), &genesis);
     let mut records = BTreeMap::from_iter(reference.list_records());

@@ -10,6 +10,7 @@ mod procedures;
 mod readiness;
 mod reloading;
 mod resources;
+mod splits;
 mod trusted_root;
 mod versions;
 mod zones;

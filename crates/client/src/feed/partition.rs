@@ -9,7 +9,7 @@ use std::{
 };
 
 use kiroa_api::proto::{self, state_client::StateClient};
-use kiroa_types::{NodeId, limits::MAX_OUTPUT_BYTES};
+use kiroa_types::{NodeId, PartitionId, Partitioning, limits::MAX_OUTPUT_BYTES};
 use rand::seq::IndexedRandom;
 use tokio::{
     task::JoinSet,
@@ -17,7 +17,7 @@ use tokio::{
 };
 use tonic::Code;
 
-use super::{download::Download, selection::ReplicaSelection};
+use super::{download::Download, select_half, selection::ReplicaSelection};
 use crate::{Client, ClientError, client::Connection, nodes::call_node, task::run_in_task};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -84,19 +84,16 @@ impl Failures {
 
     /// Fails once each replica has been asked, and either all of the target have refused or the
     /// client's timeout has passed. A spare or leaving replica need not answer.
-    fn check_limits(&mut self, client: &Client, partition: u16) -> Result<(), ClientError> {
+    fn check_limits(&mut self, client: &Client, partition: PartitionId) -> Result<(), ClientError> {
         let (config, timeout) = (client.get_config(), client.shared.options.timeout);
-        let has_refused = |&replica| {
-            self.refusals
-                .contains_key(&NodeId::State { partition, replica })
-        };
-        let is_refused = config.targets[usize::from(partition)]
+        let has_refused = |&replica| self.refusals.contains_key(&partition.get_node(replica));
+        let is_refused = config.targets[usize::from(partition.index)]
             .replicas
             .iter()
             .all(has_refused);
         // The first call may have asked for more than the link carries now.
         let is_late = self.count >= 2 && self.answered_at.elapsed() >= timeout;
-        let is_each_asked = self.count as usize >= config.list_replicas(partition).len();
+        let is_each_asked = self.count as usize >= client.list_replicas(partition).len();
         if !(is_each_asked && (is_refused || is_late)) {
             return Ok(());
         }
@@ -120,7 +117,8 @@ impl Failures {
 pub(super) struct PartitionFeed {
     /// The blocks that have arrived and are not joined yet.
     pub(super) blocks: VecDeque<proto::PartitionChanges>,
-    partition: u16,
+    partitioning: Partitioning,
+    pub(super) partition: PartitionId,
     replica: NodeId,
     download: Download,
     selection: ReplicaSelection,
@@ -134,19 +132,21 @@ pub(super) struct PartitionFeed {
     answer_block_count: usize,
 }
 
-fn choose_replica(client: &Client, partition: u16) -> NodeId {
-    let replicas = client.list_replicas(partition);
-    *replicas
+/// Returns `None` only if a split has replaced `partition`.
+fn choose_replica(client: &Client, partition: PartitionId) -> Option<NodeId> {
+    client
+        .list_replicas(partition)
         .choose(&mut rand::rng())
-        .expect("a partition has a replica")
+        .copied()
 }
 
 impl PartitionFeed {
-    pub(super) fn new(client: &Client, partition: u16) -> Self {
+    pub(super) fn new(client: &Client, partitioning: Partitioning, partition: PartitionId) -> Self {
         Self {
             blocks: VecDeque::new(),
+            partitioning,
             partition,
-            replica: choose_replica(client, partition),
+            replica: choose_replica(client, partition).unwrap_or(partition.get_node(0)),
             download: Download::default(),
             selection: ReplicaSelection::default(),
             committed_height: 0,
@@ -159,7 +159,8 @@ impl PartitionFeed {
     fn rotate_replicas(&mut self, client: &Client) {
         let replicas = client.list_replicas(self.partition);
         let next_index = replicas.partition_point(|&replica| replica <= self.replica);
-        self.replica = replicas[next_index % replicas.len()];
+        let next = replicas.get(next_index).or(replicas.first());
+        self.replica = next.copied().unwrap_or(self.replica);
     }
 
     /// Changes to a replica that answers, and that is or may be faster than the current one.
@@ -200,7 +201,14 @@ impl PartitionFeed {
             let blocks = self
                 .download
                 .accept_response(replica, response, duration, min_timeout)?;
-            if let Some(blocks) = blocks {
+            if let Some(mut blocks) = blocks {
+                if replica.get_partition_id() != Some(self.partition) {
+                    for block in &mut blocks {
+                        let records = std::mem::take(&mut block.records);
+                        block.records =
+                            select_half(records, self.partitioning, self.partition.index);
+                    }
+                }
                 self.answer_block_count = blocks.len();
                 self.blocks.extend(blocks);
                 return Ok(());
@@ -213,7 +221,7 @@ impl PartitionFeed {
         if let Some(Ok(Some(probed_height))) = self.height_probe.try_join_next() {
             self.probed_height = self.probed_height.max(probed_height);
         }
-        let peer = choose_replica(client, self.partition);
+        let peer = choose_replica(client, self.partition).unwrap_or(self.replica);
         if self.height_probe.is_empty() && peer != self.replica {
             let probe = request_committed_height(client.clone(), peer, CALL_TIMEOUT_STEP);
             self.height_probe.spawn(probe);
@@ -257,11 +265,15 @@ impl PartitionFeed {
         Ok(())
     }
 
-    /// Waits until the block at `height` has arrived, or [`Failures::check_limits`] fails.
+    /// Waits until the block at `height` has arrived, the directory has a later layout, or
+    /// [`Failures::check_limits`] fails.
     async fn wait_for_block(&mut self, client: &Client, height: u64) -> Result<(), ClientError> {
         let (started_at, mut failures, mut empty_count) = (Instant::now(), Failures::new(), 0);
         loop {
             client.check_history()?;
+            if !client.has_partition(self.partition) {
+                return Ok(());
+            }
             let timeout = client
                 .shared
                 .options

@@ -2,11 +2,11 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, Partitioning, limits::MAX_PARTITIONS};
 
 use super::{ClusterEditor, reject};
 use crate::{
-    ConfigError,
+    ConfigError, TargetTable,
     placement::{HostNodes, select_host},
 };
 
@@ -22,12 +22,17 @@ impl ClusterEditor {
         host: &str,
         port: Option<u16>,
     ) -> Result<u16, ConfigError> {
+        let indexes = self
+            .cluster
+            .config
+            .get_partition_id(partition)
+            .get_replica_indexes();
         let Some(table) = self.cluster.config.targets.get_mut(usize::from(partition)) else {
             return reject(format!("the cluster has no partition {partition}"));
         };
         let replica = table.next_replica;
         let node = NodeId::State { partition, replica };
-        let Some(next_replica) = replica.checked_add(1) else {
+        let Some(next_replica) = Some(replica + 1).filter(|&next| next <= indexes.end) else {
             return reject(format!("the ids end before {node}, and are never reused"));
         };
         table.next_replica = next_replica;
@@ -48,14 +53,12 @@ impl ClusterEditor {
                 "replicas must be from 1 to {MAX_TARGET_REPLICAS}, not {replica_count}"
             ));
         }
-        let hosts = match hosts {
-            [] => self.list_default_replica_hosts(replica_count),
-            _ => {
-                let zones = &mut self.cluster.config.zones;
-                let add_host = |entry: &String| zones.add_host(entry).map(str::to_owned);
-                hosts.iter().map(add_host).collect::<Result<_, _>>()?
-            }
-        };
+        if !self.cluster.config.parents.is_empty() {
+            return reject(
+                "a split is in progress; complete it with `kiroa cluster wait` first".into(),
+            );
+        }
+        let hosts = self.resolve_replica_hosts(replica_count, hosts)?;
         for partition in 0..self.cluster.config.topology.partitioning.partition_count() {
             self.resize_partition(partition, replica_count.into(), &hosts)?;
         }
@@ -65,6 +68,55 @@ impl ClusterEditor {
         // until afterwards, because the smaller set could form no quorum after a restart.
         config.min_tolerance = config.min_tolerance.min(config.topology.get_tolerance());
         Ok(())
+    }
+
+    /// Replaces each partition by two with half of its keys, whose replicas are placed as by
+    /// [`Self::set_replica_count`]. It changes nothing while a split is in progress.
+    pub fn split_partitions(&mut self, hosts: &[String]) -> Result<(), ConfigError> {
+        let config = &self.cluster.config;
+        if !config.parents.is_empty() {
+            return Ok(());
+        }
+        if config.has_incomplete_replica_change() {
+            return reject(
+                "the replicas are changing; complete that with `kiroa cluster wait` first".into(),
+            );
+        }
+        let (partition_count, replica_count) =
+            (2 * config.targets.len(), config.topology.replica_count);
+        let Some(partitioning) = Partitioning::new(partition_count) else {
+            return reject(format!(
+                "the cluster has the limit of {MAX_PARTITIONS} partitions"
+            ));
+        };
+        let hosts = self.resolve_replica_hosts(replica_count, hosts)?;
+        let config = &mut self.cluster.config;
+        config
+            .splits
+            .extend(config.targets.iter().map(|table| table.next_replica).max());
+        let table = TargetTable {
+            next_replica: config.get_partition_id(0).get_replica_indexes().start,
+            ..TargetTable::default()
+        };
+        config.parents = std::mem::replace(&mut config.targets, vec![table; partition_count]);
+        config.topology.partitioning = partitioning;
+        (0..partitioning.partition_count()).try_for_each(|partition| {
+            self.resize_partition(partition, replica_count.into(), &hosts)
+        })
+    }
+
+    /// Records the zones of the entries in `hosts` and returns their hosts, or else the default ones.
+    fn resolve_replica_hosts(
+        &mut self,
+        replica_count: u16,
+        hosts: &[String],
+    ) -> Result<Vec<String>, ConfigError> {
+        if hosts.is_empty() {
+            return Ok(self.list_default_replica_hosts(replica_count));
+        }
+        let zones = &mut self.cluster.config.zones;
+        let add_host = |entry: &String| zones.add_host(entry).map(str::to_owned);
+        hosts.iter().map(add_host).collect()
     }
 
     fn list_default_replica_hosts(&self, replica_count: u16) -> Vec<String> {
@@ -156,12 +208,20 @@ impl ClusterEditor {
         Ok(NodeId::State { partition, replica })
     }
 
+    fn check_not_parent(&self, node: NodeId) -> Result<(), ConfigError> {
+        match self.cluster.config.is_parent(node) {
+            true => reject(format!("{node} leaves when the split is complete")),
+            false => Ok(()),
+        }
+    }
+
     /// Makes a replica leave. A spare succeeds one that should vote.
     pub(super) fn remove_replica(
         &mut self,
         partition: u16,
         replica: u16,
     ) -> Result<(), ConfigError> {
+        self.check_not_parent(NodeId::State { partition, replica })?;
         let config = &mut self.cluster.config;
         let mut target = config.create_target(partition, &config.targets[usize::from(partition)]);
         let table = &mut config.targets[usize::from(partition)];
@@ -194,6 +254,7 @@ impl ClusterEditor {
     ) -> Result<u16, ConfigError> {
         let (config, index) = (&self.cluster.config, usize::from(partition));
         let node = NodeId::State { partition, replica };
+        self.check_not_parent(node)?;
         if config.is_leaving(node) {
             // The command is repeated, as it may be after an interruption.
             let is_at_address = |&replica: &u16| {
@@ -227,8 +288,8 @@ impl ClusterEditor {
         Ok(successor)
     }
 
-    /// Removes the leaving replicas and raises `min_tolerance` to the tolerance of the targets. The
-    /// caller must have seen that every partition's durable final record has its target.
+    /// Removes the leaving replicas and the parents, and raises `min_tolerance` to that of the targets.
+    /// The caller must have seen that every partition's durable final record has its target.
     pub fn complete_replica_change(&mut self) {
         let config = &mut self.cluster.config;
         for (partition, table) in (0..).zip(&mut config.targets) {
@@ -237,6 +298,10 @@ impl ClusterEditor {
                 config.nodes.remove(&NodeId::State { partition, replica });
             }
         }
+        for node in Vec::from_iter(config.list_members().list_parent_nodes()) {
+            config.nodes.remove(&node);
+        }
+        config.parents.clear();
         config.min_tolerance = config.topology.get_tolerance();
     }
 }

@@ -2,10 +2,11 @@
 
 use kiroa_protocol::{
     Metrics,
-    api::{ApiError, ClusterStatus},
+    api::{ApiError, ClusterStatus, PartitionSummary, ReplicaSummary, Standing},
 };
 
 use super::Coordinator;
+use crate::replicas::Replicas;
 use crate::status::{find_partition_problem, summarize_partition, summarize_replicas};
 
 impl Coordinator {
@@ -13,17 +14,22 @@ impl Coordinator {
     pub(super) fn find_problem(&self) -> Option<ApiError> {
         let height = self.get_committed_height();
         let active_epoch = self.led_epoch.filter(|_| self.election.is_active());
-        (self
-            .commits
+        // The other nodes may know commits of the next layout, which sealed replicas lack.
+        let refusal = self
+            .election
+            .get_refusal()
+            .filter(|_| self.replicas.find_successor().is_none());
+        self.commits
             .divergence()
-            .or(self.election.get_refusal())
-            .cloned())
-        .or_else(|| self.election.describe_wait())
-        .or_else(|| find_partition_problem(self.now, &self.replicas, active_epoch, height))
-        .or_else(|| match active_epoch {
-            Some(_) => self.health.find_problem(height + 1),
-            None => Some(ApiError::NotActive),
-        })
+            .or(refusal)
+            .cloned()
+            .or_else(|| self.describe_seal())
+            .or_else(|| self.election.describe_wait())
+            .or_else(|| find_partition_problem(self.now, &self.replicas, active_epoch, height))
+            .or_else(|| match active_epoch {
+                Some(_) => self.health.find_problem(height + 1),
+                None => Some(ApiError::NotActive),
+            })
     }
 
     pub(super) fn find_stall(&self) -> Option<ApiError> {
@@ -55,13 +61,39 @@ impl Coordinator {
             partitions: partitions
                 .clone()
                 .map(|it| summarize_partition(self.now, it, config_revision))
+                .map(|summary| PartitionSummary {
+                    is_target_reached: summary.is_target_reached && self.split.is_none(),
+                    ..summary
+                })
                 .collect(),
             awaited_nodes: self.election.list_awaited_nodes(),
             usable_shards: selection.unwrap_or_default().shards,
-            replicas: partitions
-                .flat_map(|it| summarize_replicas(self.now, it))
-                .collect(),
+            replicas: self.summarize_all_replicas(),
         }
+    }
+
+    /// Lists the replicas of both layouts of a split, the parents first.
+    fn summarize_all_replicas(&self) -> Vec<ReplicaSummary> {
+        let summarize_layout = |replicas: &Replicas| {
+            let partitions = replicas.iter_partitions();
+            Vec::from_iter(partitions.flat_map(|it| summarize_replicas(self.now, it)))
+        };
+        let summaries = summarize_layout(&self.replicas);
+        let Some(split) = &self.split else {
+            let describe_parent = |&node| ReplicaSummary {
+                node,
+                standing: Some(Standing::Removed),
+                durable_height: 0,
+                damage: None,
+            };
+            return self
+                .parent_nodes
+                .iter()
+                .map(describe_parent)
+                .chain(summaries)
+                .collect();
+        };
+        [summaries, summarize_layout(split.children())].concat()
     }
 
     pub(super) fn add_metrics(&self, metrics: &mut Metrics) {

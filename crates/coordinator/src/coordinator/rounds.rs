@@ -58,12 +58,14 @@ impl Coordinator {
                 outbox.send_message(replica.node(), heartbeat);
             }
         }
+        self.send_split_heartbeats(id, is_round, outbox);
         for node in self.election.poll_height_recipients(self.now) {
             outbox.send_message(node, Message::HeightRequest(id));
         }
         let polled_shards = is_round.then(|| self.pipeline.take_polled_shards());
         let polled_shards = polled_shards.unwrap_or_default();
-        if live_attempts.is_some() {
+        // The shards may already follow a lower epoch of the next layout.
+        if live_attempts.is_some() && self.replicas.find_successor().is_none() {
             self.send_shard_heartbeats(&polled_shards, outbox);
         }
         if is_round {
@@ -114,8 +116,12 @@ impl Coordinator {
         let selection = self.select_shards();
         for shard in (self.health.iter_members()).filter(|it| !polled_shards.contains(it)) {
             // Shards that get no work report in every round, so that they can return.
-            let needs_status =
-                !selection.shards.contains(&shard) || self.health.needs_status(shard);
+            let needs_status = !selection.shards.contains(&shard)
+                || self.health.needs_status(shard)
+                || self
+                    .split
+                    .as_ref()
+                    .is_some_and(|it| !it.is_shard_current(shard));
             self.send_shard_heartbeat(shard, needs_status, outbox);
         }
     }

@@ -172,7 +172,7 @@ impl Fixture {
         (status.heartbeat, status.sequence) = (heartbeat.id, status.sequence + 1);
         let epoch = match &heartbeat.phase {
             _ if status.voting_status == VotingStatus::Loading => 0,
-            Phase::Probe { .. } => 0,
+            Phase::Probe { .. } | Phase::Retire => 0,
             Phase::Elect { epoch } => *epoch,
             Phase::Lead(leadership) => leadership.record.epoch,
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kiroa_protocol::{ReplicaStatus, VotingStatus};
-use kiroa_types::{MembershipRecord, NodeId};
+use kiroa_types::{LayoutPhase, MembershipRecord, NodeId};
 
 use super::prefix::Logs;
 use crate::replicas::{Partition, Quorum, QuorumBasis, Replica, has_log};
@@ -59,11 +59,18 @@ impl<'a> Ballot<'a> {
 
     /// Returns the first record of `epoch`, whose prefix ends at `start_height`.
     pub(super) fn reissue_record(&self, epoch: u64, start_height: u64) -> MembershipRecord {
+        let record = self.quorum.record;
         MembershipRecord {
             epoch,
             sequence: 0,
             required_height: start_height,
-            ..self.quorum.record.clone()
+            phase: match record.phase {
+                LayoutPhase::Pending => LayoutPhase::Serving {
+                    origin: record.get_position(),
+                },
+                phase => phase,
+            },
+            ..record.clone()
         }
     }
 }

@@ -75,6 +75,8 @@ pub(crate) struct ElectionContext<'a> {
     /// The time that this node's exchanges with the shards and replicas take.
     pub(crate) latency: Duration,
     pub(crate) replicas: &'a mut Replicas,
+    /// During a split, the replicas of the next layout.
+    pub(crate) children: Option<&'a Replicas>,
     pub(crate) heartbeats: &'a mut Heartbeats,
     pub(crate) commits: &'a mut Commits,
 }
@@ -388,6 +390,24 @@ impl Election {
         }
     }
 
+    /// Stops taking blocks and reads, and awaits the record that this active leader has just sealed.
+    pub(crate) fn await_seal(&mut self, now: Timestamp) {
+        let Role::Active { start } = self.role else {
+            panic!("only an active leader issues a record");
+        };
+        self.role = Role::Adopting {
+            start,
+            prefix: VecDeque::new(),
+            since: now,
+        };
+    }
+
+    /// Ends any election or epoch, because another layout has replaced the replicas.
+    pub(crate) fn leave_layout(&mut self) {
+        self.role = Role::Standby;
+        self.excluded.clear();
+    }
+
     /// Becomes a standby. The owner of the highest epoch then starts the next election at once.
     fn step_down(&mut self, committed_height: u64) {
         // A candidate that lost a tie has not failed to lead, so it must not wait as long next time.
@@ -449,7 +469,10 @@ impl Election {
             let quorum = partition.find_quorum(|replica| replica.get_recent_status(now));
             quorum.is_some()
         };
+        // An epoch of a sealed layout can only lead to an election in the next one.
+        let can_lead = replicas.find_successor().is_none() || context.children.is_some();
         if let Some(cause) = cause
+            && can_lead
             && replicas.iter_partitions().all(has_quorum)
             && let Some(epoch) = compute_next_epoch(self.epoch, self.id)
         {
@@ -628,7 +651,9 @@ impl Election {
 
     fn count_adoptions(&mut self, context: &mut ElectionContext<'_>) -> Vec<SessionId> {
         let (now, epoch, replicas) = (context.now, self.epoch, &*context.replicas);
-        let is_adopted = replicas.has_all_majorities(|it| it.get_voting_status(epoch).is_some());
+        // The seal may be durable, and the children may already have other blocks (P3).
+        let is_adopted = replicas.find_successor().is_none()
+            && replicas.has_all_majorities(|it| it.get_voting_status(epoch).is_some());
         let Role::Adopting {
             start,
             ref mut prefix,
@@ -717,7 +742,10 @@ impl Election {
     /// after a round that began later shows that no such epoch was granted (P3).
     fn admit_replicas(&mut self, context: &mut ElectionContext<'_>) {
         let (now, replicas) = (context.now, &*context.replicas);
-        for replica in replicas.iter_members() {
+        // After a seal, this layout's quorums no longer show the epochs of the children.
+        let children = context.children.filter(|_| self.is_active());
+        let children = children.into_iter().flat_map(Replicas::iter_members);
+        for replica in replicas.iter_members().chain(children) {
             let sequence = replica.first_sequence();
             if self.admissions.get_incarnation(replica).is_some() {
                 continue;

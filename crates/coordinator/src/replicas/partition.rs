@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiroa_protocol::{PartitionReplicas, ReplicaStatus, Timestamp};
-use kiroa_types::{MembershipRecord, NodeId, PartitionTarget, VoterSet};
+use kiroa_types::{MembershipRecord, NodeId, PartitionTarget, RecordPosition, VoterSet};
 
 use super::{
     Replica, has_state,
@@ -24,6 +24,8 @@ pub(crate) struct Partition {
     /// The configured replicas: the members of `record`, and then the others, each by index.
     replicas: Vec<Replica>,
     member_count: usize,
+    /// The origin of the partition's layout, if this coordinator has learned it during a split.
+    origin: Option<RecordPosition>,
 }
 
 impl Partition {
@@ -34,6 +36,7 @@ impl Partition {
             target: target.clone(),
             replicas: Vec::new(),
             member_count: 0,
+            origin: None,
         };
         partition.set_target(target);
         partition
@@ -100,6 +103,14 @@ impl Partition {
         self.sort_replicas();
     }
 
+    pub(super) fn set_origin(&mut self, origin: RecordPosition) {
+        self.origin = Some(origin);
+    }
+
+    pub(super) fn origin(&self) -> Option<RecordPosition> {
+        self.origin
+    }
+
     /// Applies `record` to every later commit and quorum.
     pub(crate) fn set_record(&mut self, record: MembershipRecord) {
         self.record = record;
@@ -131,7 +142,9 @@ impl Partition {
     ) -> Option<&'a MembershipRecord> {
         let answers = self.replicas.iter().filter_map(get_answer);
         let records = answers.filter_map(|status| status.record.as_ref());
-        records.max_by_key(|record| record.get_position())
+        records
+            .filter(|record| record.is_electable(self.origin))
+            .max_by_key(|record| record.get_position())
     }
 
     /// Returns the quorum that the answers form, if any. Every quorum of a replaced set reveals a

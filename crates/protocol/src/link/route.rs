@@ -24,15 +24,13 @@ impl Route {
     }
 }
 
-/// Returns whether two nodes have connections. Replicas of different partitions have none.
+/// Returns whether two nodes have connections. Replicas of different partitions have none, unless
+/// one partition is the other's parent.
 pub fn are_peers(first: NodeId, second: NodeId) -> bool {
-    match (first, second) {
-        (
-            NodeId::State { partition, .. },
-            NodeId::State {
-                partition: other, ..
-            },
-        ) if partition != other => false,
+    match (first.get_partition_id(), second.get_partition_id()) {
+        (Some(one), Some(other)) if one != other => {
+            one.get_parent() == Some(other) || other.get_parent() == Some(one)
+        }
         _ => first != second,
     }
 }

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use kiroa_client::{ApiError, Client, ClientError, ClientOptions};
 use kiroa_state_service::RecoveryRequest;
 use kiroa_storage::{ExportTarget, PieceSource, SnapshotError, TransferPiece, TransferRequest};
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, PartitionId, Partitioning};
 use tokio::{runtime::Handle, time::timeout};
 
 use self::{
@@ -26,8 +26,8 @@ use self::{
 };
 use super::procedure::prevents_election;
 use super::surveyor::{
-    EVIDENCE_TIMEOUT, POLL_INTERVAL, Surveyor, add_older_headers, fetch_headers, request_piece,
-    send_recovery_request,
+    EVIDENCE_TIMEOUT, POLL_INTERVAL, Surveyor, add_older_headers, fetch_headers,
+    find_current_layout, request_piece, send_recovery_request,
 };
 use crate::{Objection, PlanError, Survey, get_durable_height, plan_export};
 
@@ -42,7 +42,7 @@ pub struct ExportOptions {
     pub exact_height: Option<u64>,
     /// Whether the export continues despite an [`Objection`].
     pub is_loss_accepted: bool,
-    /// The exported partitions.
+    /// The exported partitions; empty selects all.
     pub partitions: Vec<u16>,
     /// Receives each line for the operator.
     pub report_line: fn(&str),
@@ -66,6 +66,8 @@ pub struct ExportSource {
     /// Its calls may take the whole of `options.timeout`, as a large piece needs.
     transfer_client: Client,
     options: ExportOptions,
+    /// The layout in which blocks committed when it was opened.
+    layout: u16,
     /// For each partition, the replica that answered last.
     preferred_replicas: Vec<AtomicU16>,
     /// The replicas whose chains a survey has compared. Any other must be verified.
@@ -78,7 +80,7 @@ impl ExportSource {
     pub fn open(
         runtime: Handle,
         directory: &Path,
-        options: ExportOptions,
+        mut options: ExportOptions,
     ) -> Result<Self, ClientError> {
         let open_client = |timeout, history_id| {
             let client_options = ClientOptions {
@@ -90,12 +92,17 @@ impl ExportSource {
         };
         let client = open_client(options.get_replica_timeout(), None)?;
         let transfer_client = open_client(options.timeout, Some(client.history_id()))?;
-        let partitions = 0..client.topology().partitioning.partition_count();
+        let layout = runtime.block_on(find_current_layout(&client));
+        let partitions = 0..client.get_config().count_partitions(layout);
+        if options.partitions.is_empty() {
+            options.partitions.extend(partitions.clone());
+        }
         Ok(Self {
             runtime,
             client,
             transfer_client,
             options,
+            layout,
             preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
             surveyed_replicas: OnceLock::new(),
         })
@@ -115,12 +122,21 @@ impl ExportSource {
         Some(heights.find_lowest_height(partitions, 0)..=heights.find_common_height(partitions)?)
     }
 
+    /// Returns the division into the partitions that it reads. They do not follow a later split.
+    pub fn get_partitioning(&self) -> Partitioning {
+        Partitioning::new(self.preferred_replicas.len()).expect("cluster.toml is validated")
+    }
+
     /// Lists the indexes of the replicas of `partition` in ascending order.
     fn list_indexes(&self, partition: u16) -> Vec<u16> {
+        let partition = PartitionId {
+            layout: self.layout,
+            index: partition,
+        };
         let nodes = self
             .client
             .get_config()
-            .list_replicas(partition)
+            .list_partition_nodes(partition)
             .into_iter();
         Vec::from_iter(nodes.filter_map(|node| match node {
             NodeId::State { replica, .. } => Some(replica),
@@ -145,7 +161,7 @@ impl ExportSource {
             preferred_replica.load(Relaxed),
         );
         let next = indexes.iter().find(|&&index| index > previous);
-        preferred_replica.store(*next.unwrap_or(&indexes[0]), Relaxed);
+        preferred_replica.store(*next.or(indexes.first()).unwrap_or(&previous), Relaxed);
     }
 
     async fn request_piece(
@@ -200,8 +216,7 @@ impl ExportSource {
 
     /// Asks every replica at once, and waits for at most `max_wait`.
     fn collect_heights(&self, max_wait: Duration) -> ReplicaHeights {
-        let topology = self.client.topology();
-        let calls = (0..topology.partitioning.partition_count()).flat_map(|partition| {
+        let calls = (0..self.get_partitioning().partition_count()).flat_map(|partition| {
             self.list_indexes(partition)
                 .into_iter()
                 .map(move |replica| async move {
@@ -315,6 +330,11 @@ impl ExportSource {
             .survey_cluster(|| {})
             .await
             .map_err(convert_refusal)?;
+        if survey.count_partitions() != self.get_partitioning().partition_count() {
+            return Err(convert_refusal(
+                "the partitions have just been split; export again",
+            ));
+        }
         let Some(height) = self.options.exact_height else {
             return Ok(survey);
         };

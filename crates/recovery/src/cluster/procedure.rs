@@ -80,7 +80,7 @@ impl Recovery {
     /// election.
     pub async fn is_necessary(&self, survey: &Survey) -> bool {
         let has_quorums = (0..survey.partitions().len() as u16).all(|it| survey.has_quorum(it));
-        let is_interrupted = survey.iter_replicas().any(|(_, it)| it.is_detached);
+        let is_interrupted = survey.iter_all_replicas().any(|(_, it)| it.is_detached);
         let has_objections = || {
             !self
                 .create_plan(survey)
@@ -119,9 +119,7 @@ impl Recovery {
             if let Some(change) = plan.find_unconfirmed_change(confirmed, consent) {
                 return Err(RecoveryError::Changed(change));
             }
-            let mut voters = plan.list_voters();
-            voters
-                .retain(|&(node, _)| survey.find_evidence(node).is_some_and(|it| !it.is_detached));
+            let voters = survey.list_attached_replicas(&plan);
             if voters.is_empty() {
                 return Ok(plan);
             }

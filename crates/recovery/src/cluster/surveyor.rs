@@ -127,31 +127,24 @@ async fn inspect_node(client: &Client, node: NodeId) -> Knowledge {
 
 /// Asks each node but `excluded_nodes` once.
 async fn survey_nodes(client: &Client, excluded_nodes: &[NodeId]) -> Result<Survey, RecoveryError> {
-    let partition_count = client.topology().partitioning.partition_count();
-    let mut survey = Survey::new(client.history_id(), partition_count);
-    let mut nodes = client.get_config().list_nodes();
+    let config = client.get_config();
+    let mut nodes = config.list_nodes();
     nodes.retain(|node| !excluded_nodes.contains(node));
     // The logs are read last, so that a block which commits meanwhile does not appear to be lost.
     let calls = nodes
         .iter()
         .map(async |&it| (it, inspect_node(client, it).await));
-    for (node, knowledge) in join_all(calls).await {
-        match knowledge {
-            Knowledge::Version(known) if known.height > 0 => survey.known_versions.push(known),
-            Knowledge::OtherHistory(id) => drop(survey.other_histories.insert(node, id)),
-            Knowledge::Silent => survey.silent_nodes.push(node),
-            Knowledge::Version(_) | Knowledge::Stopped => {}
-        }
-    }
+    let inspections = join_all(calls).await;
     nodes.retain(|node| matches!(node, NodeId::State { .. }));
     let calls = nodes.into_iter().map(async |node| {
         let request = RecoveryRequest::GetEvidence;
         let answer = send_recovery_request(client, node, &request, EVIDENCE_TIMEOUT).await;
         (node, answer)
     });
+    let mut answers = Vec::new();
     for (node, answer) in join_all(calls).await {
         match answer {
-            Ok(evidence) => survey.add_evidence(node, evidence),
+            Ok(evidence) => answers.push((node, evidence)),
             Err(error) if error.is_permission_denied() => {
                 return Err(RecoveryError::PermissionDenied(error));
             }
@@ -159,7 +152,37 @@ async fn survey_nodes(client: &Client, excluded_nodes: &[NodeId]) -> Result<Surv
             Err(_) => {}
         }
     }
+    let mut survey = Survey::from_answers(client.history_id(), &config.list_members(), answers);
+    for (node, knowledge) in inspections {
+        match knowledge {
+            Knowledge::Version(known) if known.height > 0 => survey.known_versions.push(known),
+            Knowledge::OtherHistory(id) => drop(survey.other_histories.entry(node).or_insert(id)),
+            Knowledge::Silent => survey.silent_nodes.push(node),
+            Knowledge::Version(_) | Knowledge::Stopped => {}
+        }
+    }
     Ok(survey)
+}
+
+/// Returns the layout in which blocks commit. During a split it asks the replicas.
+pub(super) async fn find_current_layout(client: &Client) -> u16 {
+    let config = client.get_config();
+    let layout = config.get_partition_id(0).layout;
+    if config.parents.is_empty() {
+        return layout;
+    }
+    let calls = config.list_state_nodes().into_iter().map(async |node| {
+        let answer = send_recovery_request(
+            client,
+            node,
+            &RecoveryRequest::GetEvidence,
+            EVIDENCE_TIMEOUT,
+        );
+        Some((node, answer.await.ok()?))
+    });
+    let answers = join_all(calls).await.into_iter().flatten();
+    let survey = Survey::from_answers(client.history_id(), &config.list_members(), answers);
+    layout - u16::from(survey.count_partitions() < config.count_partitions(layout))
 }
 
 /// Fetches the headers that `survey` needs beyond its evidence.
@@ -197,7 +220,7 @@ impl Surveyor<'_> {
             // A silent node prolongs a round, but the others have answered at its beginning.
             let elapsed = start.elapsed();
             let mut survey = survey_nodes(self.client, self.excluded_nodes).await?;
-            let loading_node = survey.iter_replicas().find_map(|(node, evidence)| {
+            let loading_node = survey.iter_all_replicas().find_map(|(node, evidence)| {
                 (evidence.voting_status == VotingStatus::Loading).then_some(node)
             });
             let mut partitions = 0..survey.partitions().len() as u16;
@@ -218,7 +241,13 @@ impl Surveyor<'_> {
     fn has_enough_replicas(&self, survey: &Survey, partition: u16, elapsed: Duration) -> bool {
         let answers = &survey.partitions()[usize::from(partition)];
         let members = self.client.get_config().list_members();
-        let mut voters = members.targets[usize::from(partition)].set.voters.clone();
+        let is_of_parents = members.parents.len() == survey.partitions().len();
+        let targets = if is_of_parents {
+            members.parents
+        } else {
+            members.targets
+        };
+        let mut voters = targets[usize::from(partition)].set.voters.clone();
         voters.retain(|&replica| {
             !self
                 .excluded_nodes

@@ -7,7 +7,7 @@ use kiroa_recovery::Plan;
 use kiroa_types::{Header, HistoryId, NodeId};
 
 use super::{
-    Checker, Commit, ObservedReplica,
+    Checker, Commit, ObservedReplica, get_partition,
     records::{RecordHistory, is_majority},
 };
 use crate::report::{CheckResult, require};
@@ -15,11 +15,14 @@ use crate::report::{CheckResult, require};
 impl Checker {
     /// Returns whether every majority that may have committed a block has a correct voter in `nodes`.
     pub(crate) fn does_cover_commits(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        let mut partitions = (0..).zip(&self.records);
+        // After a seal, only the children can show what they have committed.
+        let layout = nodes.first().map_or(0, |&node| get_partition(node).layout);
+        let mut partitions = self.iter_layout(layout);
         !self.is_beyond_tolerance
+            && self.commits.iter().all(|it| it.layout <= layout)
             && partitions.all(|(partition, history)| {
                 let is_missing = |replica| {
-                    let node = NodeId::State { partition, replica };
+                    let node = partition.get_node(replica);
                     !nodes.contains(&node) || self.replicas[&node].may_be_faulty()
                 };
                 let mut records = history.iter_selectable_records();
@@ -48,12 +51,17 @@ impl Checker {
         headers: &[Header],
     ) -> CheckResult {
         self.history_id = history_id;
-        self.records = Vec::from_iter(
-            plan.partitions
-                .iter()
-                .map(|it| RecordHistory::new(it.record.clone())),
-        );
+        self.first_layout = get_partition(plan.list_voters()[0].0).layout;
+        for (partition, history) in &mut self.records {
+            *history = match partition.layout == self.first_layout {
+                true => {
+                    RecordHistory::new(plan.partitions[usize::from(partition.index)].record.clone())
+                }
+                false => RecordHistory::for_child(),
+            };
+        }
         self.attempt_builds.clear();
+        self.split_steps.clear();
         self.logs = Default::default();
         self.query_refusals = Default::default();
         self.led_epochs.fill(0);
@@ -82,10 +90,11 @@ impl Checker {
                 ..ObservedReplica::default()
             };
         }
-        self.is_beyond_tolerance = (0..plan.partitions.len() as u16).any(|partition| {
+        let is_beyond_tolerance = self.iter_layout(self.first_layout).any(|(partition, _)| {
             let replicas = self.iter_partition(partition);
             replicas.filter(|(_, it)| it.may_be_faulty()).count() > plan.get_min_tolerance().into()
         });
+        self.is_beyond_tolerance = is_beyond_tolerance;
     }
 
     /// P1: the new history starts with final blocks and their correct results.
@@ -103,10 +112,14 @@ impl Checker {
             .list_path(self.get_committed_version().height, tip.version)?
         {
             let header = self.get_final_header(version)?;
-            self.commits.push(Commit { header, epoch: 0 });
+            self.commits.push(Commit {
+                header,
+                layout: 0,
+                epoch: 0,
+            });
         }
         for commit in &mut self.commits {
-            commit.epoch = 0;
+            (commit.layout, commit.epoch) = (self.first_layout, 0);
         }
         headers
             .iter()

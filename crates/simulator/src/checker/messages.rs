@@ -4,10 +4,15 @@ use kiroa_protocol::{
     Assignment, Body, Envelope, HeartbeatId, Leadership, LiveAttempt, LiveAttempts, Message, Phase,
     RECEIPT_PARTITION, ReplicaHeartbeat, ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
 };
-use kiroa_types::{Hash, KeyList, NodeId, ValueList, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{
+    Hash, KeyList, LayoutPhase, NodeId, PartitionId, ValueList, limits::MAX_LIVE_SESSIONS,
+};
 
-use super::{Checker, Epoch, identify_read};
-use crate::report::{CheckResult, require};
+use super::{Checker, Epoch, get_partition, identify_read};
+use crate::{
+    Trigger,
+    report::{CheckResult, require},
+};
 
 /// Runs are cut by bytes, so a block with fewer transactions can have fewer runs than shards.
 const LARGE_BLOCK_TRANSACTIONS_PER_SHARD: u32 = 8;
@@ -33,8 +38,8 @@ impl Checker {
             (NodeId::Coordinator(index), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.check_heartbeat(index.into(), to, heartbeat)
             }
-            (NodeId::State { partition, .. }, Message::ReplicaStatus(status)) => {
-                self.check_status(from, partition, status)
+            (NodeId::State { .. }, Message::ReplicaStatus(status)) => {
+                self.check_status(from, get_partition(from), status)
             }
             _ => Ok(()),
         }
@@ -237,11 +242,20 @@ impl Checker {
         to: NodeId,
         heartbeat: &ReplicaHeartbeat,
     ) -> CheckResult {
-        if let (NodeId::State { partition, .. }, Phase::Lead(leadership)) = (to, &heartbeat.phase) {
-            self.check_leadership(coordinator, heartbeat.id, leadership)?;
-            self.check_record(partition, &leadership.record)?;
+        match (to.get_partition_id(), &heartbeat.phase) {
+            (Some(partition), Phase::Lead(leadership)) => {
+                let layout =
+                    partition.layout - u16::from(leadership.record.phase == LayoutPhase::Pending);
+                self.check_leadership(coordinator, heartbeat.id, layout, leadership)?;
+                self.check_record(partition, &leadership.record)
+            }
+            (Some(partition), Phase::Elect { .. }) => {
+                self.record_split_step(partition.layout, Trigger::LayoutElection);
+                Ok(())
+            }
+            (Some(_), Phase::Retire) => self.check_retirement(to),
+            (None, _) | (_, Phase::Probe { .. }) => Ok(()),
         }
-        Ok(())
     }
 
     /// P3 and invariant 1: one process leads an epoch, and adopts every block that an earlier one
@@ -250,6 +264,7 @@ impl Checker {
         &mut self,
         coordinator: usize,
         id: HeartbeatId,
+        layout: u16,
         leadership: &Leadership,
     ) -> CheckResult {
         let Leadership {
@@ -261,6 +276,7 @@ impl Checker {
         self.check_live_attempts(live_attempts)?;
         let epoch = Epoch {
             incarnation: id.incarnation,
+            layout,
             start: *start,
         };
         let first_incarnation = self
@@ -281,7 +297,7 @@ impl Checker {
             if let Some(commit) = self
                 .commits
                 .iter()
-                .rfind(|commit| commit.epoch < live_attempts.epoch)
+                .rfind(|commit| (commit.layout, commit.epoch) < (layout, live_attempts.epoch))
             {
                 let version = commit.header.version;
                 require!(
@@ -301,7 +317,7 @@ impl Checker {
     fn check_status(
         &mut self,
         node: NodeId,
-        partition: u16,
+        partition: PartitionId,
         status: &ReplicaStatus,
     ) -> CheckResult {
         if status.voting_status == VotingStatus::Loading {
@@ -314,8 +330,10 @@ impl Checker {
         for header in &status.headers {
             self.record_commit(header, status.promised_epoch)?;
         }
-        let expected_root =
-            self.oracle.get_version(watermark.version)?.partition_roots[usize::from(partition)];
+        let expected_root = self
+            .oracle
+            .get_version(watermark.version)?
+            .get_root(partition);
         require!(
             status.committed_root == expected_root || !self.is_result_known(watermark.version),
             "P1",
@@ -343,7 +361,7 @@ impl Checker {
     fn check_version_report(
         &mut self,
         node: NodeId,
-        partition: u16,
+        partition: PartitionId,
         report: &VersionReport,
     ) -> CheckResult {
         let version = self.oracle.execute_session(&report.session)?;
@@ -354,7 +372,7 @@ impl Checker {
         );
         if let (Some(outcome), None) = (&report.outcome, &self.confirmed_results) {
             let expected = self.oracle.get_version(version)?;
-            let expected_root = expected.partition_roots[usize::from(partition)];
+            let expected_root = expected.get_root(partition);
             require!(
                 outcome.root == expected_root,
                 "P4",
@@ -362,7 +380,7 @@ impl Checker {
                 outcome.root
             );
             require!(
-                partition != RECEIPT_PARTITION
+                partition.index != RECEIPT_PARTITION
                     || (outcome.receipts_root == Hash::digest(&expected.statuses)
                         && report
                             .receipts

@@ -6,7 +6,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use foldhash::HashMap;
 use kiroa_protocol::{ReplicaStatus, VotingStatus};
 use kiroa_storage::{Opened, Options};
-use kiroa_types::{BuildId, MembershipRecord, NodeId, RecordPosition, StateVersion, VoterSet};
+use kiroa_types::{
+    BuildId, LayoutPhase, MembershipRecord, NodeId, PartitionId, RecordPosition, StateVersion,
+    VoterSet,
+};
 
 use super::{Checker, records::is_majority};
 use crate::report::{CheckResult, require};
@@ -78,7 +81,7 @@ impl Checker {
     pub(super) fn check_logs(
         &mut self,
         node: NodeId,
-        partition: u16,
+        partition: PartitionId,
         status: &ReplicaStatus,
     ) -> CheckResult {
         if self.is_beyond_tolerance {
@@ -159,11 +162,14 @@ impl Checker {
     }
 
     /// Checks the election among each subset of the replicas of `partition`, removed ones included.
-    fn check_quorums(&mut self, partition: u16) -> CheckResult {
-        let sets = self.records[usize::from(partition)].iter_sets();
+    pub(super) fn check_quorums(&mut self, partition: PartitionId) -> CheckResult {
+        if !self.records[&partition].can_elect() {
+            return Ok(());
+        }
+        let sets = self.records[&partition].iter_sets();
         let mut answers = Vec::new();
         for &replica in BTreeSet::from_iter(sets.flat_map(|set| &set.voters)) {
-            let node = NodeId::State { partition, replica };
+            let node = partition.get_node(replica);
             let observed = &self.replicas[&node];
             if !observed.is_intact() || observed.is_detached || observed.is_deleted {
                 continue;
@@ -193,8 +199,11 @@ impl Checker {
     }
 
     /// Invariant 3: a quorum of its own latest record has the durable record, or a later one.
-    fn check_subset(&mut self, partition: u16, answers: &[&Answer]) -> CheckResult {
+    fn check_subset(&mut self, partition: PartitionId, answers: &[&Answer]) -> CheckResult {
         let records = answers.iter().filter_map(|it| it.log.record.as_ref());
+        let origin = self.records[&partition].origin();
+        let records = records
+            .filter(|it| it.phase != LayoutPhase::Pending || origin == Some(it.get_position()));
         let record = records.max_by_key(|record| record.get_position());
         let Some(record) = record.filter(|it| it.list_sets().all(|set| is_quorum(answers, set)))
         else {
@@ -208,21 +217,26 @@ impl Checker {
             "P3",
             "{quorum} are a quorum of {record:?}, although {durable_record:?} is durable"
         );
-        self.check_commits(&quorum, &Vec::from_iter(answers.iter().map(|it| &it.log)))?;
+        self.check_commits(
+            &quorum,
+            partition.layout,
+            &Vec::from_iter(answers.iter().map(|it| &it.log)),
+        )?;
         self.coverage.count_event("check.quorum_holds_commits");
         Ok(())
     }
 
     /// Invariant 1: an election among `logs` keeps a commit if a header proves it, or if the best log
     /// has its block and some log has a build from which it committed.
-    fn check_commits(&self, quorum: &str, logs: &[&SyncedLog]) -> CheckResult {
+    fn check_commits(&self, quorum: &str, layout: u16, logs: &[&SyncedLog]) -> CheckResult {
         let header_height = logs.iter().map(|log| log.committed_height).max();
         let best_rank = logs.iter().map(|log| log.get_rank()).max();
         let unproven_commits = self
             .commits
             .iter()
             .skip(header_height.unwrap_or(0) as usize + 1);
-        for version in unproven_commits.map(|commit| commit.header.version) {
+        for commit in unproven_commits.take_while(|commit| commit.layout <= layout) {
+            let version = commit.header.version;
             let mut best_logs = logs.iter().filter(|log| Some(log.get_rank()) == best_rank);
             require!(
                 best_logs.all(|log| log.find_builds(version).is_some()),
@@ -236,7 +250,7 @@ impl Checker {
             require!(
                 builds.any(
                     |&build| self.logs.recovered_builds.contains(&(version, build))
-                        || self.is_durable_everywhere(version, build)
+                        || self.is_durable_everywhere(layout, version, build)
                 ),
                 "P3",
                 "{quorum} are a quorum, but have synced committed version {version} only from builds that did not commit"
@@ -246,14 +260,13 @@ impl Checker {
     }
 
     /// Returns whether a majority of every partition has reported `version` from `build` as durable.
-    fn is_durable_everywhere(&self, version: StateVersion, build: BuildId) -> bool {
+    fn is_durable_everywhere(&self, layout: u16, version: StateVersion, build: BuildId) -> bool {
         self.logs
             .holders
             .get(&(version, build))
             .is_some_and(|holders| {
-                (0..).zip(&self.records).all(|(partition, history)| {
-                    let is_holder =
-                        |replica| holders.contains(&NodeId::State { partition, replica });
+                self.iter_layout(layout).all(|(partition, history)| {
+                    let is_holder = |replica| holders.contains(&partition.get_node(replica));
                     history.iter_sets().any(|set| is_majority(set, is_holder))
                 })
             })

@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::{ReplicaStatus, VotingStatus};
-use kiroa_types::{MembershipRecord, NodeId, RecordPosition, VoterSet};
+use kiroa_types::{LayoutPhase, MembershipRecord, NodeId, PartitionId, RecordPosition, VoterSet};
 
-use super::Checker;
+use super::{Checker, get_partition};
 use crate::{
     Trigger,
     report::{CheckResult, require},
@@ -21,11 +21,17 @@ pub(super) struct RecordHistory {
     acknowledgements: BTreeMap<u16, RecordPosition>,
     /// Each epoch, with each replica that has reported its promise while it was not faulty.
     correct_promises: BTreeSet<(u64, u16)>,
+    /// The pending record from which a child may elect, once the seal of its parent is durable.
+    origin: Option<RecordPosition>,
 }
 
 pub(super) fn is_majority(set: &VoterSet, predicate: impl Fn(u16) -> bool) -> bool {
     let mut matches = set.voters.iter().filter(|&&voter| predicate(voter));
     matches.nth(set.voters.len() / 2).is_some()
+}
+
+fn is_sealed(record: &MembershipRecord) -> bool {
+    matches!(record.phase, LayoutPhase::Sealed { .. })
 }
 
 fn have_equal_sets(first: &MembershipRecord, second: &MembershipRecord) -> bool {
@@ -50,7 +56,32 @@ impl RecordHistory {
             records: [(first_record.get_position(), first_record)].into(),
             acknowledgements: BTreeMap::new(),
             correct_promises: BTreeSet::new(),
+            origin: None,
         }
+    }
+
+    /// Returns the history of a partition that a split may create.
+    pub(super) fn for_child() -> Self {
+        Self::new(MembershipRecord {
+            phase: LayoutPhase::Pending,
+            ..MembershipRecord::new(0, 0, VoterSet::new([]))
+        })
+    }
+
+    pub(super) fn origin(&self) -> Option<RecordPosition> {
+        self.origin
+    }
+
+    pub(super) fn can_elect(&self) -> bool {
+        self.origin.is_some() || self.get_durable_record().phase != LayoutPhase::Pending
+    }
+
+    pub(super) fn find_record(&self, position: RecordPosition) -> Option<&MembershipRecord> {
+        self.records.get(&position)
+    }
+
+    pub(super) fn set_origin(&mut self, origin: RecordPosition) {
+        (self.origin, self.durable_position) = (Some(origin), origin);
     }
 
     pub(super) fn get_durable_record(&self) -> &MembershipRecord {
@@ -82,17 +113,23 @@ impl RecordHistory {
 }
 
 impl Checker {
-    pub(crate) fn get_durable_record(&self, partition: u16) -> &MembershipRecord {
-        self.records[usize::from(partition)].get_durable_record()
+    pub(super) fn get_history_mut(&mut self, partition: PartitionId) -> &mut RecordHistory {
+        self.records
+            .get_mut(&partition)
+            .expect("the partition exists")
+    }
+
+    pub(crate) fn get_durable_record(&self, partition: PartitionId) -> &MembershipRecord {
+        self.records[&partition].get_durable_record()
     }
 
     /// P3: checks a record in a leader's heartbeat.
     pub(super) fn check_record(
         &mut self,
-        partition: u16,
+        partition: PartitionId,
         record: &MembershipRecord,
     ) -> CheckResult {
-        let (history, position) = (&self.records[usize::from(partition)], record.get_position());
+        let (history, position) = (&self.records[&partition], record.get_position());
         let existing = history.records.get(&position);
         if existing == Some(record) {
             return Ok(());
@@ -109,8 +146,13 @@ impl Checker {
                 "a whole majority of {set:?} may be faulty in partition {partition}"
             );
         }
-        if record.sequence == 0 {
+        if record.phase == LayoutPhase::Pending {
+            self.check_pending_record(partition, record)?;
+        } else if record.sequence == 0 {
+            self.check_origin(partition, record)?;
             self.check_election(partition, record)?;
+        } else if let LayoutPhase::Sealed { successor } = record.phase {
+            self.check_seal(partition, record, successor)?;
         } else if let Some(next_set) = &record.next_set {
             self.coverage
                 .count_event(name_change(&record.set, next_set));
@@ -118,7 +160,7 @@ impl Checker {
         } else if record.set != history.get_durable_record().set {
             self.satisfied_triggers.push(Trigger::FinalRecord);
         }
-        self.records[usize::from(partition)]
+        self.get_history_mut(partition)
             .records
             .insert(position, record.clone());
         Ok(())
@@ -126,11 +168,11 @@ impl Checker {
 
     /// Invariants 2 and 3: the election that has reissued `record` included a correct voter of each
     /// majority, and found a record that no durable one has replaced.
-    fn check_election(&mut self, partition: u16, record: &MembershipRecord) -> CheckResult {
+    fn check_election(&mut self, partition: PartitionId, record: &MembershipRecord) -> CheckResult {
         if self.is_beyond_tolerance {
             return Ok(());
         }
-        let (history, epoch) = (&self.records[usize::from(partition)], record.epoch);
+        let (history, epoch) = (&self.records[&partition], record.epoch);
         for set in record.list_sets() {
             require!(
                 !is_majority(set, |voter| !history
@@ -141,8 +183,11 @@ impl Checker {
             );
         }
         let durable_record = history.get_durable_record();
-        let is_selected =
-            |earlier: &MembershipRecord| earlier.epoch < epoch && have_equal_sets(earlier, record);
+        let is_selected = |earlier: &MembershipRecord| {
+            earlier.epoch < epoch
+                && have_equal_sets(earlier, record)
+                && is_sealed(earlier) == is_sealed(record)
+        };
         require!(
             durable_record.epoch >= epoch || history.iter_selectable_records().any(is_selected),
             "P3",
@@ -161,10 +206,14 @@ impl Checker {
         node: NodeId,
         status: &ReplicaStatus,
     ) -> CheckResult {
-        let NodeId::State { partition, replica } = node else {
+        let NodeId::State { replica, .. } = node else {
             panic!("{node} has sent a replica's status");
         };
-        let history = &mut self.records[usize::from(partition)];
+        let partition = get_partition(node);
+        let history = self
+            .records
+            .get_mut(&partition)
+            .expect("the partition exists");
         if !self.replicas[&node].is_faulty {
             history
                 .correct_promises
@@ -191,15 +240,24 @@ impl Checker {
                     .get(&voter)
                     .is_some_and(|it| it.epoch == record.epoch && *it >= position)
             };
-            if record.list_sets().all(|set| is_majority(set, has_record)) {
+            if record.phase != LayoutPhase::Pending
+                && record.list_sets().all(|set| is_majority(set, has_record))
+            {
                 history.durable_position = history.durable_position.max(position);
+                if let LayoutPhase::Sealed { successor } = record.phase {
+                    self.enter_layout(partition.layout + 1, successor)?;
+                }
             }
         }
         Ok(())
     }
 
     /// Returns whether a leader may know `record` as durable, also from disks that are lost by now.
-    pub(super) fn was_acknowledged(&self, partition: u16, record: &MembershipRecord) -> bool {
+    pub(super) fn was_acknowledged(
+        &self,
+        partition: PartitionId,
+        record: &MembershipRecord,
+    ) -> bool {
         let has_record = |replica| {
             self.get_replica(partition, replica).highest_position >= record.get_position()
         };
@@ -207,12 +265,16 @@ impl Checker {
     }
 
     /// P3: a replica leaves only after a record in which it does not vote is durable.
-    pub(crate) fn check_removal(&mut self, partition: u16, replica: u16) -> CheckResult {
-        let is_removed = self.records[usize::from(partition)]
+    pub(crate) fn check_removal(&mut self, node: NodeId) -> CheckResult {
+        let NodeId::State { replica, .. } = node else {
+            panic!("{node} is no replica");
+        };
+        let partition = get_partition(node);
+        let is_removed = self.records[&partition]
             .iter_selectable_records()
             .any(|it| !it.is_voter(replica) && self.was_acknowledged(partition, it));
         require!(
-            is_removed || self.is_beyond_tolerance,
+            is_removed || self.is_replaced(partition.layout) || self.is_beyond_tolerance,
             "P3",
             "replica {replica} of partition {partition} leaves, but its durable record is {:?}",
             self.get_durable_record(partition)

@@ -2,9 +2,9 @@
 
 use kiroa_protocol::{ReplicaStatus, VotingStatus};
 use kiroa_storage::MemoryDisk;
-use kiroa_types::{NodeId, RecordPosition};
+use kiroa_types::{NodeId, PartitionId, RecordPosition};
 
-use super::Checker;
+use super::{Checker, get_partition};
 use crate::{
     Trigger,
     report::{CheckResult, require},
@@ -67,8 +67,8 @@ impl ObservedReplica {
 }
 
 impl Checker {
-    pub(super) fn get_replica(&self, partition: u16, replica: u16) -> &ObservedReplica {
-        &self.replicas[&NodeId::State { partition, replica }]
+    pub(super) fn get_replica(&self, partition: PartitionId, replica: u16) -> &ObservedReplica {
+        &self.replicas[&partition.get_node(replica)]
     }
 
     pub(crate) fn get_replica_mut(&mut self, node: NodeId) -> &mut ObservedReplica {
@@ -77,18 +77,30 @@ impl Checker {
 
     pub(crate) fn iter_partition(
         &self,
-        partition: u16,
+        partition: PartitionId,
     ) -> impl Iterator<Item = (&NodeId, &ObservedReplica)> {
-        let [first, last] = [0, u16::MAX].map(|replica| NodeId::State { partition, replica });
-        self.replicas.range(first..=last)
+        let indexes = partition.get_replica_indexes();
+        self.replicas
+            .range(partition.get_node(indexes.start)..partition.get_node(indexes.end))
     }
 
     /// Records that a process of the replica `node` starts.
-    pub(crate) fn record_start(&mut self, node: NodeId, partition: u16) {
+    pub(crate) fn record_start(&mut self, node: NodeId) {
+        let partition = get_partition(node);
+        // A child follows the epochs of its parents until it can elect.
+        let layout = match self.records[&partition].can_elect() {
+            true => partition.layout,
+            false => partition.layout.saturating_sub(1),
+        };
+        let mut epochs = self.epochs.iter().filter(|(_, it)| it.layout == layout);
+        let commit = self
+            .commits
+            .iter()
+            .rfind(|it| it.layout <= partition.layout);
         let decisions = Decisions {
-            committed_height: self.get_committed_version().height,
+            committed_height: commit.map_or(0, |it| it.header.version.height),
             durable_position: self.get_durable_record(partition).get_position(),
-            highest_led_epoch: self.get_highest_led_epoch(),
+            highest_led_epoch: epochs.next_back().map_or(0, |(&epoch, _)| epoch),
         };
         let replica = self.get_replica_mut(node);
         replica.start_decisions = decisions;
@@ -97,9 +109,12 @@ impl Checker {
     }
 
     /// Records that the disk of a replica is about to be replaced.
-    pub(crate) fn record_disk_loss(&mut self, partition: u16, replica: u16) {
-        self.records[usize::from(partition)].discard_acknowledgement(replica);
-        let replica = self.get_replica_mut(NodeId::State { partition, replica });
+    pub(crate) fn record_disk_loss(&mut self, node: NodeId) {
+        if let NodeId::State { replica, .. } = node {
+            self.get_history_mut(get_partition(node))
+                .discard_acknowledgement(replica);
+        }
+        let replica = self.get_replica_mut(node);
         replica.lost_disks.push(replica.disk.copy_contents());
         (replica.is_faulty, replica.promised_epoch) = (true, 0);
     }

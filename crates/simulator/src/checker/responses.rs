@@ -338,11 +338,11 @@ impl Checker {
 
     /// Returns whether every voter of some set of one partition has said that it lacks `height`.
     fn is_refused_by_partition(&self, height: u64) -> bool {
-        (0..).zip(&self.records).any(|(partition, history)| {
+        self.records.iter().any(|(partition, history)| {
             let has_refused = |&replica: &u16| {
                 self.query_refusals
                     .refusals
-                    .contains(&(height, NodeId::State { partition, replica }))
+                    .contains(&(height, partition.get_node(replica)))
             };
             history
                 .iter_sets()

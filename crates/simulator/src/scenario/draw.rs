@@ -10,6 +10,7 @@ use super::{
     draw_faults::{draw_arbitrary_phase, draw_tolerated_phase},
     draw_lasting::draw_lasting_phase,
     draw_moves::draw_moves,
+    draw_splits::draw_splits,
 };
 use crate::{
     Fault, FaultKind, NodeSet,
@@ -20,11 +21,12 @@ impl Scenario {
     /// Draws the topology, options, workload and faults from `seed`.
     pub fn from_seed(seed: u64) -> Self {
         let mut scenario = Self::draw_resident(seed);
+        draw_splits(&mut scenario, &mut Random::new(seed, 102));
         scenario.draw_paging(&mut Random::new(seed, 101));
         scenario
     }
 
-    /// As [`Self::from_seed`], without a memory limit and the faults of paged stores.
+    /// As [`Self::from_seed`], without splits, a memory limit and the faults of paged stores.
     pub fn draw_resident(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
         let mut scenario = Self::draw_general(seed, random);

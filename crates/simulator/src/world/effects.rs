@@ -69,6 +69,10 @@ impl World<'_> {
             Trigger::Stage(_) => (1, "fault.in_mid_block"),
             Trigger::Verification => (1, "fault.at_verification"),
             Trigger::Installation => (usize::MAX, "fault.during_installation"),
+            Trigger::SplitPause
+            | Trigger::Seal
+            | Trigger::LayoutElection
+            | Trigger::LayoutAdoption => (usize::MAX, "fault.during_handover"),
             _ => (usize::MAX, "fault.during_membership_change"),
         };
         let faults = self

@@ -39,7 +39,10 @@ impl World<'_> {
         // A recovery holds the lock of `cluster.toml`.
         if matches!(
             fault.kind,
-            FaultKind::SetReplicaCount(_) | FaultKind::AddSpares | FaultKind::Move { .. }
+            FaultKind::SetReplicaCount(_)
+                | FaultKind::AddSpares
+                | FaultKind::Move { .. }
+                | FaultKind::Split
         ) {
             self.interrupt_recovery();
         }
@@ -55,6 +58,7 @@ impl World<'_> {
         match fault.kind {
             FaultKind::SetReplicaCount(count) => self.set_replica_count(count, &unselected, end),
             FaultKind::AddSpares => self.add_spares(&unselected, end),
+            FaultKind::Split => self.split_partitions(&unselected, end),
             FaultKind::Recover => self.start_recovery(fault.nodes.clone(), end),
             _ => return self.start_node_faults(fault, triggering),
         }
@@ -117,6 +121,7 @@ impl World<'_> {
             | FaultKind::CrashClient
             | FaultKind::SetReplicaCount(_)
             | FaultKind::AddSpares
+            | FaultKind::Split
             | FaultKind::Recover => return Ok(()),
             _ if self.get_disk(index).is_some() && !self.is_present(index) => return Ok(()),
             FaultKind::Pause => {

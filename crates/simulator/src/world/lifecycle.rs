@@ -14,6 +14,7 @@ use kiroa_types::NodeId;
 use super::{Event, LOCAL_REQUEST_ID, Node, NodeInput, Processor, World};
 use crate::{
     DiskError, DiskOutcome,
+    checker::get_partition,
     process::Process,
     random::millis,
     report::{CheckResult, require, violation},
@@ -153,8 +154,8 @@ impl World<'_> {
     fn start_node(&mut self, index: usize) {
         self.trace_node(index, format_args!("starts"));
         let id = self.nodes[index].id;
-        if let NodeId::State { partition, .. } = id {
-            self.checker.record_start(id, partition);
+        if matches!(id, NodeId::State { .. }) {
+            self.checker.record_start(id);
         }
         let process = self.create_process(id, self.nodes[index].revision.stored);
         self.nodes[index].process = Some(process);
@@ -246,9 +247,7 @@ impl World<'_> {
                 self.checker.record_coordinator_exit(coordinator.into())
             }
             NodeId::Shard(_) => self.checker.may_fail_slices = true,
-            NodeId::State { partition, replica } => {
-                self.apply_disk_outcome(index, partition, replica, outcome)
-            }
+            NodeId::State { .. } => self.apply_disk_outcome(index, outcome),
         }
         self.update_observed_replica(index);
     }
@@ -291,13 +290,7 @@ impl World<'_> {
         }
     }
 
-    fn apply_disk_outcome(
-        &mut self,
-        index: usize,
-        partition: u16,
-        replica: u16,
-        outcome: DiskOutcome,
-    ) {
+    fn apply_disk_outcome(&mut self, index: usize, outcome: DiskOutcome) {
         let id = self.nodes[index].id;
         let observed = self.checker.get_replica_mut(id);
         observed.is_verified = false;
@@ -305,8 +298,8 @@ impl World<'_> {
             return observed.disk.crash_process();
         }
         observed.disk.lose_power(self.random.draw_u64());
-        let counter = if outcome != DiskOutcome::PowerLoss && self.admit_disk_loss(id, partition) {
-            self.checker.record_disk_loss(partition, replica);
+        let counter = if outcome != DiskOutcome::PowerLoss && self.admit_disk_loss(id) {
+            self.checker.record_disk_loss(id);
             self.replace_disk(index, outcome)
         } else {
             "disk.power_loss"
@@ -352,16 +345,21 @@ impl World<'_> {
     }
 
     /// P3: only a replica that the operator has removed exits permanently.
-    fn handle_removal(&mut self, index: usize, partition: u16, replica: u16) -> CheckResult {
-        let target = &self.get_latest_revision().members.targets[usize::from(partition)];
+    fn handle_removal(&mut self, index: usize, replica: u16) -> CheckResult {
+        let (id, revision) = (self.nodes[index].id, self.get_latest_revision());
+        let target = revision.members.find_target(id);
+        let is_leaving = target.is_none_or(|target| target.leaving.contains(&replica));
+        let is_parent = get_partition(id).layout < revision.layout;
         require!(
-            target.leaving.contains(&replica) || !target.contains(replica),
+            is_leaving || is_parent,
             "P5",
-            "{} exits as removed, but its partition has {target:?}",
-            self.nodes[index].id
+            "{id} exits as removed, but its partition has {target:?}"
         );
         if self.has_latest_history(index) {
-            self.checker.check_removal(partition, replica)?;
+            match is_leaving {
+                true => self.checker.check_removal(id)?,
+                false => self.checker.check_retirement(id)?,
+            }
         }
         self.checker.coverage.count_event("stop.removed");
         self.crash_node(index, DiskOutcome::Intact, Duration::ZERO);
@@ -386,11 +384,11 @@ impl World<'_> {
             self.crash_node(index, DiskOutcome::Intact, millis(10));
             return Ok(());
         }
-        let NodeId::State { partition, replica } = id else {
+        let NodeId::State { replica, .. } = id else {
             return Err(violation!("P5", "{id} stopped: {error}"));
         };
         if is_removal {
-            return self.handle_removal(index, partition, replica);
+            return self.handle_removal(index, replica);
         }
         // A replaced history may have been beyond its tolerance.
         let has_old_history = !self.has_latest_history(index);

@@ -18,6 +18,8 @@ pub(super) struct Revision {
     pub(super) topology: Topology,
     pub(super) members: ClusterMembers,
     pub(super) history_id: HistoryId,
+    /// The number of splits before the targets.
+    pub(super) layout: u16,
     /// The lowest unused replica index of each partition.
     pub(super) next_replicas: Vec<u16>,
     /// The number of moves of each node, which identifies its address and its only valid key.
@@ -45,6 +47,7 @@ impl Revision {
             topology,
             members: ClusterMembers::new(topology),
             history_id: FIRST_HISTORY_ID,
+            layout: 0,
             next_replicas: vec![
                 topology.replica_count;
                 topology.partitioning.partition_count().into()

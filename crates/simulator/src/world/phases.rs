@@ -8,6 +8,7 @@ use kiroa_types::{Hash, NodeId};
 use super::{Event, World};
 use crate::{
     Fault, LatencyLimit, NodeSet, Phase, Report, Workload,
+    checker::get_partition,
     random::millis,
     report::{CheckResult, require},
 };
@@ -282,7 +283,9 @@ impl World<'_> {
     /// current.
     fn has_reached_target(&self, partition: u16, status: &ClusterStatus, min_height: u64) -> bool {
         let target = &self.get_latest_revision().members.targets[usize::from(partition)];
-        let record = self.checker.get_durable_record(partition);
+        let record = self
+            .checker
+            .get_durable_record(self.get_latest_revision().get_partition_id(partition));
         let is_current = |&replica: &u16| {
             let node = NodeId::State { partition, replica };
             let summary = status.replicas.iter().find(|it| it.node == node);
@@ -300,7 +303,7 @@ impl World<'_> {
     /// work.
     fn is_recovered(&self, min_height: u64) -> bool {
         let is_status_healthy = self.client.status.as_ref().is_some_and(|status| {
-            let mut partitions = 0..self.scenario.topology.partitioning.partition_count();
+            let mut partitions = 0..self.get_latest_revision().members.targets.len() as u16;
             status.problem.is_none()
                 && self.are_targets_reached(status)
                 && status.usable_shards.len() == self.count_shards_of_common_build()
@@ -344,8 +347,11 @@ impl World<'_> {
             let metrics = node.process.as_ref()?.collect_metrics();
             let get_limit = |name| match (name, node.id) {
                 // Only a leader may remove a logged block, and none leads a replica outside the record.
-                ("staged_versions", NodeId::State { partition, replica })
-                    if !(self.checker.get_durable_record(partition)).is_member(replica) =>
+                ("staged_versions", NodeId::State { replica, .. })
+                    if !self
+                        .checker
+                        .get_durable_record(get_partition(node.id))
+                        .is_member(replica) =>
                 {
                     metrics.sum_values("durable_height") - metrics.sum_values("committed_height")
                 }

@@ -183,14 +183,15 @@ impl World<'_> {
     /// Returns `None` while a replica loads its disk.
     fn build_survey(&self) -> Option<Survey> {
         let revision = self.get_latest_revision();
-        let mut survey = Survey::new(revision.history_id, revision.members.targets.len() as u16);
+        let mut answers = Vec::new();
         for (&node, evidence) in &self.recovery.answers {
             let evidence = evidence.clone();
-            survey.add_evidence(
+            answers.push((
                 node,
                 evidence.filter(|it| it.voting_status != VotingStatus::Loading)?,
-            );
+            ));
         }
+        let mut survey = Survey::from_answers(revision.history_id, &revision.members, answers);
         if let Some((_, watermark)) = survey.find_highest_watermark() {
             let headers = self.checker.oracle.list_history(watermark.version);
             let heights = survey.list_missing_heights().into_iter();
@@ -213,9 +214,8 @@ impl World<'_> {
             return Requests::new();
         };
         self.recovery.is_unfinished = true;
-        let mut voters = plan.list_voters();
-        let nodes = BTreeSet::from_iter(voters.iter().map(|&(node, _)| node));
-        voters.retain(|&(node, _)| survey.find_evidence(node).is_some_and(|it| !it.is_detached));
+        let nodes = BTreeSet::from_iter(plan.list_voters().into_iter().map(|(node, _)| node));
+        let voters = survey.list_attached_replicas(&plan);
         if !voters.is_empty() {
             let voters = voters.into_iter();
             return voters

@@ -1,7 +1,6 @@
 //! Faults of the segment files of a running replica.
 
 use kiroa_protocol::Timestamp;
-use kiroa_types::NodeId;
 
 use super::{Event, World};
 
@@ -65,9 +64,8 @@ impl World<'_> {
     /// The replica loses its state if it restarts before the repair, so this counts as a faulty disk.
     pub(super) fn corrupt_segment(&mut self, index: usize) {
         let id = self.nodes[index].id;
-        if let NodeId::State { partition, .. } = id
-            && let Some((file_name, offset)) = self.draw_segment_byte(index)
-            && self.admit_disk_loss(id, partition)
+        if let Some((file_name, offset)) = self.draw_segment_byte(index)
+            && self.admit_disk_loss(id)
         {
             let bit_index = offset * 8 + self.random.draw_index(8);
             let replica = self.checker.get_replica_mut(id);

@@ -3,13 +3,42 @@
 use std::time::Duration;
 
 use kiroa_protocol::{Timestamp, api::ClusterStatus};
-use kiroa_types::{NodeId, VoterSet};
+use kiroa_types::{NodeId, PartitionId, PartitionTarget, Partitioning, Topology, VoterSet};
 
 use super::{Event, World, membership::Revision};
-use crate::{FaultKind, NodeSet, Scenario, random::millis, report::CheckResult};
+use crate::{
+    FaultKind, NodeSet, Scenario, checker::get_partition, random::millis, report::CheckResult,
+};
+
+/// Lists the partitioning of each layout that `scenario` can reach.
+pub(super) fn list_layouts(scenario: &Scenario) -> Vec<Partitioning> {
+    let faults = scenario.phases.iter().flat_map(|phase| &phase.faults);
+    let split_count = faults.filter(|it| it.kind == FaultKind::Split).count();
+    let first_count = usize::from(scenario.topology.partitioning.partition_count());
+    Vec::from_iter((0..=split_count).map_while(|layout| Partitioning::new(first_count << layout)))
+}
+
+/// Lists every name that `scenario` can use, in ascending order.
+pub(super) fn list_names(scenario: &Scenario) -> Vec<NodeId> {
+    let stateless = Topology {
+        replica_count: 0,
+        ..scenario.topology
+    };
+    let mut names = Vec::from_iter(stateless.list_nodes());
+    let index_count = count_replica_indexes(scenario).into();
+    for (layout, partitioning) in (0..).zip(list_layouts(scenario)) {
+        for index in 0..partitioning.partition_count() {
+            let partition = PartitionId { layout, index };
+            let replicas = partition.get_replica_indexes().take(index_count);
+            names.extend(replicas.map(|replica| partition.get_node(replica)));
+        }
+    }
+    names.sort_unstable();
+    names
+}
 
 /// Returns a bound on the replica indexes that a partition uses in `scenario`.
-pub(super) fn count_replica_indexes(scenario: &Scenario) -> u16 {
+fn count_replica_indexes(scenario: &Scenario) -> u16 {
     let kinds = || {
         scenario
             .phases
@@ -36,6 +65,14 @@ impl Revision {
         self.next_replicas[partition] - 1
     }
 
+    /// Returns the partition with `index` in the layout of the targets.
+    pub(super) fn get_partition_id(&self, index: u16) -> PartitionId {
+        PartitionId {
+            layout: self.layout,
+            index,
+        }
+    }
+
     pub(super) fn get_target_tolerance(&self) -> u16 {
         self.members.targets[0].set.tolerance
     }
@@ -43,20 +80,20 @@ impl Revision {
     /// Returns whether `kiroa cluster wait` still has to write a revision.
     pub(super) fn is_change_pending(&self) -> bool {
         self.members.min_tolerance < self.get_target_tolerance()
+            || !self.members.parents.is_empty()
             || self.members.targets.iter().any(|it| !it.leaving.is_empty())
     }
 }
 
 impl World<'_> {
     /// Iterates over the replicas of `partition` that run, or that a revision on its way lets start.
-    fn iter_present_replicas(&self, partition: u16) -> impl Iterator<Item = usize> {
+    fn iter_present_replicas(&self, partition: PartitionId) -> impl Iterator<Item = usize> {
         (0..self.name_count).filter(move |&index| {
-            matches!(self.nodes[index].id, NodeId::State { partition: it, .. } if it == partition)
-                && self.is_present(index)
+            self.nodes[index].id.get_partition_id() == Some(partition) && self.is_present(index)
         })
     }
 
-    fn count_faulty_replicas(&self, partition: u16, next_faulty: Option<NodeId>) -> usize {
+    fn count_faulty_replicas(&self, partition: PartitionId, next_faulty: Option<NodeId>) -> usize {
         let nodes = self
             .iter_present_replicas(partition)
             .map(|index| self.nodes[index].id);
@@ -68,7 +105,7 @@ impl World<'_> {
     }
 
     /// Returns the lowest `min_tolerance` that a replica of `partition` has or will still load.
-    fn get_fault_limit(&self, partition: u16) -> usize {
+    fn get_fault_limit(&self, partition: PartitionId) -> usize {
         let revisions = self.iter_present_replicas(partition).flat_map(|index| {
             let node = &self.nodes[index];
             let revisions = self.revisions[node.get_effective_revision()..].iter();
@@ -81,7 +118,8 @@ impl World<'_> {
     }
 
     /// Returns whether the node may lose its disk, and records a loss beyond the tolerance.
-    pub(super) fn admit_disk_loss(&mut self, id: NodeId, partition: u16) -> bool {
+    pub(super) fn admit_disk_loss(&mut self, id: NodeId) -> bool {
+        let partition = get_partition(id);
         let is_tolerated =
             self.count_faulty_replicas(partition, Some(id)) <= self.get_fault_limit(partition);
         self.checker.is_beyond_tolerance |= !is_tolerated && self.scenario.may_exceed_tolerance;
@@ -91,9 +129,14 @@ impl World<'_> {
     /// Applies a [`FaultKind::SetReplicaCount`], unless more replicas are faulty than it tolerates.
     pub(super) fn set_replica_count(&mut self, count: u16, stale_nodes: &NodeSet, end: Timestamp) {
         let mut next = self.get_latest_revision().clone();
+        if !next.members.parents.is_empty() {
+            return;
+        }
         let tolerance = VoterSet::new(0..count).tolerance;
         for partition in 0..next.members.targets.len() {
-            if self.count_faulty_replicas(partition as u16, None) > tolerance.into() {
+            if self.count_faulty_replicas(next.get_partition_id(partition as u16), None)
+                > tolerance.into()
+            {
                 return;
             }
             let mut replicas = Vec::from_iter(next.members.targets[partition].set.voters.clone());
@@ -120,14 +163,41 @@ impl World<'_> {
         end: Timestamp,
     ) {
         let mut next = self.get_latest_revision().clone();
+        if !next
+            .members
+            .targets
+            .get(partition)
+            .is_some_and(|it| it.set.voters.contains(&replica))
+        {
+            return;
+        }
         let successor = next.allocate_replica(partition);
         let target = &mut next.members.targets[partition];
-        if target.set.voters.remove(&replica) {
-            target.set.voters.insert(successor);
-            target.leaving.insert(replica);
-            self.checker.coverage.count_event("move.replica");
-            self.publish_targets(next, stale_nodes, end);
-        }
+        target.set.voters.remove(&replica);
+        target.set.voters.insert(successor);
+        target.leaving.insert(replica);
+        self.checker.coverage.count_event("move.replica");
+        self.publish_targets(next, stale_nodes, end);
+    }
+
+    /// Applies a [`FaultKind::Split`].
+    pub(super) fn split_partitions(&mut self, stale_nodes: &NodeSet, end: Timestamp) {
+        let mut next = self.get_latest_revision().clone();
+        let partition_count = 2 * next.members.targets.len();
+        let Some(partitioning) =
+            Partitioning::new(partition_count).filter(|_| !next.is_change_pending())
+        else {
+            return;
+        };
+        next.layout += 1;
+        next.topology.partitioning = partitioning;
+        let first_index = next.get_partition_id(0).get_replica_indexes().start;
+        let next_replica = first_index + next.topology.replica_count;
+        let targets = vec![PartitionTarget::new(first_index..next_replica); partition_count];
+        next.members.parents = std::mem::replace(&mut next.members.targets, targets);
+        next.next_replicas = vec![next_replica; partition_count];
+        self.checker.coverage.count_event("split.started");
+        self.publish_targets(next, stale_nodes, end);
     }
 
     /// Applies a [`FaultKind::AddSpares`].
@@ -166,6 +236,7 @@ impl World<'_> {
     /// Returns whether `status` shows that every partition has the latest target.
     pub(super) fn are_targets_reached(&self, status: &ClusterStatus) -> bool {
         status.is_active
+            && status.partitions.len() == self.get_latest_revision().members.targets.len()
             && status.partitions.iter().all(|it| {
                 it.is_target_reached && it.record.config_revision >= self.target_revision as u64
             })
@@ -181,9 +252,16 @@ impl World<'_> {
         }
         let mut next = self.get_latest_revision().clone();
         next.members.min_tolerance = next.get_target_tolerance();
+        for node in next.members.list_parent_nodes() {
+            self.checker.check_retirement(node)?;
+        }
+        if !std::mem::take(&mut next.members.parents).is_empty() {
+            self.checker.coverage.count_event("split.completed");
+        }
         for (partition, target) in (0..).zip(&mut next.members.targets) {
             for replica in std::mem::take(&mut target.leaving) {
-                self.checker.check_removal(partition, replica)?;
+                self.checker
+                    .check_removal(NodeId::State { partition, replica })?;
             }
         }
         self.checker

@@ -23,6 +23,7 @@ mod restarts;
 mod schedules;
 mod seeds;
 mod slow_paths;
+mod splits;
 mod support;
 mod takeovers;
 mod vectors;

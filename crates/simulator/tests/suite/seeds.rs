@@ -47,6 +47,7 @@ const REQUIRED_COUNTERS: &str = "
     check.recovery_keeps_commits frame.of_replaced_history
     disk.corrupt_segment disk.failed_segment_reads node.bucket_reads node.merged_bytes
     node.repaired_segments
+    split.completed check.seal check.election_under_seal check.retirement fault.during_handover
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.

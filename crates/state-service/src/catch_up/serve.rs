@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiroa_storage::{CommittedHeader, Storage, StorageError};
+use kiroa_storage::{ChildFilter, CommittedHeader, Storage, StorageError};
 use kiroa_trie::Store;
 use kiroa_types::StateVersion;
 
@@ -124,6 +124,27 @@ impl DurableChain {
             committed_height,
             last_height: committed_height.max(logged_height),
         }
+    }
+
+    /// Restricts `reply` to the child with index `partition`.
+    pub(super) fn restrict_reply(
+        &self,
+        mut reply: Reply,
+        partition: u16,
+    ) -> Result<Reply, Refusal> {
+        let filter = ChildFilter::new(&self.storage, &self.store, partition);
+        match &mut reply {
+            Reply::Records(range) => {
+                for record in &mut range.records {
+                    filter.restrict_block(record)?;
+                }
+                for header in &mut range.headers {
+                    filter.restrict_header(header);
+                }
+            }
+            Reply::Piece(piece) => filter.restrict_piece(piece)?,
+        }
+        Ok(reply)
     }
 
     pub(super) fn answer_request(

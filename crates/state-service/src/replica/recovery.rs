@@ -30,6 +30,7 @@ impl Replica {
 
     /// Stops following the leader or an earlier installation.
     pub(super) fn detach_replica(&mut self) {
+        self.catch_up.set_pending(false);
         self.attachment = Attachment::Detached;
         self.epochs.forget_leader();
         self.catch_up.end_epoch(self.epochs.promise());

@@ -19,13 +19,19 @@ pub struct BlockRecord {
     pub epoch: u64,
     /// The result of [`WriteSet::encode`](kiroa_trie::WriteSet::encode).
     pub write_set: Bytes,
-    /// The result of [`WriteSet::digest`](kiroa_trie::WriteSet::digest).
+    /// The result of [`WriteSet::digest`](kiroa_trie::WriteSet::digest), or [`Self::UNKNOWN_DIGEST`].
     pub write_set_digest: Hash,
     /// The block's status bytes in partition 0; empty in the others.
     pub receipts: Bytes,
     /// The builds that produced this output. A record that is read from the log includes those of
     /// later [`LogEntry::Build`] entries.
     pub builds: Vec<BuildId>,
+}
+
+impl BlockRecord {
+    /// The `write_set_digest` of a committed block that was cut from a parent partition's. The
+    /// digest covers whole keys and values, which the encoding may lack.
+    pub const UNKNOWN_DIGEST: Hash = Hash::ZERO;
 }
 
 /// One change to a replica's durable state.

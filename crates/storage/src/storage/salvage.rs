@@ -113,7 +113,7 @@ impl Storage {
                 && record.version == record.base_version.derive_child(&record.block_hash)
                 && self
                     .read_header(height)
-                    .is_ok_and(|own| own == Some(*header));
+                    .is_ok_and(|own| own.is_some_and(|own| own.is_compatible(header)));
             if is_needed {
                 self.guard_write(|| Salvage::write_block(directory, record))?;
                 self.lost_heights.lock().remove(&height);

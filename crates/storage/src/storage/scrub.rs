@@ -306,7 +306,7 @@ impl Storage {
             .iter()
             .zip(headers)
             .filter_map(|(slot, header)| Some((slot.as_ref().ok()?, header)));
-        if intact.any(|(stored, header)| stored != header) {
+        if intact.any(|(stored, header)| !stored.is_compatible(header)) {
             return Ok(0);
         }
         self.rewrite_headers(headers)?;

@@ -71,7 +71,11 @@ async fn list_partition_problems(client: &Client, config: &ClusterConfig) -> Vec
     }
     let mut problems = Vec::new();
     for partition in 0..config.topology.partitioning.partition_count() {
-        let summary = status.partitions.get(usize::from(partition));
+        // Until the end of a split, the coordinator describes the previous layout.
+        let summary = status
+            .partitions
+            .get(usize::from(partition))
+            .filter(|_| status.partitions.len() == config.targets.len());
         if let Some(summary) = summary.filter(|it| it.is_target_reached) {
             // The coordinator may have reached the target of an older file.
             let revision = summary.record.config_revision;

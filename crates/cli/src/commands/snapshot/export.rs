@@ -86,21 +86,20 @@ impl Arguments {
 
     pub(super) fn export_snapshot(&self, report_progress: &Progress<'_>) -> Result<Summary> {
         let config = Cluster::open(&self.directory)?.config;
-        let partitioning = config.topology.partitioning;
-        let layout = self.build_layout(partitioning.partition_count())?;
+
         let options = ExportOptions {
             report_line: |line| eprintln!("{line}"),
             timeout: self.timeout,
             exact_height: self.height,
             is_loss_accepted: self.accept_data_loss,
-            partitions: match &layout {
-                ExportLayout::Partitions { partitions, .. } => partitions.clone(),
-                ExportLayout::SingleFile => (0..partitioning.partition_count()).collect(),
-            },
+            partitions: self.partition.clone(),
         };
         let runtime = tokio::runtime::Runtime::new()?;
+        let source = ExportSource::open(runtime.handle().clone(), &self.directory, options)?;
+        let partitioning = source.get_partitioning();
+        let layout = self.build_layout(partitioning.partition_count())?;
         let export = Export {
-            source: &ExportSource::open(runtime.handle().clone(), &self.directory, options)?,
+            source: &source,
             partitioning,
             runtime: &config.runtime,
             path: &self.file,

@@ -115,12 +115,11 @@ impl LocalNodes {
     /// Returns whether `failed_nodes` are only replicas, and leave a replica of each partition and a
     /// local node.
     pub(super) fn can_run_without(&self, failed_nodes: &BTreeSet<NodeId>) -> bool {
-        let is_replaceable = |node: &NodeId| match *node {
-            NodeId::State { partition, .. } => {
-                let replicas = self.cluster.config.list_replicas(partition);
+        let is_replaceable = |node: &NodeId| {
+            node.get_partition_id().is_some_and(|partition| {
+                let replicas = self.cluster.config.list_partition_nodes(partition);
                 replicas.iter().any(|it| !failed_nodes.contains(it))
-            }
-            NodeId::Coordinator(_) | NodeId::Shard(_) => false,
+            })
         };
         failed_nodes.iter().all(is_replaceable) && !self.list_nodes().is_subset(failed_nodes)
     }

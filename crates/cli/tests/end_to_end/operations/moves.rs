@@ -52,7 +52,7 @@ impl Fixture {
 
     /// Makes a change, starts its new nodes, and waits until it is complete.
     #[track_caller]
-    fn complete_change(&mut self, arguments: &str) {
+    pub(super) fn complete_change(&mut self, arguments: &str) {
         let added_nodes = self.change_cluster(arguments);
         self.supervisor.start_nodes(added_nodes).unwrap();
         self.wait_for_change();
@@ -60,7 +60,7 @@ impl Fixture {
 
     /// Waits until the change is complete, and exactly the removed replicas have exited.
     #[track_caller]
-    fn wait_for_change(&mut self) {
+    pub(super) fn wait_for_change(&mut self) {
         self.change_cluster("wait --timeout 120s");
         let nodes = self.list_nodes();
         wait_until("the removed replicas exit", || {
@@ -72,7 +72,7 @@ impl Fixture {
         });
     }
 
-    fn restart_every_node(&mut self) {
+    pub(super) fn restart_every_node(&mut self) {
         self.supervisor.kill_nodes(self.list_nodes()).unwrap();
         self.supervisor.start_nodes(self.list_nodes()).unwrap();
     }

@@ -1,0 +1,117 @@
+//! Splits under load. Every run checks P1 to P5, and ends only once the split is complete.
+
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Scenario, Trigger};
+use kiroa_types::NodeId;
+
+use crate::support::{
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+    name_replica,
+};
+
+const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);
+
+const STEPS: [Trigger; 5] = [
+    Trigger::Verification,
+    Trigger::SplitPause,
+    Trigger::Seal,
+    Trigger::LayoutElection,
+    Trigger::LayoutAdoption,
+];
+
+fn split_partitions(time_ms: u64) -> Fault {
+    create_fault(time_ms..time_ms, NodeSet::All, FaultKind::Split)
+}
+
+/// Returns a split of one partition, with `faults`.
+fn build_split(replica_count: u16, faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let faults = [split_partitions(0)].into_iter().chain(faults).collect();
+    build_scenario(build_topology(2, 2, 1, replica_count), millis(1000), faults)
+}
+
+fn limit_latency(scenario: &mut Scenario) {
+    scenario.client.leader_poll_interval = Some(millis(25));
+    scenario.phases[1].latency_limit = Some(LatencyLimit {
+        start: millis(0),
+        max_latency: millis(300),
+        is_between_commits: false,
+    });
+}
+
+#[test]
+fn two_splits_keep_the_cadence_with_one_election_each() {
+    for replica_count in [1, 3] {
+        let faults = vec![split_partitions(0), split_partitions(2500)];
+        let mut scenario =
+            build_scenario(build_topology(2, 2, 1, replica_count), millis(4000), faults);
+        limit_latency(&mut scenario);
+        let coverage = assert_scenario_passes(scenario, &["stop.removed"]);
+        assert_eq!(coverage.get_count("split.completed"), 2 * SEED_COUNT);
+        assert_eq!(coverage.get_count("node.elections"), 3 * SEED_COUNT);
+    }
+}
+
+#[test]
+fn split_resumes_after_a_power_loss_at_each_step() {
+    for (replica_count, step) in [1, 3]
+        .into_iter()
+        .flat_map(|count| STEPS.map(|step| (count, step)))
+    {
+        let fault = create_fault(0..100, NodeSet::All, POWER_LOSS).with_trigger(step);
+        let counters = ["fault.power_loss_of_all_nodes", "split.completed"];
+        assert_scenario_passes(build_split(replica_count, [fault]), &counters);
+    }
+}
+
+#[test]
+fn blocks_commit_after_the_loss_of_any_node_at_each_step() {
+    let victims = [
+        NodeSet::ActiveCoordinator,
+        NodeId::Shard(0).into(),
+        name_replica(0, 0).into(),
+        name_replica(0, 1000).into(),
+        name_replica(1, 1001).into(),
+    ];
+    for (victim, step) in victims
+        .iter()
+        .flat_map(|it| STEPS.map(|step| (it.clone(), step)))
+    {
+        let fault =
+            Fault::new(millis(0), Fault::WHOLE_PHASE, victim, POWER_LOSS).with_trigger(step);
+        let mut scenario = build_split(3, [fault]);
+        scenario.phases[1].required_block_count = 10;
+        assert_scenario_passes(scenario, &["fault.crash", "split.completed"]);
+    }
+}
+
+#[test]
+fn successor_repeats_the_seal_of_a_paused_leader() {
+    let fault = create_fault(0..900, NodeSet::ActiveCoordinator, FaultKind::Pause);
+    let scenario = build_split(3, [fault.with_trigger(Trigger::Seal)]);
+    assert_scenario_passes(scenario, &["check.election_under_seal", "split.completed"]);
+}
+
+#[test]
+fn leader_seals_only_once_the_shards_know_the_children() {
+    let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
+    let fault = create_fault(0..1500, current_nodes, FaultKind::Split);
+    let mut scenario = build_scenario(build_topology(2, 2, 1, 3), millis(2500), vec![fault]);
+    limit_latency(&mut scenario);
+    assert_scenario_passes(scenario, &["split.completed"]);
+}
+
+#[test]
+fn commits_resume_within_the_cadence_if_a_child_hangs_in_the_pause() {
+    let fault = create_fault(0..900, name_replica(1, 1002), FaultKind::Pause);
+    let mut scenario = build_split(3, [fault.with_trigger(Trigger::SplitPause)]);
+    limit_latency(&mut scenario);
+    assert_scenario_passes(scenario, &["fault.during_handover", "split.completed"]);
+}
+
+#[test]
+fn recovery_at_each_step_keeps_every_commit_and_the_split() {
+    for step in STEPS {
+        let fault = create_fault(0..900, NodeSet::All, FaultKind::Recover).with_trigger(step);
+        let counters = ["check.recovery_keeps_commits", "split.completed"];
+        assert_scenario_passes(build_split(3, [fault]), &counters);
+    }
+}
