@@ -17,6 +17,8 @@ pub(crate) struct NodeReport {
     /// The labels of `kiroa_build_info`.
     pub(crate) versions: BTreeMap<String, String>,
     pub(crate) revision: u64,
+    /// The version that the node uses; 0 for a build that does not report it.
+    pub(crate) protocol_version: u64,
     /// The value of `kiroa_config_digest`; `None` for a build without it.
     pub(crate) config_digest: Option<u64>,
     pub(crate) has_reload_failure: bool,
@@ -24,6 +26,14 @@ pub(crate) struct NodeReport {
     pub(crate) tuning: Option<String>,
     /// Whether the volume of the data directory lacks space for a log segment of the default size.
     pub(crate) is_disk_full: bool,
+}
+
+impl NodeReport {
+    /// Returns the latest protocol version of the node's build, or 0.
+    pub(crate) fn get_max_protocol_version(&self) -> u16 {
+        let version = self.versions.get("protocol");
+        version.and_then(|it| it.parse().ok()).unwrap_or(0)
+    }
 }
 
 /// Opens a client that only queries. If `admin` is revoked, it has the query credentials of
@@ -60,6 +70,7 @@ pub(crate) fn parse_report(diagnostics: &NodeDiagnostics) -> NodeReport {
     NodeReport {
         versions: labels.collect(),
         revision: diagnostics.sum_values("config_revision"),
+        protocol_version: diagnostics.sum_values("config_protocol"),
         config_digest: (diagnostics.samples.iter())
             .find(|sample| sample.name == "config_digest")
             .map(|sample| sample.value),

@@ -56,6 +56,10 @@ impl ClusterConfig {
                 values.extend(group.iter().map(|replica| format!(" {replica}")));
             }
         }
+        values.extend(
+            self.get_later_protocol_version()
+                .map(|it| format!("\nprotocol {it}")),
+        );
         values
     }
 

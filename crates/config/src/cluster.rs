@@ -8,7 +8,8 @@ use std::{
 };
 
 use kiroa_types::{
-    ClusterMembers, Hash, Header, HistoryId, NodeId, Partitioning, Topology,
+    ClusterMembers, DEFAULT_PROTOCOL_VERSION, Hash, Header, HistoryId, NodeId, Partitioning,
+    Topology,
     limits::{MAX_PARTITIONS, MAX_SHARDS},
 };
 use serde::{Deserialize, Serialize};
@@ -104,6 +105,8 @@ pub struct ClusterConfig {
     pub cluster_id: Hash,
     /// The history to which nodes and clients belong. Each recovery replaces it.
     pub history_id: HistoryId,
+    /// The version of what the nodes send and store. Only the end of an upgrade raises it.
+    pub protocol_version: u16,
     /// The `Runtime::name` that every node must have.
     pub runtime: String,
     /// Digest of the genesis, as the runtime defines it.
@@ -149,6 +152,7 @@ struct ConfigFile {
     revision: u64,
     cluster_id: Hash,
     history_id: Option<HistoryId>,
+    protocol: Option<u16>,
     #[serde(default = "get_default_runtime")]
     runtime: String,
     genesis_digest: Hash,
@@ -217,6 +221,7 @@ impl ClusterConfig {
         let mut config = Self {
             cluster_id: file.cluster_id,
             history_id: file.history_id.unwrap_or(HistoryId(file.cluster_id)),
+            protocol_version: file.protocol.unwrap_or(DEFAULT_PROTOCOL_VERSION),
             runtime: file.runtime,
             genesis_digest: file.genesis_digest,
             base: file.base,
@@ -274,6 +279,7 @@ impl ClusterConfig {
             credentials: self.credentials.clone(),
             cluster_id: self.cluster_id,
             history_id: self.get_recovered_history_id(),
+            protocol: self.get_later_protocol_version(),
             runtime: self.runtime.clone(),
             genesis_digest: self.genesis_digest,
             coordinators: self.topology.coordinator_count,
@@ -299,6 +305,11 @@ impl ClusterConfig {
     /// Returns `None` in the first history, whose id is the cluster id and is not written again.
     pub(crate) fn get_recovered_history_id(&self) -> Option<HistoryId> {
         Some(self.history_id).filter(|id| id.0 != self.cluster_id)
+    }
+
+    /// Returns `None` for the default version, which is not written.
+    pub(crate) fn get_later_protocol_version(&self) -> Option<u16> {
+        Some(self.protocol_version).filter(|&version| version != DEFAULT_PROTOCOL_VERSION)
     }
 
     /// Lists the current nodes: coordinators, then shards, then state nodes.

@@ -136,6 +136,7 @@ pub fn write_cluster(
     let config = ClusterConfig {
         cluster_id,
         history_id: HistoryId(cluster_id),
+        protocol_version: kiroa_types::PROTOCOL_VERSION,
         runtime: spec.runtime.clone(),
         genesis_digest: spec.genesis_digest,
         base: spec.base,

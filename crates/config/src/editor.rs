@@ -69,6 +69,12 @@ impl ClusterEditor {
         self.cluster.config.min_tolerance = min_tolerance;
     }
 
+    /// Makes the nodes use `protocol_version` unless they use a later one. Every node must support it.
+    pub fn raise_protocol_version(&mut self, protocol_version: u16) {
+        let config = &mut self.cluster.config;
+        config.protocol_version = config.protocol_version.max(protocol_version);
+    }
+
     fn write_new_files(&mut self) -> Result<(), ConfigError> {
         (self.new_files.drain(..))
             .try_for_each(|(path, content, mode)| update_file(&path, content, mode))

@@ -131,6 +131,11 @@ fn check_successor(loaded: &ClusterConfig, next: &ClusterConfig) -> Result<(), S
         Err("it lacks a split of the partitions that was loaded".into())
     } else if let Some(node) = loaded.list_removed_nodes().into_iter().find(is_reused) {
         Err(format!("{node} was removed, and ids are never reused"))
+    } else if next.protocol_version < loaded.protocol_version {
+        Err(format!(
+            "it has protocol {}, but the upgrade to protocol {} was finalized",
+            next.protocol_version, loaded.protocol_version
+        ))
     } else if let Some((name, record)) = loaded.credentials.iter().find(is_restored) {
         Err(format!(
             "it lacks the revocation of the credentials of {name} before its key of generation {}",

@@ -2,7 +2,7 @@
 
 use std::{fs::File, io, sync::OnceLock};
 
-use kiroa_types::{BuildId, Hash, Runtime};
+use kiroa_types::{BuildId, Hash, Runtime, SUPPORTED_PROTOCOL_VERSIONS};
 
 /// Opens the running executable even after its file was replaced or removed.
 pub(crate) const EXECUTABLE_PATH: &str = "/proc/self/exe";
@@ -27,11 +27,31 @@ pub fn list_versions(runtime: &dyn Runtime) -> io::Result<Vec<(&'static str, Str
     Ok(vec![
         ("release", env!("CARGO_PKG_VERSION").to_owned()),
         ("build", get_build_id()?.to_string()),
-        ("protocol", kiroa_protocol::PROTOCOL_VERSION.to_string()),
+        ("protocol", kiroa_types::PROTOCOL_VERSION.to_string()),
         ("storage", kiroa_storage::DIRECTORY_VERSION.to_string()),
         ("runtime", runtime.name().to_owned()),
         ("rules", runtime.get_rules().to_string()),
     ])
+}
+
+/// `cluster.toml` names a protocol version that this build does not have.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cluster.toml has protocol {0}, but this build supports {min} to {max}; {advice}",
+    min = SUPPORTED_PROTOCOL_VERSIONS.start(),
+    max = SUPPORTED_PROTOCOL_VERSIONS.end(),
+    advice = match *.0 > kiroa_types::PROTOCOL_VERSION {
+        true => "the upgrade was finalized, so install the later build",
+        false => "upgrade one release at a time, and finalize each",
+    }
+)]
+pub struct UnsupportedProtocol(pub u16);
+
+pub(crate) fn check_protocol_version(protocol_version: u16) -> Result<(), UnsupportedProtocol> {
+    match SUPPORTED_PROTOCOL_VERSIONS.contains(&protocol_version) {
+        true => Ok(()),
+        false => Err(UnsupportedProtocol(protocol_version)),
+    }
 }
 
 fn hash_executable() -> io::Result<Hash> {

@@ -6,7 +6,7 @@ use kiroa_config::ConfigError;
 use kiroa_state_service::ReplicaError;
 use kiroa_storage::StorageError;
 
-use crate::reload::Departure;
+use crate::{UnsupportedProtocol, reload::Departure};
 
 /// The exit status of a node whose error a restart cannot fix (`EX_CONFIG`).
 pub const STARTUP_EXIT_CODE: u8 = 78;
@@ -27,6 +27,9 @@ pub enum NodeError {
         /// The name of this node's runtime.
         actual: String,
     },
+    /// The cluster uses a protocol version of another release.
+    #[error(transparent)]
+    Protocol(#[from] UnsupportedProtocol),
     /// The node was started on another host of the cluster, where it would be a second process.
     #[error(
         "cluster.toml puts this node on {expected}, but this machine is {actual}; start it on its own \
@@ -101,7 +104,9 @@ impl NodeError {
             }
             _ => return STARTUP_EXIT_CODE,
         };
-        if let Some(Departure::Removed | Departure::MovedToOtherHost(_)) = cause.downcast_ref() {
+        if let Some(Departure::Removed | Departure::MovedToOtherHost(_) | Departure::Protocol(_)) =
+            cause.downcast_ref()
+        {
             return STARTUP_EXIT_CODE;
         }
         match cause.downcast_ref() {

@@ -28,7 +28,7 @@ mod stopped_peers;
 mod supervisor;
 mod telemetry;
 
-pub use build::{get_build_id, list_versions};
+pub use build::{UnsupportedProtocol, get_build_id, list_versions};
 pub use create::{check_tuning, create_cluster, get_storage_identity};
 pub use error::{NodeError, STARTUP_EXIT_CODE, UNAVAILABLE_EXIT_CODE, is_disk_failure};
 pub use kiroa_transport::{Faults, Stall};

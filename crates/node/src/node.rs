@@ -198,6 +198,7 @@ impl Node {
                 actual: runtime.name().to_owned(),
             });
         }
+        crate::build::check_protocol_version(config.protocol_version)?;
         let mut settings = Settings::parse(&config.tuning)?;
         let credentials = cluster.load_credentials(Identity::Node(node))?;
         let mut restored_cluster = cluster.clone();
@@ -365,6 +366,7 @@ impl Node {
                     history_id: config.history_id,
                     initial_replica_count: config.initial_replica_count,
                     rules: runtime.get_rules(),
+                    protocol_version: config.protocol_version,
                     genesis,
                 };
                 let replica = Replica::new(topology, incarnation, disk, settings.replica);

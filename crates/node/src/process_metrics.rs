@@ -78,6 +78,7 @@ pub(crate) struct ProcessMetrics {
     versions: Vec<(&'static str, String)>,
     revision: AtomicU64,
     config_digest: AtomicU64,
+    protocol_version: AtomicU64,
     has_incomplete_replica_change: AtomicBool,
     /// The settings that the node started with.
     tuning: String,
@@ -100,6 +101,7 @@ impl ProcessMetrics {
             versions,
             revision: revision.into(),
             config_digest: 0.into(),
+            protocol_version: 0.into(),
             has_incomplete_replica_change: false.into(),
             tuning,
             has_reload_failure: false.into(),
@@ -116,6 +118,8 @@ impl ProcessMetrics {
     pub(crate) fn set_config(&self, config: &kiroa_config::ClusterConfig, digest: u64) {
         self.has_incomplete_replica_change
             .store(config.has_incomplete_replica_change(), Ordering::Relaxed);
+        self.protocol_version
+            .store(config.protocol_version.into(), Ordering::Relaxed);
         self.config_digest.store(digest, Ordering::Relaxed);
     }
 
@@ -135,6 +139,11 @@ impl ProcessMetrics {
             "config_revision",
             "The revision of cluster.toml that the node has loaded.",
             self.revision.load(Ordering::Relaxed),
+        );
+        metrics.add_gauge(
+            "config_protocol",
+            "The protocol version in the loaded cluster.toml.",
+            self.protocol_version.load(Ordering::Relaxed),
         );
         metrics.add_gauge(
             "config_digest",

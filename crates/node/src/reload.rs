@@ -14,7 +14,7 @@ use kiroa_config::{
 use kiroa_protocol::{DRAIN_TIME, Machine};
 use kiroa_types::{HistoryId, NodeId};
 
-use crate::{check_tuning, driver::Driver};
+use crate::{UnsupportedProtocol, build::check_protocol_version, check_tuning, driver::Driver};
 
 /// The reason that a changed `cluster.toml` stops a node.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +28,8 @@ pub(crate) enum Departure {
     MovedToOtherHost(NodeAddress),
     #[error("cluster.toml names the new history {0}")]
     NewHistory(HistoryId),
+    #[error(transparent)]
+    Protocol(#[from] UnsupportedProtocol),
 }
 
 pub(crate) struct Reloader<M: Machine> {
@@ -136,6 +138,8 @@ impl<M: Machine> Reloader<M> {
         if address.is_some() && config.history_id != self.config.history_id {
             return Err(Departure::NewHistory(config.history_id));
         }
+        check_protocol_version(config.protocol_version)?;
+        transport.set_protocol_version(config.protocol_version);
         // Addresses change first, so that no moved peer's new generation is sent to its old address.
         if config.nodes != self.config.nodes || config.list_members() != self.config.list_members()
         {

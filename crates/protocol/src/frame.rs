@@ -1,13 +1,13 @@
 //! The unit that the transport carries.
 
+#[cfg(feature = "next-protocol")]
+mod next;
+
 use bytes::Bytes;
 use kiroa_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, TraceMessage};
-
-/// Version of the wire format. The transport refuses a peer with another one.
-pub const PROTOCOL_VERSION: u16 = 6;
 
 /// Maximum size of an encoded frame. The link layer splits larger messages into fragments.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -97,8 +97,22 @@ impl Frame {
         postcard::to_extend(self, buffer).expect("every field has a known length and Vec grows")
     }
 
-    /// Decodes one frame.
+    /// As [`Self::encode`], in the form of `protocol_version`, which this build must support.
+    pub fn encode_for(&self, protocol_version: u16, buffer: Vec<u8>) -> Vec<u8> {
+        match protocol_version {
+            6 => self.encode(buffer),
+            #[cfg(feature = "next-protocol")]
+            7 => next::encode_frame(self, buffer),
+            _ => unreachable!("a node stops before it uses protocol {protocol_version}"),
+        }
+    }
+
+    /// Decodes one frame of any supported protocol version.
     pub fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
+        #[cfg(feature = "next-protocol")]
+        if let Some(result) = next::decode_frame(bytes) {
+            return Ok(result?);
+        }
         Ok(postcard::from_bytes(bytes)?)
     }
 

@@ -40,7 +40,7 @@ pub use epoch::{
     get_epoch_owner, may_precede_recovery, precedes_recovery,
 };
 pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
-pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES, PROTOCOL_VERSION};
+pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES};
 pub use generations::Generations;
 pub use link::{LinkOptions, MAX_MESSAGE_BYTES, are_peers};
 pub use machine::{DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};

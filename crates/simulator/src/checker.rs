@@ -243,6 +243,7 @@ impl Checker {
             history_id,
             initial_replica_count: self.topology.replica_count,
             rules: Default::default(),
+            protocol_version: kiroa_types::PROTOCOL_VERSION,
         }
     }
 

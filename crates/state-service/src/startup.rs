@@ -32,6 +32,8 @@ pub struct ReplicaDisk {
     pub initial_replica_count: u16,
     /// The rules of this program. The replica holds no block of other rules.
     pub rules: Rules,
+    /// The cluster's protocol version, which selects the format of the directory.
+    pub protocol_version: u16,
     /// The records of `identity.base`; needed only if the directory has a bootstrap marker.
     pub genesis: Option<Arc<dyn GenesisSource>>,
 }
@@ -86,6 +88,7 @@ impl Loader {
                 history_id: disk.history_id,
                 initial_replica_count: disk.initial_replica_count,
                 rules: disk.rules.clone(),
+                protocol_version: disk.protocol_version,
             },
             options,
             has_peers: false,

@@ -15,6 +15,8 @@ pub struct ReplicaConfig {
     pub initial_replica_count: u16,
     /// The rules of this program.
     pub rules: Rules,
+    /// The cluster's protocol version, which selects the format of the directory.
+    pub protocol_version: u16,
 }
 
 impl ReplicaConfig {
@@ -25,6 +27,7 @@ impl ReplicaConfig {
             history_id: identity.get_first_history_id(),
             initial_replica_count,
             rules,
+            protocol_version: kiroa_types::PROTOCOL_VERSION,
         }
     }
 

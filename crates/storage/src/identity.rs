@@ -1,10 +1,18 @@
 //! The file that ties a directory to one node of one cluster.
 
 use kiroa_trie::{Layout, StoreError};
-use kiroa_types::{Hash, Header, HistoryId, NodeId, Partitioning};
+use kiroa_types::{
+    Hash, Header, HistoryId, NodeId, PROTOCOL_VERSION, Partitioning, SUPPORTED_PROTOCOL_VERSIONS,
+    get_directory_version,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{StorageError, directory::Directory, error::Result, sealed::SealedFile};
+use crate::{
+    StorageError,
+    directory::Directory,
+    error::Result,
+    sealed::{SealedFile, seal_value},
+};
 
 /// The owner of a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,13 +29,14 @@ pub struct Identity {
     pub base: Header,
 }
 
-/// The version of the data directories that this build writes.
-pub const DIRECTORY_VERSION: u32 = 4;
+/// The latest version of the data directories that this build reads.
+pub const DIRECTORY_VERSION: u32 = get_directory_version(PROTOCOL_VERSION);
 
 impl SealedFile for Identity {
     const NAME: &'static str = "identity";
     const MAGIC: &'static [u8; 8] = b"KIROAIDN";
-    const VERSION: u32 = DIRECTORY_VERSION;
+    const VERSION: u32 = get_directory_version(*SUPPORTED_PROTOCOL_VERSIONS.start());
+    const MAX_VERSION: u32 = DIRECTORY_VERSION;
 }
 
 impl Identity {
@@ -68,6 +77,16 @@ impl Identity {
             ("base block hash", self.base.block_hash.to_string()),
             ("base receipts root", self.base.receipts_root.to_string()),
         ]
+    }
+
+    /// Gives `directory` the format of `protocol_version`, unless it has a later one. Builds that
+    /// lack that format then refuse it.
+    pub(crate) fn raise_version(&self, directory: &Directory, protocol_version: u16) -> Result<()> {
+        let version = get_directory_version(protocol_version);
+        if Self::read_version(directory)? >= version {
+            return Ok(());
+        }
+        directory.replace_file(Self::NAME, &seal_value(Self::MAGIC, version, self))
     }
 
     /// Fails unless the identity `stored` in `directory` equals this one.

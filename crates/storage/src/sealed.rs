@@ -67,9 +67,11 @@ fn unseal_body<'a>(
 pub(crate) trait SealedFile: Serialize + DeserializeOwned {
     const NAME: &'static str;
     const MAGIC: &'static [u8; 8];
+    /// The version that is written.
     const VERSION: u32 = 1;
+    const MAX_VERSION: u32 = Self::VERSION;
 
-    /// Decodes the `body` of a file of any version up to [`Self::VERSION`].
+    /// Decodes the `body` of a file of any version up to [`Self::MAX_VERSION`].
     fn decode_body(_version: u32, body: &[u8]) -> postcard::Result<Self> {
         postcard::from_bytes(body)
     }
@@ -88,6 +90,12 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
         self.write_to(directory)
     }
 
+    /// Returns the version of the existing file.
+    fn read_version(directory: &Directory) -> Result<u32> {
+        let file = directory.open_file(Self::NAME)?;
+        Ok(unseal_body(Self::MAGIC, Self::MAX_VERSION, &file.read_all()?, &file)?.0)
+    }
+
     /// Returns `None` if the file does not exist.
     fn read_from(directory: &Directory) -> Result<Option<Self>> {
         if !directory.contains_file(Self::NAME)? {
@@ -95,7 +103,7 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
         }
         let file = directory.open_file(Self::NAME)?;
         let bytes = file.read_all()?;
-        let (version, body) = unseal_body(Self::MAGIC, Self::VERSION, &bytes, &file)?;
+        let (version, body) = unseal_body(Self::MAGIC, Self::MAX_VERSION, &bytes, &file)?;
         let value = Self::decode_body(version, body).map_err(|error| file.report_damage(error))?;
         Ok(Some(value))
     }

@@ -202,7 +202,7 @@ pub fn open(
             false => error,
         })?;
     // An earlier release then refuses the directory. It would take new log frames for damage.
-    identity.update_in(directory)?;
+    identity.raise_version(directory, config.protocol_version)?;
     remove_bootstrap_files(directory)?;
     Ok(match recovered {
         Some(recovered) => Opened::Recovered(recovered.into()),
@@ -222,7 +222,7 @@ pub fn open_without_base(
 ) -> Result<TransferReceiver> {
     let context = Context::new(disk, config, options);
     let identity = &config.identity;
-    identity.update_in(&context.directory)?;
+    identity.raise_version(&context.directory, config.protocol_version)?;
     let manifest = Manifest::read_from(&context.directory)?;
     TransferReceiver::resume(context, manifest.unwrap_or_default(), config.history_id)
 }

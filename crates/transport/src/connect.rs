@@ -3,7 +3,7 @@
 use std::{io, os::fd::AsFd, time::Duration};
 
 use kiroa_config::{ClusterConfig, Credentials, get_server_name};
-use kiroa_protocol::{Connection, PROTOCOL_VERSION};
+use kiroa_protocol::Connection;
 use kiroa_types::{Hash, NodeId};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{io::BufReader, net::TcpStream, sync::watch, time::timeout};
@@ -49,15 +49,16 @@ impl ApiConnection {
     }
 }
 
-/// Returns the ALPN identifier of `connection`. Peers whose protocol version or base header
-/// differ have no identifier in common, so their handshake fails.
+/// Returns the ALPN identifier of `connection`. Peers whose base header differs have no identifier in
+/// common, so their handshake fails. The 6 is the first protocol whose [`Hello`](crate::hello::Hello)
+/// negotiates the version, and stays in later ones.
 pub(crate) fn format_peer_alpn(config: &ClusterConfig, connection: Connection) -> Vec<u8> {
     let digest = Hash::digest_parts(&[
         &config.base.version.height.to_le_bytes(),
         &config.base.version.lineage.0,
         &config.base.state_root.0,
     ]);
-    format!("kiroa/{PROTOCOL_VERSION}/{digest:.16}/{}", connection as u8).into_bytes()
+    format!("kiroa/6/{digest:.16}/{}", connection as u8).into_bytes()
 }
 
 /// Selects no data connection: a node that starts asks a peer with it to dial at once.

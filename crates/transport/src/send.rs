@@ -8,7 +8,10 @@ use std::{
     collections::VecDeque,
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU16, Ordering},
+    },
     task::{Context, Poll, Waker, ready},
 };
 
@@ -57,6 +60,7 @@ pub(crate) struct FrameSender {
     queue: Mutex<Queue>,
     writer: Mutex<Option<Writer>>,
     counters: Arc<Counters>,
+    protocol_version: AtomicU16,
 }
 
 /// Detaches the connection from its sender when dropped.
@@ -70,12 +74,18 @@ impl Drop for Attachment<'_> {
 }
 
 impl FrameSender {
-    pub(crate) fn new(counters: Arc<Counters>) -> Self {
+    pub(crate) fn new(counters: Arc<Counters>, protocol_version: u16) -> Self {
         Self {
             queue: Mutex::default(),
             writer: Mutex::default(),
             counters,
+            protocol_version: protocol_version.into(),
         }
+    }
+
+    pub(crate) fn set_protocol_version(&self, protocol_version: u16) {
+        self.protocol_version
+            .store(protocol_version, Ordering::Relaxed);
     }
 
     /// Queues `frame`, dropping the oldest frames beyond the bounds. Without a connection only the
@@ -183,7 +193,7 @@ impl FrameSender {
             };
             let start = buffer.len();
             buffer.extend_from_slice(&[0; PREFIX_BYTES]);
-            buffer = frame.encode(buffer);
+            buffer = frame.encode_for(self.protocol_version.load(Ordering::Relaxed), buffer);
             let length = buffer.len() - start - PREFIX_BYTES;
             if length > MAX_FRAME_BYTES {
                 tracing::error!(
@@ -210,7 +220,7 @@ mod tests {
 
     #[test]
     fn full_queue_drops_the_oldest_frames() {
-        let sender = FrameSender::new(Arc::default());
+        let sender = FrameSender::new(Arc::default(), kiroa_types::PROTOCOL_VERSION);
         let queue_frames = |count| {
             for sequence in 0..count {
                 sender.queue_frame(Frame {

@@ -6,7 +6,7 @@ use std::{
     os::fd::{AsRawFd, RawFd},
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU16, Ordering},
     },
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -30,7 +30,7 @@ use crate::{
     delay::DelayQueue,
     dial::{CONNECT_TIMEOUT, Dialer},
     faults::ConnectionIndex,
-    hello::Hello,
+    hello::{Hello, Protocols},
     receive::FrameReader,
     send::FrameSender,
 };
@@ -73,6 +73,8 @@ struct Slot {
     is_outbound_blocked: AtomicBool,
     /// Whether the peer's latest [`Hello`] was refused.
     is_mismatched: AtomicBool,
+    /// The latest protocol version that the peer reads, by its latest accepted [`Hello`].
+    max_protocol_version: AtomicU16,
 }
 
 /// Ordered by peer, then connection.
@@ -92,6 +94,8 @@ pub struct Transport {
     /// The ALPN identifier of each connection.
     pub(crate) peer_alpns: [Vec<u8>; 2],
     hello: Hello,
+    /// The version that this node sends. It replaces that of `hello`.
+    protocol_version: watch::Sender<u16>,
     pub(crate) credentials: watch::Sender<Credentials>,
     /// Where the slots' tasks run, and what they deliver to; set by [`Self::start`].
     receiver: OnceLock<(Handle, Weak<dyn Handler>)>,
@@ -176,6 +180,7 @@ impl Transport {
             peer_alpns: Connection::ALL
                 .map(|connection| connect::format_peer_alpn(config, connection)),
             hello: Hello::new(config),
+            protocol_version: watch::Sender::new(config.protocol_version),
             credentials: watch::Sender::new(credentials),
             receiver: OnceLock::new(),
             faults,
@@ -217,6 +222,19 @@ impl Transport {
         self.credentials.send_replace(credentials);
     }
 
+    /// Sends the frames of `protocol_version` from now on, and closes only the connections to the
+    /// peers that cannot read them.
+    pub fn set_protocol_version(&self, protocol_version: u16) {
+        // The lock keeps a new slot from getting the previous version.
+        let slots = self.slots.write();
+        if self.protocol_version.send_replace(protocol_version) != protocol_version {
+            tracing::info!(protocol_version, "using a new protocol version");
+        }
+        for slot in slots.iter() {
+            slot.sender.set_protocol_version(protocol_version);
+        }
+    }
+
     /// Replaces the cluster's nodes. Connections to a peer whose address is unchanged stay open.
     pub fn set_nodes(self: &Arc<Self>, nodes: &BTreeMap<NodeId, NodeAddress>) {
         let count = list_pairs(nodes).count() as u64 * Connection::ALL.len() as u64;
@@ -241,7 +259,7 @@ impl Transport {
                 peer,
                 address: nodes[&peer].clone(),
                 connection,
-                sender: FrameSender::new(self.counters.clone()),
+                sender: FrameSender::new(self.counters.clone(), *self.protocol_version.borrow()),
                 accepted_sender: OnceLock::new(),
                 dial_request: Notify::new(),
                 removal: Notify::new(),
@@ -249,6 +267,7 @@ impl Transport {
                 is_inbound_blocked: AtomicBool::new(false),
                 is_outbound_blocked: AtomicBool::new(false),
                 is_mismatched: AtomicBool::new(false),
+                max_protocol_version: AtomicU16::new(0),
             });
             self.spawn_slot_task(&slot);
             slot
@@ -360,7 +379,7 @@ impl Transport {
         let is_mismatched = |slot: &&Arc<Slot>| slot.is_mismatched.load(Ordering::Relaxed);
         metrics.add_gauge(
             "transport_mismatched_connections",
-            "Peer connections whose latest handshake named another history or partition count.",
+            "Peer connections whose latest handshake named another history, partition count or protocol.",
             slots.iter().filter(is_mismatched).count() as u64,
         );
     }
@@ -368,11 +387,15 @@ impl Transport {
     pub(crate) fn create_hello(&self, peer: NodeId) -> Hello {
         Hello {
             receiver_generation: self.credentials.borrow().get_node_record(peer).generation,
+            protocols: Protocols {
+                current: *self.protocol_version.borrow(),
+                ..self.hello.protocols
+            },
             ..self.hello
         }
     }
 
-    /// Fails if `peer` has another history, and logs the first of consecutive failures. Neither node
+    /// Fails if `peer` has another history or protocol, and logs the first of consecutive failures. Neither node
     /// exits, because histories are never ranked: the outdated one follows its next `cluster.toml`.
     pub(crate) fn check_hello(
         &self,
@@ -380,7 +403,14 @@ impl Transport {
         connection: Connection,
         hello: &Hello,
     ) -> io::Result<()> {
-        let (result, slots) = (self.hello.check_peer(hello), self.slots.read().clone());
+        let (result, slots) = (
+            self.create_hello(peer).check_peer(hello),
+            self.slots.read().clone(),
+        );
+        if let Some(index) = find_slot(&slots, peer, connection).filter(|_| result.is_ok()) {
+            let max_version = &slots[index].max_protocol_version;
+            max_version.store(hello.protocols.max, Ordering::Relaxed);
+        }
         if let Some(index) = find_slot(&slots, peer, connection)
             && !slots[index]
                 .is_mismatched
@@ -529,9 +559,14 @@ impl Transport {
         self.counters.connects.add(1);
         let socket = stream.get_ref().0.get_ref().as_raw_fd();
         let (reader, writer) = tokio::io::split(stream);
+        let max_version = slot.max_protocol_version.load(Ordering::Relaxed);
+        let mut protocol_version = self.protocol_version.subscribe();
         let error = tokio::select! {
             biased;
             error = certificate.wait_for_revocation() => io::Error::other(error),
+            _ = protocol_version.wait_for(|&version| version > max_version) => {
+                io::Error::other("the peer cannot read the new protocol version")
+            }
             error = slot.sender.run_writer(writer) => error,
             error = self.receive_frames(slot, (reader, socket), handler) => error,
         };

@@ -20,6 +20,7 @@ mod run;
 mod runtime;
 mod value;
 mod varint;
+mod versions;
 mod workers;
 
 pub use block::{
@@ -54,4 +55,7 @@ pub use runtime::{
 };
 pub use value::Value;
 pub use varint::{append_varint, take_varint};
+pub use versions::{
+    DEFAULT_PROTOCOL_VERSION, PROTOCOL_VERSION, SUPPORTED_PROTOCOL_VERSIONS, get_directory_version,
+};
 pub use workers::map_in_parallel;

@@ -64,6 +64,7 @@ fn start_cluster(cluster: &Cluster) -> anyhow::Result<CallSender<Coordinator>> {
             }
             NodeId::State { partition, replica } => {
                 let disk = ReplicaDisk {
+                    protocol_version: kiroa_types::PROTOCOL_VERSION,
                     history_id: config.history_id,
                     initial_replica_count: config.initial_replica_count,
                     rules: Default::default(),

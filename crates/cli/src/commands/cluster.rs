@@ -1,5 +1,6 @@
 //! `kiroa cluster`.
 
+mod upgrade;
 mod wait;
 
 use std::{
@@ -107,6 +108,14 @@ enum Action {
     },
     /// Write a new revision to the bundles, after an edit of the tuning or the zones in cluster.toml
     Update,
+    /// Make the cluster use this build's protocol and storage format, once every node runs it
+    ///
+    /// Until then each host can go back to the previous release. Afterwards none can.
+    FinalizeUpgrade {
+        /// Fail after this long, and name the nodes that are down or run another release
+        #[arg(long, default_value = "10s", value_parser = kiroa_harness::parse_duration)]
+        timeout: Duration,
+    },
     /// Wait until every node has loaded this directory's revision and runs with its halt height, and
     /// exactly the configured replicas vote
     ///
@@ -208,6 +217,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
                 .try_for_each(|node| writeln!(io::stdout(), "{node}"))?)
         }
         Action::Update => commit_changes(open_editor()?),
+        Action::FinalizeUpgrade { timeout } => {
+            upgrade::finalize_upgrade(&arguments.directory, timeout)
+        }
         Action::Wait { timeout } => wait::wait_for_change(&arguments.directory, timeout),
     }
 }

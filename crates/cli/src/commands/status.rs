@@ -84,6 +84,7 @@ fn format_json(coordinator: NodeId, status: &ClusterStatus, reports: &Reports) -
             "node": node.to_string(),
             "versions": report.map(|report| &report.versions),
             "revision": report.map(|report| report.revision),
+            "used_protocol": report.map(|report| report.protocol_version),
         })
     });
     let replicas = status.replicas.iter().map(|replica| {
@@ -202,6 +203,13 @@ fn write_versions(output: &mut impl Write, reports: &Reports) -> io::Result<()> 
         let (versions, revision) = (String::from_iter(versions), report.revision);
         let label = format!("{} of {} nodes", nodes.len(), reports.len());
         write!(output, "{label:18}{versions}revision {revision}")?;
+        if (1..report.get_max_protocol_version().into()).contains(&report.protocol_version) {
+            let version = report.protocol_version;
+            write!(
+                output,
+                ", using protocol {version} until the upgrade is finalized"
+            )?;
+        }
         match index {
             0 => writeln!(output)?,
             _ => writeln!(output, ": {}", nodes.join(", "))?,

@@ -12,5 +12,6 @@ mod reloading;
 mod resources;
 mod splits;
 mod trusted_root;
+mod upgrades;
 mod versions;
 mod zones;

@@ -134,6 +134,7 @@ impl World<'_> {
             }
             NodeId::State { .. } => {
                 let disk = ReplicaDisk {
+                    protocol_version: kiroa_types::PROTOCOL_VERSION,
                     disk: Arc::new(self.checker.replicas[&id].disk.clone()),
                     identity: self.checker.build_identity(id),
                     history_id: self.revisions[revision].history_id,

@@ -135,6 +135,7 @@ impl Coordinator {
             replica_count: self.arguments.replicas,
         };
         let disk = ReplicaDisk {
+            protocol_version: kiroa_types::PROTOCOL_VERSION,
             history_id: kiroa_types::HistoryId(Hash::ZERO),
             initial_replica_count: self.arguments.replicas,
             rules: Default::default(),

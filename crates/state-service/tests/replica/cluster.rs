@@ -121,6 +121,7 @@ impl Cluster {
         node.deferred_jobs.clear();
         node.error = None;
         let disk = ReplicaDisk {
+            protocol_version: kiroa_types::PROTOCOL_VERSION,
             history_id: kiroa_types::HistoryId(create_identity(index).cluster_id),
             initial_replica_count: self.topology.replica_count,
             rules: Default::default(),
