@@ -18,16 +18,29 @@ use kiroa_ledger::{GenesisRecords, Ledger};
 use kiroa_reference::DeclaredBlock;
 use kiroa_types::{Block, BlockFileError, BlockReader, Hash, Header, Runtime};
 use rayon::prelude::*;
-use tokio::{sync::watch, task::block_in_place, time::sleep};
+use tokio::{
+    sync::{mpsc, watch},
+    task::{block_in_place, spawn_blocking},
+    time::sleep,
+};
 
 use crate::{
     GatewayError, GatewayOptions,
-    index::{Index, IndexError, IndexedChain},
+    index::{BlockEntries, Index, IndexError, IndexedChain, MAX_UNWRITTEN_BLOCKS},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The number of transactions in one parallel verification task.
 const VERIFICATION_CHUNK_SIZE: usize = 512;
+
+/// How far the gateway has followed the chain.
+#[derive(Clone, Default)]
+pub(crate) struct Heights {
+    /// The last block in memory. Its transactions may have been reported as committed.
+    pub(crate) received: watch::Sender<u64>,
+    /// The last block in the databases; `None` until they have caught up with the cluster.
+    pub(crate) indexed: watch::Sender<Option<IndexedChain>>,
+}
 
 pub(crate) struct Follower {
     client: Client,
@@ -111,21 +124,54 @@ impl Follower {
         })
     }
 
-    /// Indexes blocks until a failure, and publishes each on `output` once it has caught up.
-    pub(crate) async fn run(
+    /// Indexes blocks until a failure, and publishes its progress in `heights`.
+    pub(crate) async fn run(self, heights: Heights) -> Result<Infallible, GatewayError> {
+        let (queue, mut blocks) = mpsc::channel::<BlockEntries>(MAX_UNWRITTEN_BLOCKS);
+        let (written_sender, written_height) = watch::channel(0);
+        let (index, mut chain) = (self.index.clone(), self.chain.clone());
+        let (indexed, start_height) = (heights.indexed, self.start_height);
+        heights.received.send_replace(chain.version.height);
+        let writer = spawn_blocking(move || -> Result<(), IndexError> {
+            loop {
+                written_sender.send_replace(chain.version.height);
+                if chain.version.height >= start_height {
+                    indexed.send_replace(Some(chain));
+                }
+                let Some(block) = blocks.blocking_recv() else {
+                    return Ok(());
+                };
+                chain = block.chain.clone();
+                index.write_block(block)?;
+            }
+        });
+        tokio::select! {
+            biased;
+            Err(error) = async { writer.await.expect("a write does not panic") } => Err(error.into()),
+            result = self.receive_blocks(queue, written_height, heights.received) => result,
+        }
+    }
+
+    async fn receive_blocks(
         mut self,
-        output: watch::Sender<Option<IndexedChain>>,
+        queue: mpsc::Sender<BlockEntries>,
+        mut written_height: watch::Receiver<u64>,
+        received_height: watch::Sender<u64>,
     ) -> Result<Infallible, GatewayError> {
+        // After a failure of the writer, `run` returns its error.
+        let add_block = async |this: &mut Self, block: &Block, offset, changes: &BlockChanges| {
+            let chain = &mut this.chain;
+            let entries =
+                block_in_place(|| this.index.prepare_block(chain, block, offset, changes));
+            received_height.send_replace(chain.version.height);
+            queue.send(entries).await.ok();
+        };
         loop {
             let mut feed = pin!(self.client.stream_changes(self.chain.version.height + 1));
             loop {
-                if self.chain.version.height >= self.start_height {
-                    output.send_replace(Some(self.chain.clone()));
-                }
                 match feed.next().await.expect("the feed has no end") {
                     Ok(changes) => {
                         let (block, offset) = self.load_block(&changes.header)?;
-                        self.add_block(&block, offset, &changes)?;
+                        add_block(&mut self, &block, offset, &changes).await;
                     }
                     Err(ClientError::Api(
                         ApiError::NotRetained { .. } | ApiError::InvalidRequest(_),
@@ -142,19 +188,16 @@ impl Follower {
             tracing::debug!(height, "executing a block that the change feed lacks");
             let header = wait_for_header(&self.client, Some(height)).await?;
             let (block, offset) = self.load_block(&header)?;
+            if written_height
+                .wait_for(|&it| it == height - 1)
+                .await
+                .is_err()
+            {
+                return std::future::pending().await;
+            }
             let changes = block_in_place(|| self.execute_block(&block, header))?;
-            self.add_block(&block, offset, &changes)?;
+            add_block(&mut self, &block, offset, &changes).await;
         }
-    }
-
-    fn add_block(
-        &mut self,
-        block: &Block,
-        file_offset: u64,
-        changes: &BlockChanges,
-    ) -> Result<(), IndexError> {
-        let chain = &mut self.chain;
-        block_in_place(|| self.index.add_block(chain, block, file_offset, changes))
     }
 
     /// Computes the changes of `block` from the indexed state of its parent.

@@ -27,6 +27,8 @@ use crate::ErrorDetail;
 
 /// A database has one writer at a time, which is too slow for the base load (journal/gateway.md).
 const STRIPE_COUNT: usize = 16;
+/// A database stalls during each of its syncs. This many blocks can wait for that.
+pub(crate) const MAX_UNWRITTEN_BLOCKS: usize = 32;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// With these, the tables of level 0 are as large as level 1, which each of their merges rewrites.
 const LEVEL_0_TABLE_COUNT: u8 = 8;
@@ -108,6 +110,12 @@ impl Entry {
 
 type StripeEntries = [Vec<Entry>; STRIPE_COUNT];
 
+/// The entries that complete `chain`.
+pub(crate) struct BlockEntries {
+    entries: StripeEntries,
+    pub(crate) chain: IndexedChain,
+}
+
 fn find_stripe(hash: &Hash) -> usize {
     usize::from(hash.0[0]) % STRIPE_COUNT
 }
@@ -163,12 +171,13 @@ impl Index {
         Ok(chains)
     }
 
-    /// Writes the `entries` that complete `chain` to all stripes at once.
-    fn write_block(&self, entries: StripeEntries, chain: &IndexedChain) -> Result<(), IndexError> {
+    /// Writes `block` to all stripes at once.
+    pub(crate) fn write_block(&self, block: BlockEntries) -> Result<(), IndexError> {
+        let BlockEntries { entries, chain } = block;
         let progress = encode_value(&Progress {
             format_version: FORMAT_VERSION,
             version: chain.version,
-            asset_ids: chain.asset_ids.clone(),
+            asset_ids: chain.asset_ids,
         });
         let stripes = self.stripes.par_iter().zip(entries);
         stripes.try_for_each(|(stripe, mut entries)| {
@@ -200,18 +209,22 @@ impl Index {
         result.into_inner()?;
         let asset_ids = genesis.asset_ids().to_vec();
         let chain = IndexedChain { version, asset_ids };
-        self.write_block(StripeEntries::default(), &chain)?;
+        self.write_block(BlockEntries {
+            entries: StripeEntries::default(),
+            chain: chain.clone(),
+        })?;
         Ok(chain)
     }
 
-    /// Adds `block`, which starts at `file_offset` of the block file, and advances `chain` to it.
-    pub(crate) fn add_block(
+    /// Adds `block`, which starts at `file_offset` of the block file, to the recent ones. It advances
+    /// `chain`, and returns what [`Self::write_block`] must store.
+    pub(crate) fn prepare_block(
         &self,
         chain: &mut IndexedChain,
         block: &Block,
         file_offset: u64,
         changes: &BlockChanges,
-    ) -> Result<(), IndexError> {
+    ) -> BlockEntries {
         let height = block.context().height;
         assert_eq!(height, chain.version.height + 1, "blocks come in order");
         let mut entries = StripeEntries::default();
@@ -259,7 +272,10 @@ impl Index {
         }
         chain.version = changes.header.version;
         self.recent_blocks.lock().push_block(recent);
-        self.write_block(entries, chain)
+        BlockEntries {
+            entries,
+            chain: chain.clone(),
+        }
     }
 
     /// Returns the blocks above `start_height` and up to `end_height`, if all are in memory.

@@ -12,18 +12,13 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use kiroa_client::{Client, ClientError};
 use kiroa_sequencer::MempoolClient;
-use tokio::{
-    net::TcpListener,
-    sync::{Semaphore, watch},
-    task::spawn_blocking,
-    time::sleep,
-};
+use tokio::{net::TcpListener, sync::Semaphore, task::spawn_blocking, time::sleep};
 use tower::ServiceExt;
 
 use self::{error::HttpError, limits::RateLimiter};
 pub use self::{limits::RateLimits, routes::describe_api};
 use crate::{
-    follower::Follower,
+    follower::{Follower, Heights},
     index::{Index, IndexError, IndexedChain},
     states::StateResolver,
 };
@@ -87,28 +82,37 @@ pub enum GatewayError {
 struct Gateway {
     index: Arc<Index>,
     resolver: StateResolver,
-    /// `None` until the index has caught up with the cluster.
-    chain: watch::Receiver<Option<IndexedChain>>,
+    heights: Heights,
     mempool: MempoolClient,
     block_path: PathBuf,
     limiter: RateLimiter,
 }
 
 impl Gateway {
+    /// Returns what the databases hold now, which may lack blocks that were reported already.
     fn get_chain(&self) -> Result<IndexedChain, HttpError> {
-        self.chain
-            .borrow()
-            .clone()
-            .ok_or_else(HttpError::catching_up)
+        let chain = self.heights.indexed.borrow().clone();
+        chain.ok_or_else(HttpError::catching_up)
     }
 
-    /// Waits until the index has `min_height`, and returns its height.
-    async fn wait_for_height(&self, min_height: u64) -> Result<u64, HttpError> {
+    /// Waits until the databases have `min_height` and every block that was reported.
+    async fn wait_for_chain(&self, min_height: u64) -> Result<IndexedChain, HttpError> {
+        self.get_chain()?;
+        let min_height = min_height.max(*self.heights.received.borrow());
         let get_height = |chain: &Option<IndexedChain>| Some(chain.as_ref()?.version.height);
-        let mut receiver = self.chain.clone();
-        let chain = receiver.wait_for(|chain| get_height(chain) >= Some(min_height));
-        let height = chain.await.ok().and_then(|chain| get_height(&chain));
-        height.ok_or_else(HttpError::catching_up)
+        let mut chains = self.heights.indexed.subscribe();
+        chains
+            .wait_for(|it| get_height(it) >= Some(min_height))
+            .await
+            .ok();
+        self.get_chain()
+    }
+
+    /// Waits until a block above `height` is in memory, and returns the last one's height.
+    async fn wait_for_block(&self, height: u64) -> u64 {
+        let mut heights = self.heights.received.subscribe();
+        let received = heights.wait_for(|&it| it > height).await;
+        *received.expect("`self` holds the sender")
     }
 
     /// Runs `read`, which may wait for the disk, outside the threads that serve connections.
@@ -162,11 +166,11 @@ pub async fn run_gateway(
     options: GatewayOptions,
 ) -> Result<Infallible, GatewayError> {
     let index = Arc::new(Index::open(&options.index_directory)?);
-    let (chain_sender, chain) = watch::channel(None);
+    let heights = Heights::default();
     let gateway = Arc::new(Gateway {
         index: index.clone(),
         resolver: StateResolver::new(index.clone()),
-        chain,
+        heights: heights.clone(),
         mempool: MempoolClient::new(options.mempool_address),
         block_path: options.block_path.clone(),
         limiter: RateLimiter::new(options.rate_limits),
@@ -177,5 +181,5 @@ pub async fn run_gateway(
     tasks.spawn(accept_connections(listener, router));
     tasks.spawn(async move { gateway.limiter.remove_idle_clients().await });
     let follower = Follower::start(client, index, &options).await?;
-    follower.run(chain_sender).await
+    follower.run(heights).await
 }

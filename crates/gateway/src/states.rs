@@ -84,15 +84,21 @@ fn report_commit(id: Hash, receipt: &Receipt) -> TransactionReport {
     }
 }
 
-/// Returns whether `body` can still execute after `blocks`, if it could before them.
-fn is_unaffected(body: &Body, blocks: &[Arc<RecentBlock>]) -> bool {
-    let Body::Valid(validity) = body else {
-        return false;
+/// Returns the report of `subject` after `blocks`, before which it was pending. It is `unknown` if
+/// only the databases can decide it.
+pub(crate) fn follow_pending(subject: &Subject, blocks: &[Arc<RecentBlock>]) -> TransactionReport {
+    let Subject { id, body } = *subject;
+    if let Some(receipt) = blocks.iter().find_map(|block| block.receipts.get(&id)) {
+        return report_commit(id, receipt);
+    }
+    let is_unaffected = |block: &Arc<RecentBlock>| {
+        matches!(body, Body::Valid(validity) if block.height < validity.expiry_height
+            && block.used_nonces.get(&validity.nonce_key) < Some(&validity.nonce))
     };
-    blocks.iter().all(|block| {
-        block.height < validity.expiry_height
-            && block.used_nonces.get(&validity.nonce_key) < Some(&validity.nonce)
-    })
+    match blocks.iter().all(is_unaffected) {
+        true => TransactionReport::new(id, TransactionState::Pending, None),
+        false => TransactionReport::new(id, TransactionState::Unknown, None),
+    }
 }
 
 impl StateResolver {
@@ -155,24 +161,14 @@ impl StateResolver {
     }
 
     /// Returns the final state that each of `subjects` has at the indexed `height`, if any. It
-    /// blocks until new rejections are durable. At `pending_height`, all were pending.
+    /// blocks until new rejections are durable.
     pub(crate) fn find_final_states(
         &self,
         subjects: &[Subject],
-        pending_height: Option<u64>,
         height: u64,
     ) -> Result<Vec<Option<TransactionReport>>, IndexError> {
         let (mut chain_id, mut new_rejections) = (None, Vec::new());
-        let recent_blocks = pending_height.and_then(|it| self.index.list_recent_blocks(it, height));
         let mut find_state = |&Subject { id, ref body }: &Subject| {
-            if let Some(blocks) = &recent_blocks {
-                if let Some(receipt) = blocks.iter().find_map(|block| block.receipts.get(&id)) {
-                    return Ok(Some(report_commit(id, receipt)));
-                }
-                if is_unaffected(body, blocks) {
-                    return Ok(None);
-                }
-            }
             if let Some(receipt) = self.index.find_receipt(&id, height)? {
                 return Ok(Some(report_commit(id, &receipt)));
             }

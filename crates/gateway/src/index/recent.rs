@@ -1,5 +1,5 @@
-//! The nonces that the last blocks used, in memory. Each block wakes every waiting request, and
-//! their reads of the databases would cost as much as indexing (journal/gateway.md).
+//! The nonces that the last blocks used, in memory. Requests that wait for a commit read these, so
+//! they neither wait for the databases nor load them (journal/gateway.md).
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -8,7 +8,8 @@ use kiroa_types::{Hash, Key};
 
 use super::Receipt;
 
-const RECENT_BLOCK_COUNT: usize = 8;
+/// Covers the blocks that wait to be written, and a few more.
+const RECENT_BLOCK_COUNT: usize = super::MAX_UNWRITTEN_BLOCKS + 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct RecentBlock {

@@ -90,7 +90,7 @@ struct MemoQuery {
 #[utoipa::path(get, path = "/v1/status", responses(
     (status = OK, body = ChainStatus), (status = "default", body = ErrorBody)))]
 async fn get_status(State(gateway): State<Arc<Gateway>>) -> Answer<ChainStatus> {
-    let height = gateway.get_chain()?.version.height;
+    let height = gateway.wait_for_chain(0).await?.version.height;
     let config = gateway.run_blocking(move |it| Ok(read_config(&it.index, height)?));
     let config = config.await?;
     Ok(Json(ChainStatus {
@@ -149,10 +149,8 @@ async fn get_account(
         None => gateway.mempool.find_pending_nonce(nonce_key).await.ok(),
     };
     // A nonce that has left the mempool must be in the index.
-    if let Some(answer) = &pending {
-        gateway.wait_for_height(answer.end_height).await?;
-    }
-    let chain = gateway.get_chain()?;
+    let min_height = pending.as_ref().map_or(0, |answer| answer.end_height);
+    let chain = gateway.wait_for_chain(min_height).await?;
     let indexed_height = chain.version.height;
     let height = requested_height.unwrap_or(indexed_height);
     if height > indexed_height {
@@ -262,7 +260,7 @@ async fn read_page(
         let message = format!("limit is {limit}, expected 1 to {MAX_PAGE_LENGTH}");
         return Err(HttpError::invalid_request(message));
     }
-    let height = gateway.get_chain()?.version.height;
+    let height = gateway.wait_for_chain(0).await?.version.height;
     let mut newest = Position {
         height,
         index: u32::MAX,

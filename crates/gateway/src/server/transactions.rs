@@ -7,7 +7,10 @@ use kiroa_types::Hash;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Gateway, HttpError};
-use crate::{ErrorDetail, TransactionReport, TransactionState, states::Subject};
+use crate::{
+    ErrorDetail, TransactionReport, TransactionState,
+    states::{Subject, follow_pending},
+};
 
 /// A subject with its latest report.
 struct Inquiry {
@@ -26,29 +29,39 @@ fn has_state(inquiries: &[Inquiry], state: TransactionState) -> bool {
     inquiries.iter().any(|it| it.report.state == state)
 }
 
+fn select_state(inquiries: &mut [Inquiry], state: TransactionState) -> Vec<&mut Inquiry> {
+    Vec::from_iter(inquiries.iter_mut().filter(|it| it.report.state == state))
+}
+
 impl Gateway {
-    /// Gives each of the unknown `inquiries` the final state that it has at `height`, if any. With
-    /// `pending_height`, it does so for those that were pending there instead.
+    /// Gives each of `inquiries` the final state that it has at the indexed `height`, if any.
     async fn update_reports(
         self: &Arc<Self>,
-        inquiries: &mut [Inquiry],
-        pending_height: Option<u64>,
+        inquiries: Vec<&mut Inquiry>,
         height: u64,
     ) -> Result<(), HttpError> {
-        let state = pending_height.map_or(TransactionState::Unknown, |_| TransactionState::Pending);
-        let selected = Vec::from_iter(inquiries.iter_mut().filter(|it| it.report.state == state));
-        let subjects = Vec::from_iter(selected.iter().map(|it| it.subject));
-        let reports = self.run_blocking(move |it| {
-            Ok(it
-                .resolver
-                .find_final_states(&subjects, pending_height, height)?)
-        });
-        for (inquiry, report) in selected.into_iter().zip(reports.await?) {
+        let subjects = Vec::from_iter(inquiries.iter().map(|it| it.subject));
+        let reports =
+            self.run_blocking(move |it| Ok(it.resolver.find_final_states(&subjects, height)?));
+        for (inquiry, report) in inquiries.into_iter().zip(reports.await?) {
             if let Some(report) = report {
                 inquiry.report = report;
             }
         }
         Ok(())
+    }
+
+    /// As [`Self::update_reports`], once the index has `min_height` and all that was reported.
+    async fn update_from(
+        self: &Arc<Self>,
+        inquiries: Vec<&mut Inquiry>,
+        min_height: u64,
+    ) -> Result<(), HttpError> {
+        if inquiries.is_empty() {
+            return Ok(());
+        }
+        let height = self.wait_for_chain(min_height).await?.version.height;
+        self.update_reports(inquiries, height).await
     }
 
     /// Completes `inquiries`, whose states are those of the mempool at `mempool_heights`. It waits
@@ -61,20 +74,29 @@ impl Gateway {
     ) -> Result<Vec<TransactionReport>, HttpError> {
         use TransactionState::{Pending, Unknown};
         // The mempool may have removed a transaction for a block that the index still lacks.
-        if has_state(&inquiries, Unknown) {
-            let height = self.wait_for_height(*mempool_heights.end()).await?;
-            self.update_reports(&mut inquiries, None, height).await?;
-        }
-        // The index may be ahead instead, and have reported a final state already.
+        self.update_from(
+            select_state(&mut inquiries, Unknown),
+            *mempool_heights.end(),
+        )
+        .await?;
+        // The gateway may be ahead instead, and have reported a final state already.
         let mut checked_height = *mempool_heights.start();
         while has_state(&inquiries, Pending) {
-            let Ok(height) = timeout_at(deadline, self.wait_for_height(checked_height + 1)).await
-            else {
+            let Ok(height) = timeout_at(deadline, self.wait_for_block(checked_height)).await else {
                 break;
             };
-            let height = height?;
-            self.update_reports(&mut inquiries, Some(checked_height), height)
-                .await?;
+            let blocks = self.index.list_recent_blocks(checked_height, height);
+            let mut undecided = Vec::new();
+            for inquiry in select_state(&mut inquiries, Pending) {
+                match blocks
+                    .as_ref()
+                    .map(|it| follow_pending(&inquiry.subject, it))
+                {
+                    Some(report) if report.state != Unknown => inquiry.report = report,
+                    _ => undecided.push(inquiry),
+                }
+            }
+            self.update_from(undecided, height).await?;
             checked_height = height;
         }
         Ok(inquiries.into_iter().map(|it| it.report).collect())
@@ -86,14 +108,14 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Vec<TransactionReport>, HttpError> {
         let deadline = Instant::now() + wait;
-        let height = self.get_chain()?.version.height;
+        self.get_chain()?;
         let subjects = Vec::from_iter(transactions.iter().map(|it| Subject::from_transaction(it)));
         self.resolver.record_submissions(&subjects);
         let mut inquiries = Vec::from_iter(subjects.into_iter().map(Inquiry::new));
         let answer = match self.mempool.admit_transactions(transactions).await {
             Ok(answer) => answer,
             Err(error) => {
-                self.update_reports(&mut inquiries, None, height).await?;
+                self.update_from(inquiries.iter_mut().collect(), 0).await?;
                 return match has_state(&inquiries, TransactionState::Unknown) {
                     true => Err(error.into()),
                     false => Ok(inquiries.into_iter().map(|it| it.report).collect()),
@@ -118,19 +140,17 @@ impl Gateway {
         let deadline = Instant::now() + wait;
         let height = self.get_chain()?.version.height;
         let mut inquiries = vec![Inquiry::new(self.resolver.find_subject(id))];
-        self.update_reports(&mut inquiries, None, height).await?;
+        self.update_reports(inquiries.iter_mut().collect(), height)
+            .await?;
         if inquiries[0].report.state.is_final() {
             return Ok(inquiries.remove(0).report);
         }
         let answer = match self.mempool.contains(id).await {
             Ok(answer) => answer,
             Err(cause) => {
-                let error = ErrorDetail::new("mempool_unavailable", cause);
-                return Ok(TransactionReport::new(
-                    id,
-                    TransactionState::Unknown,
-                    Some(error),
-                ));
+                inquiries[0].report.error = Some(ErrorDetail::new("mempool_unavailable", cause));
+                self.update_from(inquiries.iter_mut().collect(), 0).await?;
+                return Ok(inquiries.remove(0).report);
             }
         };
         if answer.value {
