@@ -50,8 +50,20 @@ payments as fast as they commit, and then at once measures 60 s at 67,000 a seco
 | equal memtables, 2 workers, default compaction | 14 million | 84,900 | 206, 2,795 | 3.6, 730 |
 | | 32 million | 74,200 | 203, 3,048 | 2.6, 666 |
 | | 50 million | 83,300 | 251, 6,246 | 3.8, 4,157 |
+| **unequal memtables, 1 worker, ratio 5, write queue** | 14 million | 71,700 | 197, 335 | 2.8, 39 |
+| | 32 million | 80,300 | 183, 296 | 2.6, 41 |
+| | 50 million | 111,300 | 183, 297 | 2.1, 42 |
 
-The source of `fjall` 3.1 suggests three causes of those stalls. It syncs each new version of a tree under a lock that reads
+The source of `fjall` 3.1 suggests three causes of the first stalls. It syncs each new version of a tree under a lock that reads
 and writes need, so they stall whenever the disk is busy. Equal memtables made all 16 databases compact at the same moment.
 And the first of several workers resends compaction requests to itself in a loop while another compacts. The databases now have
 one worker, memtables of different sizes, and a smaller level ratio.
+A queue of 32 blocks precedes them, so a `committed` answer does not wait for a write; every other read that could contradict
+it does.
+
+These changes were measured only together, and the two versions in separate sandboxes, so no single gain is known. The gateway's
+processor time fell from 102 to 110 µs a payment to 53 to 67. The second sandbox's processors waited for their host for 32 to 226 s in
+a run, against 5 to 12. The disk takes 100 to 300 MB/s.
+
+The p99 of a look-up misses 10 ms. The syncs under `fjall`'s lock remain the suspect, but no trace has confirmed that. Look-ups
+without the write load were not measured. The load generator rounds each look-up's start up to a millisecond, which the figures include.
