@@ -41,8 +41,9 @@ A header hash covers the state root of one height and no earlier header, so only
 | a base at one height with its range roots | only the heights of bases could be joined |
 | **the partition roots, which every stored header already has** | any height of any source; a piece is as large as a partition |
 
-Accidental damage is still found for each object or segment by its checksum. Only a lie costs a partition's download. The log object
-stores a list of any power of two of roots, so finer roots need no new format.
+Accidental damage is still found for each object or segment by its checksum, but a lie costs a partition's download: a quarter of the state by default. So the first
+option was added where it works. The siblings in the proofs of 256 keys are the roots of 256 ranges, which needs no new call. The backup asks for them once for each log
+object, and a join asks a validator for its target. Asking for every height would make replicas hash old versions continuously.
 
 Work is kept for each first key byte, so a resumed join loses at most a 256th. A validator's blocks above the target are stored too,
 because it drops them after 1,024 blocks, long before a large state has arrived.

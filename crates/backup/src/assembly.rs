@@ -8,6 +8,7 @@ use std::{collections::VecDeque, ops::RangeInclusive, path::Path};
 use kiroa_storage::{
     Progress, RangeRecords, Snapshot, SnapshotError, StagedSnapshot, StorageError,
 };
+use kiroa_trie::fold_roots;
 use kiroa_types::{Hash, SubtreeRoot};
 use tokio::runtime::Handle;
 
@@ -119,7 +120,7 @@ impl Piece {
             .clone()
             .map(|it| staged.get_root(it))
             .collect();
-        roots.is_some_and(|roots| kiroa_trie::fold_subtree_roots(&roots) == Ok(self.root))
+        roots.is_some_and(|roots| fold_roots(&roots) == fold_roots(&[self.root]))
     }
 }
 

@@ -9,15 +9,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiroa_client::ClientError;
+use kiroa_client::{ApiError, ClientError};
 use kiroa_config::{ClientRole, ClusterConfig};
-use kiroa_recovery::{ExportOptions, ExportSource, prevents_election};
+use kiroa_recovery::{ExportOptions, ExportSource, is_elected};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, PieceSource, RangeRecords, SnapshotError, StorageError,
     TransferPiece, TransferRequest,
 };
 use kiroa_trie::Layout;
-use kiroa_types::{Hash, Header, Partitioning, Rules};
+use kiroa_types::{Hash, Header, Partitioning, Rules, SubtreeRoot};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -44,11 +44,14 @@ pub struct ClusterReader {
 }
 
 fn join_headers(parts: &[CommittedHeader]) -> Result<RootedHeader> {
-    let joined = RootedHeader {
+    let mut joined = RootedHeader {
         header: parts[0].header,
         roots: parts.iter().map(|part| part.subtree_root).collect(),
     };
-    // The roots also show that the partitions that were asked had every key at that height.
+    // The children of a split do not know their roots at the heights that they have copied.
+    if joined.roots.contains(&SubtreeRoot::UNKNOWN) {
+        joined.roots = vec![SubtreeRoot::Internal(joined.header.state_root)];
+    }
     if parts.iter().any(|part| part.header != joined.header) || !joined.has_valid_roots() {
         return Err(BackupError::Invalid(format!(
             "the {} partitions do not form one state at height {}",
@@ -83,25 +86,66 @@ impl ClusterReader {
         })
     }
 
-    /// Opens the directory again, whose partitions or history may have changed.
-    pub(crate) fn reopen(&self) -> Result<Self> {
-        Self::open(self.runtime.clone(), &self.directory, self.timeout)
+    /// Opens the directory again, whose partitions may have changed. It refuses another history.
+    pub(crate) fn reopen(&mut self) -> Result<()> {
+        let reopened = Self::open(self.runtime.clone(), &self.directory, self.timeout)?;
+        let [expected, found] = [&*self, &reopened].map(|it| it.source.client().history_id());
+        if found != expected {
+            return Err(BackupError::Foreign {
+                path: self.directory.display().to_string(),
+                found,
+                origin: "the backup".to_owned(),
+                expected,
+            });
+        }
+        *self = reopened;
+        Ok(())
     }
 
     pub(crate) fn get_config(&self) -> ClusterConfig {
         self.source.client().get_config()
     }
 
-    /// Returns the committed header of a coordinator that has won its election.
-    pub(crate) fn query_leader_header(&self) -> Result<Header> {
+    /// Returns the committed header of a coordinator that has won its election. If that has other
+    /// partitions, as after a split, it first opens the directory again.
+    pub(crate) fn follow_leader(&mut self) -> Result<Header> {
         let (_, status) = self.runtime.block_on(self.source.client().get_status())?;
-        match status
-            .problem
-            .filter(|it| !status.is_active || prevents_election(it))
-        {
-            Some(problem) => Err(ClientError::from(problem).into()),
-            None => Ok(status.committed),
+        if !is_elected(&status) {
+            return Err(ClientError::from(status.problem.unwrap_or(ApiError::NotActive)).into());
         }
+        let is_current =
+            |it: &Self| status.partitions.len() == usize::from(it.partitioning.partition_count());
+        if !is_current(self) {
+            self.reopen()?;
+        }
+        match is_current(self) {
+            true => Ok(status.committed),
+            false => Err(BackupError::NotCovered(format!(
+                "the cluster has {} partitions; publish its cluster.toml to {}",
+                status.partitions.len(),
+                self.directory.display()
+            ))),
+        }
+    }
+
+    /// Returns the header of a recent `height` with up to 256 roots, which are the siblings in the
+    /// proofs of as many keys. It is `None` if no leader answers or retains that version.
+    pub(crate) fn query_fine_roots(&self, height: u64) -> Option<RootedHeader> {
+        let keys = Vec::from_iter((0..=u8::MAX).map(|key_byte| Hash([key_byte; 32])));
+        let query = self.source.client().get_records(&keys, Some(height));
+        let (header, records) = self.runtime.block_on(query).ok()?;
+        // A proof ends early in a range with at most one record.
+        let depths = records.iter().map(|record| record.proof.siblings.len());
+        let depth = depths
+            .min()
+            .filter(|&depth| depth > 0)?
+            .min(u8::BITS as usize);
+        let find_root = |index: usize| {
+            let neighbor = &records[(index ^ 1) << (u8::BITS as usize - depth)];
+            SubtreeRoot::Internal(neighbor.proof.siblings[depth - 1])
+        };
+        let roots = (0..1 << depth).map(find_root).collect();
+        Some(RootedHeader { header, roots })
     }
 
     /// Returns the heights that the replicas that answer can supply.

@@ -19,13 +19,22 @@ pub(crate) const KEY_BYTE_COUNT: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RootedHeader {
     pub(crate) header: Header,
-    /// The roots of equal key ranges, such as the partitions at that height.
+    /// The roots of equal key ranges, such as the partitions at that height. Only their hashes matter.
     pub(crate) roots: Vec<SubtreeRoot>,
 }
 
 impl RootedHeader {
     pub(crate) fn get_height(&self) -> u64 {
         self.header.version.height
+    }
+
+    /// Takes the roots of `other` if it has the same header and divides the state further.
+    pub(crate) fn refine_roots(&mut self, other: Option<&Self>) {
+        if let Some(other) =
+            other.filter(|it| it.header == self.header && it.roots.len() > self.roots.len())
+        {
+            self.roots.clone_from(&other.roots);
+        }
     }
 
     /// Returns whether `roots` cover all keys, and lead to the header's state root.

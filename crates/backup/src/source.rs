@@ -223,8 +223,10 @@ fn find_validator_target(cluster: &ClusterReader, selector: Selector) -> Result<
             heights.end()
         )));
     };
+    let mut rooted = cluster.fetch_header(height)?;
+    rooted.refine_roots(cluster.query_fine_roots(height).as_ref());
     Ok(Target {
-        rooted: cluster.fetch_header(height)?,
+        rooted,
         runtime,
         rules: rules.truncate_above(height),
     })

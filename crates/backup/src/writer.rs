@@ -160,14 +160,19 @@ impl BackupWriter {
         })
     }
 
-    /// Writes the next log object towards `last_height`, and returns the new end of the log.
-    fn extend_log(&mut self, last_height: u64) -> Result<RootedHeader> {
+    /// Writes the next log object towards `last_height`, and returns the new end of the log. `fine` may
+    /// have further roots of that height.
+    fn extend_log(
+        &mut self,
+        last_height: u64,
+        fine: Option<&RootedHeader>,
+    ) -> Result<RootedHeader> {
         let parent = match &self.log_end {
             Some(end) if end.get_height() >= last_height => return Ok(end.clone()),
             Some(end) => end.clone(),
             None => self.cluster.fetch_header(last_height)?,
         };
-        let batch = match self.cluster.fetch_log(&parent, last_height) {
+        let mut batch = match self.cluster.fetch_log(&parent, last_height) {
             Err(error)
                 if self.log_end.is_some()
                     && !error.is_fatal()
@@ -181,10 +186,15 @@ impl BackupWriter {
                 self.metrics.0.lock().gap_count += 1;
                 (self.log_end, self.pending_base) = (None, None);
                 (self.polled_at, self.log_current_at) = (None, None);
-                return self.extend_log(last_height);
+                return self.extend_log(last_height, fine);
             }
             result => result?,
         };
+        batch
+            .body
+            .headers
+            .iter_mut()
+            .for_each(|it| it.refine_roots(fine));
         let byte_count = batch.write_to(&self.store)?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
         self.catalog.log.insert(batch.get_name());
@@ -197,21 +207,27 @@ impl BackupWriter {
     /// Writes at most one log object towards the cluster's committed height.
     fn advance_log(&mut self) -> Result<()> {
         let (polled_at, now) = (Instant::now(), SystemTime::now());
-        let committed = match self.cluster.query_leader_header() {
+        let committed = match self.cluster.follow_leader() {
             Ok(header) => header,
+            Err(error) if error.is_fatal() => return Err(error),
             // The last blocks matter most when the cluster has failed, and replicas may still have them.
             Err(error) => {
                 if let Some(heights) = self.cluster.query_heights() {
-                    while self.extend_log(*heights.end())?.get_height() < *heights.end() {}
+                    while self.extend_log(*heights.end(), None)?.get_height() < *heights.end() {}
                     self.update_head()?;
                 }
                 return Err(error);
             }
         };
-        let (end, height) = (
-            self.extend_log(committed.version.height)?,
-            committed.version.height,
-        );
+        let height = committed.version.height;
+        let is_new = self
+            .log_end
+            .as_ref()
+            .is_none_or(|end| end.get_height() < height);
+        let fine = is_new
+            .then(|| self.cluster.query_fine_roots(height))
+            .flatten();
+        let end = self.extend_log(height, fine.as_ref())?;
         self.polled_at = None;
         if end.get_height() > height {
             return Err(BackupError::NotCovered(format!(
@@ -293,7 +309,7 @@ impl BackupWriter {
         };
         let highest_height = base.find_highest_height();
         // A gap meanwhile cancels the base.
-        if self.extend_log(highest_height)?.get_height() < highest_height
+        if self.extend_log(highest_height, None)?.get_height() < highest_height
             || self.pending_base.is_none()
         {
             return Ok(());
@@ -392,15 +408,8 @@ impl BackupWriter {
             self.metrics.0.lock().error_count += 1;
             thread::sleep(self.options.log_interval);
             // A directory that is being replaced is read again after the next error.
-            if let Ok(cluster) = self.cluster.reopen() {
-                let (path, config) = (
-                    cluster.directory.display().to_string(),
-                    cluster.get_config(),
-                );
-                if let Err(error) = self.store.check_history(&path, config.history_id) {
-                    return error;
-                }
-                self.cluster = cluster;
+            if let Some(error) = self.cluster.reopen().err().filter(BackupError::is_fatal) {
+                return error;
             }
         }
     }

@@ -353,13 +353,7 @@ pub fn divide_write_set(encoded: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
     })?;
     for (index, entry) in starts.iter().enumerate() {
         let end = starts.get(index + 1).map_or(encoded.len(), |it| it.offset);
-        let (mut bytes, part) = (&encoded[entry.offset..end], &mut parts[get_key_byte(entry)]);
-        // Only the gap of a part's first entry refers to a key outside the part.
-        let header = take_number(&mut bytes).expect("the entry was parsed");
-        let flags = header & ((1 << GAP_SHIFT) - 1);
-        part.push(encoded[0]);
-        append_number(part, entry.prefix >> PREFIX_SHIFT << GAP_SHIFT | flags);
-        part.extend_from_slice(bytes);
+        parts[get_key_byte(entry)] = extract_entries(encoded, entry, end);
     }
     Ok(parts)
 }
@@ -376,19 +370,21 @@ pub fn restrict_write_set(encoded: &[u8], range: PrefixRange) -> Result<Vec<u8>,
         }
         Ok(())
     })?;
-    let mut bytes = vec![encoded[0]];
-    if let Some(first) = first {
-        // Only the first entry has another predecessor.
-        let mut rest = &encoded[first.offset..end];
-        let header = take_number(&mut rest).expect("the entry was parsed");
-        let gap = first.prefix >> PREFIX_SHIFT;
-        append_number(
-            &mut bytes,
-            gap << GAP_SHIFT | header & ((1 << GAP_SHIFT) - 1),
-        );
-        bytes.extend_from_slice(rest);
-    }
-    Ok(bytes)
+    Ok(first.map_or(vec![encoded[0]], |it| extract_entries(encoded, &it, end)))
+}
+
+/// Returns the write set that has the entries of `encoded` from `first` up to the offset `end`.
+fn extract_entries(encoded: &[u8], first: &Entry<'_>, end: usize) -> Vec<u8> {
+    // Only the first entry has another predecessor.
+    let (mut bytes, mut rest) = (vec![encoded[0]], &encoded[first.offset..end]);
+    let header = take_number(&mut rest).expect("the entry was parsed");
+    let gap = first.prefix >> PREFIX_SHIFT;
+    append_number(
+        &mut bytes,
+        gap << GAP_SHIFT | header & ((1 << GAP_SHIFT) - 1),
+    );
+    bytes.extend_from_slice(rest);
+    bytes
 }
 
 /// Applies one stripe's `entries` to `table`, which holds their base version, and appends a prefix

@@ -359,6 +359,76 @@ fn backup_saves_the_last_blocks_of_a_cluster_without_a_coordinator() {
     assert_creates_height(create_restore_command(&location, "--height 5"), 5);
 }
 
+#[test]
+fn backups_follow_a_split_whether_they_run_during_it_or_return_after_it() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let (bundle, running_location) = (
+        add_backup_client(&fixture),
+        fixture.directory.path().join("running"),
+    );
+    back_up_prefix(&fixture, 1, "");
+    let mut command = create_command("backup --log-interval 50ms --timeout 2s --dir");
+    let _backup = Process(
+        command
+            .arg(&bundle)
+            .arg("--to")
+            .arg(&running_location)
+            .spawn()
+            .unwrap(),
+    );
+    wait_for_coverage(&running_location, &["1 to 1"]);
+    (2..=4).for_each(|height| fixture.submit_prefix(height));
+
+    run_successfully(&mut fixture.create_command("cluster split"));
+    let parents = fixture.list_nodes();
+    fixture.cluster = kiroa_config::Cluster::open(&fixture.cluster.directory).unwrap();
+    let children = fixture
+        .list_nodes()
+        .into_iter()
+        .filter(|it| !parents.contains(it));
+    fixture.supervisor.start_nodes(children).unwrap();
+    // The bundle still names the parent.
+    wait_until("the children have taken over", || {
+        let result = tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(async { fixture.open_client().get_status().await });
+        result.is_ok_and(|(_, status)| status.is_active && status.partitions.len() == 2)
+    });
+    fixture.submit_prefix(7);
+    wait_for_coverage(&running_location, &["1 to 7"]);
+
+    run_successfully(&mut fixture.create_command("cluster wait --timeout 120s"));
+    back_up_prefix(&fixture, 9, "--base-interval 0s");
+    for (location, height) in [
+        (&running_location, 7),
+        (&get_location(&fixture), 2),
+        (&get_location(&fixture), 9),
+    ] {
+        assert_creates_height(
+            create_restore_command(location, &format!("--height {height}")),
+            height,
+        );
+    }
+}
+
+#[test]
+fn backup_stops_once_its_directory_names_another_history() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let mut command = create_backup_command(&fixture, "--log-interval 50ms --timeout 2s");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_for_coverage(&get_location(&fixture), &["0 to 0"]);
+            let mut editor = kiroa_config::ClusterEditor::open(&fixture.cluster.directory).unwrap();
+            editor.start_history(kiroa_types::HistoryId(kiroa_types::Hash([7; 32])), 0);
+            editor.commit_changes().unwrap();
+        });
+        assert_refused(
+            &mut command,
+            "each history needs a backup location of its own",
+        );
+    });
+}
+
 #[tokio::test]
 async fn backup_role_reads_the_state_but_changes_nothing() {
     let fixture = Fixture::start("dense", "--shards 1 --partitions 1");

@@ -24,7 +24,7 @@ use self::{
     calls::PendingCalls,
     heights::{HeightRange, ReplicaHeights},
 };
-use super::procedure::prevents_election;
+use super::procedure::is_elected;
 use super::surveyor::{
     EVIDENCE_TIMEOUT, POLL_INTERVAL, Surveyor, add_older_headers, fetch_headers,
     find_current_layout, request_piece, send_recovery_request,
@@ -280,8 +280,7 @@ impl ExportSource {
         for (index, answer) in self.runtime.block_on(join_all(calls)) {
             match answer {
                 Ok(status) => {
-                    is_active |=
-                        status.is_active && status.problem.is_none_or(|it| !prevents_election(&it));
+                    is_active |= is_elected(&status);
                     height = height.max(status.committed.version.height);
                 }
                 Err(ClientError::Api(ApiError::OtherHistory { actual, .. }))

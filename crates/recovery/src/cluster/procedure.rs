@@ -196,7 +196,7 @@ impl Recovery {
 }
 
 /// Returns whether `problem` shows that no coordinator leads with a majority of every partition.
-pub fn prevents_election(problem: &ApiError) -> bool {
+fn prevents_election(problem: &ApiError) -> bool {
     matches!(
         problem,
         ApiError::NotActive
@@ -204,6 +204,11 @@ pub fn prevents_election(problem: &ApiError) -> bool {
             | ApiError::StalePartition { .. }
             | ApiError::Divergence { .. }
     )
+}
+
+/// Returns whether the coordinator with `status` leads with a majority of every partition.
+pub fn is_elected(status: &kiroa_protocol::api::ClusterStatus) -> bool {
+    status.is_active && !status.problem.as_ref().is_some_and(prevents_election)
 }
 
 /// Waits up to 10 s until a coordinator leads the history of `client`, or returns the last cause.

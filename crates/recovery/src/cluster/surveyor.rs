@@ -12,6 +12,7 @@ use kiroa_storage::{CommittedHeader, TransferPiece, TransferRequest};
 use kiroa_types::{HistoryId, NodeId};
 use serde::de::DeserializeOwned;
 
+use super::procedure::is_elected;
 use crate::{KnownVersion, RecoveryError, Survey};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -170,6 +171,13 @@ pub(super) async fn find_current_layout(client: &Client) -> u16 {
     let layout = config.get_partition_id(0).layout;
     if config.parents.is_empty() {
         return layout;
+    }
+    // A client with the role `backup` may not ask for evidence.
+    if let Ok((_, status)) = client.get_status().await
+        && is_elected(&status)
+    {
+        return layout
+            - u16::from(status.partitions.len() < config.count_partitions(layout).into());
     }
     let calls = config.list_state_nodes().into_iter().map(async |node| {
         let answer = send_recovery_request(

@@ -74,10 +74,14 @@ fn each_bad_piece_comes_from_another_source_of_any_partition_count() {
     });
     let parts = [
         back_up_in_parts(&fixtures[0], 4),
-        back_up_in_parts(&fixtures[1], 7),
+        back_up_in_parts(&fixtures[1], 6),
     ];
-    back_up_prefix(&fixtures[0], 7, "");
+    back_up_prefix(&fixtures[1], 7, "");
+    // Height 6 is within a log object, and 7 at the end of one.
+    fixtures[0].submit_prefix(6);
     let header_hash = get_header_hash(&fixtures[0]);
+    back_up_prefix(&fixtures[0], 7, "");
+    let last_header_hash = get_header_hash(&fixtures[0]);
     back_up_prefix(&fixtures[0], 9, "");
     forge_part(&parts[0][0]);
     corrupt_file(&parts[1][1]);
@@ -99,9 +103,20 @@ fn each_bad_piece_comes_from_another_source_of_any_partition_count() {
         "has a wrong checksum",
     );
 
+    // That height has small pieces, so the keys before the forged one stay.
+    let mut command = create_join_command(&last_header_hash, &sources[..1]);
+    let path = directory.path().join("last");
+    assert_refused(
+        command.arg("--dir").arg(&path),
+        "do not have their root at height 7",
+    );
+    let file_count = list_files(&path.join("state.partial/state")).len();
+    assert!((32..64).contains(&file_count), "{file_count}");
+
     let missing_path = directory.path().join("missing");
     let sources = [("--backup", missing_path.as_path()), sources[0], sources[1]];
-    assert_creates_height(create_join_command(&header_hash, &sources), 7);
+    assert_creates_height(create_join_command(&header_hash, &sources), 6);
+    assert_creates_height(create_join_command(&last_header_hash, &sources), 7);
 }
 
 #[test]
