@@ -40,7 +40,7 @@ fn append_records(mut packed: Bytes, records: &mut Vec<(Key, Bytes)>) -> Option<
 fn select_half(packed: Bytes, partitioning: Partitioning, partition: u16) -> Bytes {
     let mut offset = 0;
     while let Some((key, [length, ..])) = packed[offset..].split_first_chunk()
-        && partitioning.find_partition(&Hash(*key)) % 2 == 0
+        && partitioning.find_partition(&Hash(*key)).is_multiple_of(2)
     {
         offset += size_of::<Key>() + 1 + usize::from(*length);
         if offset > packed.len() {
