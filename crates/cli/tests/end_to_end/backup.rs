@@ -25,7 +25,7 @@ use crate::{
         Fixture, Process, TIMEOUT, Vector, assert_refused, create_command, encode_block_file,
         parse_lines, run_successfully, wait_until,
     },
-    snapshot::SHORT_LOG,
+    snapshot::{SHORT_LOG, submit_until_truncation},
 };
 
 /// A replica sends a segment in many pieces, so that a base with a low rate has many parts.
@@ -127,7 +127,7 @@ fn send_request(
 
 /// Returns the height of the oldest block in the log of `replica`, without holding it.
 #[tokio::main(flavor = "current_thread")]
-async fn find_retained_height(fixture: &Fixture, replica: NodeId) -> Option<u64> {
+pub(crate) async fn find_retained_height(fixture: &Fixture, replica: NodeId) -> Option<u64> {
     let request = TransferRequest::Blocks {
         first_height: u64::MAX,
         last_height: 0,
@@ -308,10 +308,7 @@ fn metrics_show_a_gap_and_an_age_that_grows_until_the_cluster_returns() {
         replica: 0,
     };
     fixture.supervisor.restart_node(replica).unwrap();
-    fixture.submit_prefix(10);
-    wait_until("block 2 is dropped", || {
-        find_retained_height(&fixture, replica) > Some(2)
-    });
+    submit_until_truncation(&fixture);
 
     let reservation = PortReservation::new(1).unwrap();
     let port = reservation.base_port;

@@ -348,15 +348,22 @@ fn partition_files_of_an_earlier_height_are_restored_together_and_separately() {
     exported.assert_import_continues("--shards 1 --partitions 2 --replicas 3");
 }
 
-/// Commits 10 blocks. Pipelined ones could share a log frame, which `SHORT_LOG` retains as a whole.
-fn submit_in_separate_segments(fixture: &Fixture) {
+/// Commits 10 blocks, and waits until no replica retains block 2. A successful export cannot test
+/// that, because it holds the log and so prevents the truncation.
+pub(crate) fn submit_until_truncation(fixture: &Fixture) {
+    // Pipelined blocks could share a log frame, which `SHORT_LOG` retains as a whole.
     (1..=10).for_each(|height| fixture.submit_prefix(height));
+    for node in fixture.cluster.config.topology.list_state_nodes() {
+        wait_until("the log is truncated", || {
+            crate::backup::find_retained_height(fixture, node) > Some(2)
+        });
+    }
 }
 
 #[test]
 fn export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained() {
     let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {SHORT_LOG}"));
-    submit_in_separate_segments(&fixture);
+    submit_until_truncation(&fixture);
     // Waiting for this timeout would fail the test.
     let create_command = |arguments: &str| {
         let mut command = create_export_command(&fixture);
@@ -369,11 +376,6 @@ fn export_fails_at_once_without_permission_or_for_a_height_that_is_not_retained(
         &mut create_command("--height 11"),
         "above the committed height 10",
     );
-    wait_until("the log is truncated", || {
-        let output = create_command("--height 0").output().unwrap();
-        fs::remove_file(fixture.directory.path().join("state.snapshot")).ok();
-        !output.status.success()
-    });
     assert_refused(
         &mut create_command("--height 0"),
         "height 0 is not retained",
@@ -398,7 +400,7 @@ fn lowest_height_that_an_export_names_can_be_exported() {
     .unwrap();
     let node = "state-0-0".parse().unwrap();
     fixture.supervisor.restart_node(node).unwrap();
-    submit_in_separate_segments(&fixture);
+    submit_until_truncation(&fixture);
     // Returns the height in the refusal, or `None` if the export succeeds.
     let export_with = |flags: &str| {
         let directory = tempfile::TempDir::new().unwrap();

@@ -45,6 +45,12 @@ fn restart_with_old_disks(select_witness: fn(&Fixture) -> NodeId) -> (Fixture, N
     nodes.retain(|&node| node != MISSING);
     fixture.supervisor.start_nodes(nodes).unwrap();
     fixture.wait_for_refusal("state-0-2 does not answer");
+    // `kiroa recover` waits only 10 s for a load.
+    for node in [RESTORED, LAGGING] {
+        wait_until("the replica has loaded its disk", || {
+            fixture.read_metric(node, "record_count") > Some(0)
+        });
+    }
     (fixture, witness)
 }
 
