@@ -97,3 +97,19 @@ supplied the rest. The tally predates those three fixes.
 One `taskset -c 30,31 cargo test --no-fail-fast` took 29 minutes, 20 of them in the simulator's suite.
 731 tests passed. One failed because `docs/promises.md` had the preload test's old name. Seven crates'
 doctest steps did not compile, because I rebased the sources during the run.
+
+## A second search
+
+CI then failed 2 of 1,398 tests that had passed several times. The process tests were run about 3,500 more times, in random order: 10 to 18 at once on 32 overloaded cores, and 3 or 4 at once on 2 cores. Each failure had its own cause.
+
+| failure | cause | change |
+|---|---|---|
+| A node behind NAT never answered. | It listens on the wildcard address. `kiroa-checker`, in another CI stage, had that port on another loopback address, without a reservation. | The checker's ports are outside the reserved ranges, and a reservation probes the wildcard. |
+| A node died of `SIGPIPE` after a recovery. | `Command::exec` restores that signal's default action while other threads still write to sockets. | The product calls `execv`. |
+| `DirectoryNotEmpty` | A dropped in-process node still had a running job. | The test waits for the directory's lock. |
+| `kiroa recover` named another witness. | A slow standby stored a late height as its first commit. | The setup waits for that record. |
+| `kiroa recover` gave up on a load. | The host stalled for over 10 s. | The setup waits for the load. |
+| A log was never truncated, in 10 of 70 runs. | The test polled with exports, and a successful export holds the log. | It polls without a hold. |
+| `kiroa chaos` exceeded 150 s. | Its schedule alone was longer on a slow host. | The test relies on the command's own limit for a stall. |
+
+My first guesses for the NAT test were a lost wakeup in the transport and a signal to a reused process id. Several hundred runs of that test alone never failed, because the cause was in another stage. Its port, 14005, in the one log that CI printed gave it away. So run the stages together when a failure does not repeat, and never discard a node's standard error.
