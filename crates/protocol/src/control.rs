@@ -116,6 +116,24 @@ impl From<Envelope> for Message {
 }
 
 impl Message {
+    /// Returns whether the message is sent in every round, and asks for a status.
+    pub(crate) fn is_poll(&self) -> bool {
+        let Self::ReplicaHeartbeat(heartbeat) = self else {
+            return false;
+        };
+        match &heartbeat.phase {
+            Phase::Probe { .. } => true,
+            Phase::Elect { .. } => false,
+            Phase::Lead(leadership) => leadership.is_status_requested,
+        }
+    }
+
+    /// Returns whether the message can answer a poll, and the answer to the next one replaces it.
+    pub(crate) fn is_poll_reply(&self) -> bool {
+        matches!(self, Self::ReplicaStatus(status)
+            if status.versions.iter().all(|report| report.receipts.is_none()))
+    }
+
     /// Returns the approximate encoded size.
     pub fn estimate_bytes(&self) -> usize {
         const FIXED_BYTES: usize = 256;

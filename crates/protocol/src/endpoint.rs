@@ -67,6 +67,8 @@ pub struct Endpoint<M: Machine> {
     /// Peers whose link may have frames to transmit.
     dirty_peers: BTreeSet<NodeId>,
     effects: VecDeque<Effect<M>>,
+    /// The time of the machine's last input, until [`Self::poll_effect`] has checked its timeout.
+    last_input_at: Option<Timestamp>,
     is_stopped: bool,
 }
 
@@ -85,6 +87,7 @@ impl<M: Machine> Endpoint<M> {
             backlogs: Backlogs::default(),
             dirty_peers: BTreeSet::new(),
             effects: VecDeque::new(),
+            last_input_at: None,
             is_stopped: false,
         }
     }
@@ -207,13 +210,18 @@ impl<M: Machine> Endpoint<M> {
 
     /// Handles every timeout that is due. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        let is_due = |deadline: Option<Timestamp>| deadline.is_some_and(|deadline| deadline <= now);
         for peer in self.link_deadlines.list_due_keys(now) {
             self.update_link(now, peer, |link, context| link.handle_timeout(now, context));
         }
-        if is_due(self.machine.poll_timeout()) {
+        self.handle_machine_timeout(now);
+    }
+
+    fn handle_machine_timeout(&mut self, now: Timestamp) {
+        if self.machine.poll_timeout().is_some_and(|time| time <= now) {
             self.handle_input(now, Input::Timeout);
         }
+        // A timeout that is due again waits for the driver's timer, which lets other inputs pass.
+        self.last_input_at = None;
     }
 
     /// Returns when [`Self::handle_timeout`] is next due.
@@ -226,8 +234,13 @@ impl<M: Machine> Endpoint<M> {
             .filter(|_| !self.is_stopped)
     }
 
-    /// Returns the next action.
+    /// Returns the next action. A machine that defers work to the end of a batch of inputs has a
+    /// timeout that is already due. That runs first, without a wakeup, so its messages carry the
+    /// batch's acknowledgements.
     pub fn poll_effect(&mut self) -> Option<Effect<M>> {
+        if let Some(now) = self.last_input_at {
+            self.handle_machine_timeout(now);
+        }
         if let Some(effect) = self.effects.pop_front() {
             return Some(effect);
         }
@@ -275,6 +288,7 @@ impl<M: Machine> Endpoint<M> {
     }
 
     fn handle_input(&mut self, now: Timestamp, input: Input<M>) {
+        self.last_input_at = Some(now);
         let mut loopback = VecDeque::new();
         let mut next_input = Some(input);
         let mut outbox = Outbox::default();

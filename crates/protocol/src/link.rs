@@ -10,7 +10,8 @@
 //!    A node that hears its peer only through a relay answers through that relay.
 //! 3. A relayed channel probes its direct route, and returns when that is on time.
 //! 4. A node that often receives overtaken frames or packets does not wait for a timeout. It sends
-//!    each small message on both connections, and a probe right behind bulk data.
+//!    each small message on both connections, and a probe right behind bulk data. A poll has no
+//!    copy, because no block waits for it.
 //!
 //! Payloads are thus repeated only on evidence: a peer that is slow on every route gets probes.
 //! The peer is unreachable if no route answers a control probe, or if a payload is lost on all.
@@ -21,6 +22,7 @@ mod channel;
 mod queue;
 mod reassembly;
 mod reordering;
+mod reply;
 mod route;
 mod sender;
 mod timers;
@@ -30,8 +32,10 @@ use std::time::Duration;
 use acknowledgements::Acknowledgements;
 use kiroa_types::NodeId;
 pub use queue::MAX_MESSAGE_BYTES;
+use queue::{FRAGMENT_BYTES, count_message_bytes};
 use reassembly::Reassembly;
 use reordering::{LateArrivals, ReorderDetector};
+use reply::PollReply;
 pub use route::are_peers;
 pub(crate) use route::{Relays, Route};
 use sender::Sender;
@@ -135,6 +139,7 @@ pub(crate) struct Link {
     /// The relay of the peer's last control message, unless the direct route has delivered since.
     peer_route: Route,
     acknowledgements: Acknowledgements,
+    poll_reply: PollReply,
     reassembly: Reassembly,
     /// When the last fragment arrived, unless it completed its message.
     fragment_received_at: Option<Timestamp>,
@@ -151,6 +156,7 @@ impl Link {
             sender: Sender::new(peer, first_sequence, options),
             peer_route: Route::Direct,
             acknowledgements: Acknowledgements::default(),
+            poll_reply: PollReply::default(),
             reassembly: Reassembly::default(),
             fragment_received_at: None,
             reorder_detector: ReorderDetector::default(),
@@ -197,7 +203,21 @@ impl Link {
         if route != Route::Direct && context.is_punctual() {
             self.sender.adopt_relay(now, route, context);
         }
-        self.sender.send_message(now, message, context);
+        let byte_count = count_message_bytes(&message);
+        if byte_count > MAX_MESSAGE_BYTES {
+            tracing::error!(peer = %self.peer, byte_count, limit = MAX_MESSAGE_BYTES, "dropping an oversized message");
+            context.counters.drops += 1;
+            return;
+        }
+        context.counters.messages += 1;
+        context.counters.message_bytes += byte_count as u64;
+        let message = match byte_count <= FRAGMENT_BYTES {
+            true => self.poll_reply.offer_message(message),
+            false => Some(message),
+        };
+        if let Some(message) = message {
+            self.sender.send_message(now, message, byte_count, context);
+        }
     }
 
     /// Handles a frame that arrived on `route`, and returns the message that it completes.
@@ -211,15 +231,20 @@ impl Link {
         if route == Route::Direct && self.reorder_detector.record_frame(&frame) {
             context.late_arrivals.record_arrival(now);
         }
-        if frame.connection == Connection::Control
-            && (route == Route::Direct || frame.message.is_some())
-        {
+        // A reply follows the route of its poll, so it shows no choice of the peer.
+        let is_payload = frame.message.is_some() && frame.sequence.is_some();
+        if frame.connection == Connection::Control && (route == Route::Direct || is_payload) {
             self.peer_route = route;
         }
+        if is_payload && self.acknowledgements.has_original(route, &frame) {
+            return None;
+        }
+        self.poll_reply.record_frame(route, &frame);
         if let Some(sequence) = frame.sequence {
             let due_at = (frame.may_delay_acknowledgement)
                 .then(|| now + context.options.acknowledgement_delay);
-            self.acknowledgements.record_frame(route, sequence, due_at);
+            self.acknowledgements
+                .record_frame(route, frame.connection, sequence, due_at);
             self.reassembly.discard_before_restart(now, sequence);
         }
         (self.sender).handle_acknowledgements(now, &frame.acknowledgements, context);
@@ -262,14 +287,17 @@ impl Link {
             context.counters.copies += 1;
             return Some((self.peer, copy));
         }
-        let (route, mut frame) = (self.sender.poll_frame(Connection::Control))
+        let (route, mut frame) = (self.poll_reply.poll_frame())
+            .or_else(|| self.sender.poll_frame(Connection::Control))
             .or_else(|| Some((self.acknowledgements.find_due_route()?, Frame::default())))
             .or_else(|| self.sender.poll_frame(Connection::Bulk))?;
         let (receiver, hop) = route.get_first_hop(self.peer);
         frame.hop = hop;
         frame.acknowledgements = self.acknowledgements.take_sequences(route);
-        let is_small_message = frame.connection == Connection::Control && frame.message.is_some();
-        if is_small_message && route == Route::Direct && context.is_hedging() {
+        let is_urgent = frame.connection == Connection::Control
+            && frame.sequence.is_some()
+            && frame.message.as_ref().is_some_and(|it| !it.is_poll());
+        if is_urgent && route == Route::Direct && context.is_hedging() {
             // The copy has the same sequence, so the acknowledgement of either frame counts.
             self.pending_copy = Some(Frame {
                 connection: Connection::Bulk,

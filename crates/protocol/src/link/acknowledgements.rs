@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::{Route, channel::WINDOW_FRAMES};
-use crate::Timestamp;
+use crate::{Connection, Frame, Timestamp};
 
 /// Each acknowledgement is sent until this many newer ones exist. A late or lost frame of
 /// acknowledgements therefore causes no resend.
@@ -14,6 +14,7 @@ const MAX_UNSENT_COUNT: usize = 4 * WINDOW_FRAMES;
 #[derive(Debug)]
 struct Entry {
     route: Route,
+    connection: Connection,
     sequence: u64,
     is_sent: bool,
 }
@@ -28,8 +29,24 @@ pub(super) struct Acknowledgements {
 }
 
 impl Acknowledgements {
+    /// Returns whether `frame` has recently arrived on the other connection. Its copy then needs
+    /// neither a second acknowledgement nor a second delivery.
+    pub(super) fn has_original(&self, route: Route, frame: &Frame) -> bool {
+        self.entries.iter().rev().take(REPEAT_COUNT).any(|entry| {
+            Some(entry.sequence) == frame.sequence
+                && entry.route == route
+                && entry.connection != frame.connection
+        })
+    }
+
     /// The earliest `due_at` of the unsent entries applies to all of them.
-    pub(super) fn record_frame(&mut self, route: Route, sequence: u64, due_at: Option<Timestamp>) {
+    pub(super) fn record_frame(
+        &mut self,
+        route: Route,
+        connection: Connection,
+        sequence: u64,
+        due_at: Option<Timestamp>,
+    ) {
         self.due_at = match self.unsent_count {
             0 => due_at,
             1..REPEAT_COUNT => self.due_at.min(due_at),
@@ -39,6 +56,7 @@ impl Acknowledgements {
         self.unsent_count += 1;
         self.entries.push_back(Entry {
             route,
+            connection,
             sequence,
             is_sent: false,
         });

@@ -12,7 +12,7 @@ use super::{
     LinkContext, LinkOptions, Route,
     activity::Activity,
     channel::{Channel, Progress},
-    queue::{FRAGMENT_BYTES, MAX_MESSAGE_BYTES, Payload, count_message_bytes},
+    queue::{FRAGMENT_BYTES, Payload},
     timers::{HedgeBudget, MAX_PROBE_INTERVAL, ReturnSchedule, Silence},
 };
 use crate::{
@@ -171,20 +171,13 @@ impl Sender {
         &mut self,
         now: Timestamp,
         message: Message,
+        byte_count: usize,
         context: &mut LinkContext,
     ) {
-        let byte_count = count_message_bytes(&message);
-        if byte_count > MAX_MESSAGE_BYTES {
-            tracing::error!(peer = %self.peer, byte_count, limit = MAX_MESSAGE_BYTES, "dropping an oversized message");
-            context.counters.drops += 1;
-            return;
-        }
         let is_small = message.estimate_bytes() <= context.options.max_control_bytes
             && byte_count <= FRAGMENT_BYTES;
         let flow = self.get_flow_mut(if is_small { Control } else { Bulk });
         context.counters.drops += flow.channel.queue_message(now, message, byte_count);
-        context.counters.messages += 1;
-        context.counters.message_bytes += byte_count as u64;
         (self.activity).record_message(now, context.options.acknowledgement_delay);
         self.fill_windows(now, context);
         if !is_small && context.is_hedging() && self.unresponsive_since.is_none() {

@@ -47,6 +47,14 @@ fn node_that_received_three_late_frames_hedges_without_a_timeout() {
 }
 
 #[test]
+fn copy_is_neither_delivered_nor_acknowledged_again() {
+    let mut network = Network::new(NODES.len());
+    (0..3).for_each(|_| network.endpoints[0].handle_packet_loss(Duration::ZERO));
+    assert_eq!(network.count_message_frames(), 3);
+    assert_eq!(network.endpoints[1].machine().messages.len(), 1);
+}
+
+#[test]
 fn hedging_after_packet_loss_ends_although_both_nodes_send_copies() {
     let mut network = Network::new(NODES.len());
     for node in [0, 1, 0, 1, 0, 1] {

@@ -3,4 +3,5 @@
 mod delivery;
 mod hedging;
 mod network;
+mod polls;
 mod routes;

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use kiroa_protocol::{
     Effect, Endpoint, Frame, Input, LinkOptions, MAX_FRAME_BYTES, Machine, Message, Metrics,
-    Outbox, Timestamp,
+    Outbox, ReplicaStatus, Timestamp, VotingStatus,
 };
-use kiroa_types::NodeId;
+use kiroa_types::{NodeId, SubtreeRoot};
 
 /// Tests observe the link between the first two.
 pub(crate) const NODES: [NodeId; 5] = [
@@ -26,19 +26,49 @@ pub(crate) struct Recorder {
     pub(crate) messages: Vec<(NodeId, Message)>,
     /// The changes for the first two nodes.
     pub(crate) reachability: Vec<(Timestamp, bool)>,
+    /// The sender of a heartbeat, which the next timeout answers, as a replica does.
+    heartbeat_sender: Option<NodeId>,
+}
+
+fn create_status() -> Message {
+    Message::ReplicaStatus(Box::new(ReplicaStatus {
+        heartbeat: Default::default(),
+        incarnation: 0,
+        sequence: 0,
+        voting_status: VotingStatus::Voting,
+        promised_epoch: 0,
+        promise_incarnation: None,
+        record: None,
+        min_tolerance: 0,
+        announced_version: None,
+        is_leader_silent: false,
+        leader_latency: Duration::ZERO,
+        headers: Vec::new(),
+        committed_root: SubtreeRoot::Empty,
+        rules: Default::default(),
+        versions: Vec::new(),
+        missing_slices: Vec::new(),
+        damage: None,
+        is_log_stalled: false,
+        is_demotion_awaited: false,
+    }))
 }
 
 impl Machine for Recorder {
-    type Request = (NodeId, Bytes);
+    type Request = (NodeId, Message);
     type Response = ();
     type Completion = ();
 
     fn handle_input(&mut self, now: Timestamp, input: Input<Self>, outbox: &mut Outbox<Self>) {
         match input {
-            Input::Request { request, .. } => {
-                outbox.send_message(request.0, Message::CatchUp(request.1))
+            Input::Request { request, .. } => outbox.send_message(request.0, request.1),
+            Input::Timeout => {
+                outbox.send_message(self.heartbeat_sender.take().unwrap(), create_status())
             }
             Input::Message { from, message } => {
+                if let Message::ReplicaHeartbeat(_) = message {
+                    self.heartbeat_sender = Some(from);
+                }
                 self.arrivals.push(now);
                 self.messages.push((from, message));
             }
@@ -50,7 +80,7 @@ impl Machine for Recorder {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        None
+        self.heartbeat_sender.map(|_| Timestamp::ZERO)
     }
 
     fn collect_metrics(&self, _: &mut Metrics) {}
@@ -101,7 +131,11 @@ impl Network {
     }
 
     pub(crate) fn send_between(&mut self, [sender, receiver]: [usize; 2], payload: Bytes) {
-        self.endpoints[sender].handle_request(self.now, 0, (NODES[receiver], payload));
+        self.endpoints[sender].handle_request(
+            self.now,
+            0,
+            (NODES[receiver], Message::CatchUp(payload)),
+        );
     }
 
     pub(crate) fn send_message(&mut self, payload: Bytes) {

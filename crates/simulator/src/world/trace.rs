@@ -209,13 +209,15 @@ impl World<'_> {
                 let Ok(Frame {
                     message: Some(message),
                     sequence,
+                    acknowledgements,
                     hop,
                     ..
                 }) = Frame::decode(bytes)
                 else {
                     return;
                 };
-                let origin = if sequence.is_none() {
+                // The reply to a poll has no sequence either, but carries an acknowledgement.
+                let origin = if sequence.is_none() && acknowledgements.is_empty() {
                     " (injected)"
                 } else {
                     ""
