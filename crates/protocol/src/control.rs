@@ -128,6 +128,19 @@ impl Message {
         }
     }
 
+    /// Returns whether a block may wait for the message. Only then is a copy worth its cost.
+    pub(crate) fn is_urgent(&self) -> bool {
+        match self {
+            Self::Session(envelope) => envelope.is_urgent(),
+            Self::ShardHeartbeat { live_attempts, .. } => !live_attempts.attempts.is_empty(),
+            Self::ReplicaHeartbeat(ReplicaHeartbeat {
+                phase: Phase::Lead(leadership),
+                ..
+            }) if leadership.live_attempts.attempts.is_empty() => false,
+            _ => !self.is_poll(),
+        }
+    }
+
     /// Returns whether the message can answer a poll, and the answer to the next one replaces it.
     pub(crate) fn is_poll_reply(&self) -> bool {
         matches!(self, Self::ReplicaStatus(status)

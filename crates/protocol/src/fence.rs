@@ -48,6 +48,11 @@ impl Envelope {
         self.tag.attempt
     }
 
+    /// See [`Message::is_urgent`](crate::Message::is_urgent).
+    pub(crate) fn is_urgent(&self) -> bool {
+        !matches!(self.body, Body::Verified { .. })
+    }
+
     pub(crate) fn is_within_limits(&self) -> bool {
         self.body.is_within_limits()
     }

@@ -10,8 +10,8 @@
 //!    A node that hears its peer only through a relay answers through that relay.
 //! 3. A relayed channel probes its direct route, and returns when that is on time.
 //! 4. A node that often receives overtaken frames or packets does not wait for a timeout. It sends
-//!    each small message on both connections, and a probe right behind bulk data. A poll has no
-//!    copy, because no block waits for it.
+//!    each small message on both connections, and a probe right behind bulk data. A message for
+//!    which no block waits has no copy.
 //!
 //! Payloads are thus repeated only on evidence: a peer that is slow on every route gets probes.
 //! The peer is unreachable if no route answers a control probe, or if a payload is lost on all.
@@ -296,7 +296,7 @@ impl Link {
         frame.acknowledgements = self.acknowledgements.take_sequences(route);
         let is_urgent = frame.connection == Connection::Control
             && frame.sequence.is_some()
-            && frame.message.as_ref().is_some_and(|it| !it.is_poll());
+            && frame.message.as_ref().is_some_and(Message::is_urgent);
         if is_urgent && route == Route::Direct && context.is_hedging() {
             // The copy has the same sequence, so the acknowledgement of either frame counts.
             self.pending_copy = Some(Frame {
