@@ -255,6 +255,16 @@ define_conversions!(
 );
 
 define_conversions!(
+    (u16, u32),
+    proto::ShardCapacity,
+    |pair| Self {
+        shard: pair.0.into(),
+        transaction_count: pair.1,
+    },
+    |message| (parse_shard(message.shard)?, message.transaction_count)
+);
+
+define_conversions!(
     Placement,
     proto::Placement,
     |placement| Self {
@@ -264,6 +274,7 @@ define_conversions!(
         slice_count: placement.slice_count.into(),
         max_run_bytes: placement.max_run_bytes,
         min_slice_transactions: placement.min_slice_transactions,
+        capacities: placement.capacities.into_iter().map(Into::into).collect(),
         requested_runs: (placement.requested_runs.into_iter().map(Into::into)).collect(),
     },
     |message| Self {
@@ -273,6 +284,7 @@ define_conversions!(
         slice_count: message.slice_count.try_into().map_err(describe_invalid)?,
         max_run_bytes: message.max_run_bytes,
         min_slice_transactions: message.min_slice_transactions,
+        capacities: parse_all(message.capacities)?,
         requested_runs: parse_all(message.requested_runs)?,
     }
 );

@@ -212,16 +212,20 @@ impl Sender {
     /// Starts the uploads of `block` and returns its manifest, or `None` if too few shards are
     /// reachable.
     async fn upload_block(self: &Arc<Self>, block: &Block) -> Option<Vec<ManifestRun>> {
-        let (runs, shards) = {
+        let (shards, runs): (Vec<u16>, Vec<Run>) = {
             let State {
                 placement, tracker, ..
             } = &mut *self.state.lock();
             let placement = tracker.restrict_placement(placement.as_ref()?)?;
-            let runs = placement
-                .create_cutter(block.as_bytes().len())
-                .cut_block(block);
-            let shards = tracker.choose_shards(&placement.weights, runs.len());
-            (runs, shards)
+            match placement.distribute_block(block) {
+                Some(runs) => runs.into_iter().unzip(),
+                None => {
+                    let runs = placement
+                        .create_cutter(block.as_bytes().len())
+                        .cut_block(block);
+                    (tracker.choose_shards(&placement.weights, runs.len()), runs)
+                }
+            }
         };
         // Hashing comes first: no shard starts its slice before the manifest arrives.
         let describe_run = |(run, &shard): (&Run, &u16)| {

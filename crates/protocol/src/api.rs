@@ -1,15 +1,17 @@
 //! The requests that a coordinator accepts from clients, independent of gRPC.
 
 mod block;
+mod placement;
 
 pub use block::{
     BatchReference, BlockContent, ManifestRun, RunPlacement, RunSource, SubmittedBlock,
     check_block_bytes,
 };
+pub use placement::{Placement, RunRequest};
+
 use bytes::Bytes;
 use kiroa_types::{
-    Hash, Header, HistoryId, Key, MembershipRecord, NodeId, RulesDigest, RunCutter, StateVersion,
-    ValueList, limits::MAX_SLICES,
+    Hash, Header, HistoryId, Key, MembershipRecord, NodeId, RulesDigest, StateVersion, ValueList,
 };
 use serde::{Deserialize, Serialize};
 
@@ -146,53 +148,6 @@ pub enum Response {
         /// The records, in request order.
         records: Vec<Record>,
     },
-}
-
-/// What the active coordinator asks of the senders of runs. Each replaces all earlier ones, and all
-/// senders get the same.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Placement {
-    /// The coordinator's epoch.
-    pub epoch: u64,
-    /// Changes with any other field; never 0.
-    pub revision: u64,
-    /// Each shard that should get runs, with its share of them, which is above 0.
-    pub weights: Vec<(u16, u8)>,
-    /// The most shards that a block should use at once; small under a backlog.
-    pub slice_count: u16,
-    /// A block whose runs would be larger has a multiple of `slice_count` runs. 0 sets no limit.
-    pub max_run_bytes: u32,
-    /// Lower bound on the size of every run of a block but the last.
-    pub min_slice_transactions: u32,
-    /// The runs that shards lack.
-    pub requested_runs: Vec<RunRequest>,
-}
-
-impl Placement {
-    /// Returns the cutter for a block of `byte_count` bytes. A large block gives each shard several
-    /// runs, so that the shard works on one while the next arrives (journal/upload-rounds.md).
-    pub fn create_cutter(&self, byte_count: usize) -> RunCutter {
-        let slice_count = usize::from(self.slice_count).clamp(1, MAX_SLICES);
-        let round_count = match slice_count * self.max_run_bytes as usize {
-            0 => 1,
-            round_bytes => byte_count.div_ceil(round_bytes),
-        };
-        let max_run_count = slice_count * round_count.min(MAX_SLICES / slice_count);
-        RunCutter::new(max_run_count, self.min_slice_transactions as usize)
-    }
-}
-
-/// Asks whichever sender holds a run to upload it to a shard, once for each `id`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RunRequest {
-    /// Unique within the epoch.
-    pub id: u64,
-    /// Height of the run's block.
-    pub height: u64,
-    /// The run digest.
-    pub digest: Hash,
-    /// Index of the shard.
-    pub shard: u16,
 }
 
 /// The output of a block.

@@ -24,6 +24,8 @@ pub enum Body {
     Verified {
         /// Index of the slice.
         slice: u16,
+        /// The shard's latest time to verify one transaction on all its cores; 0 if unknown.
+        transaction_nanoseconds: u32,
     },
     /// Coordinator to shard: the execution program of a slice, in the planner's encoding.
     Program {
@@ -171,7 +173,7 @@ impl Body {
     pub(crate) fn describe_identity(&self) -> (&'static str, [u16; 3]) {
         match self {
             Self::Assign(assignment) => ("assign", [0, 0, assignment.backups.len() as u16]),
-            Self::Verified { slice } => ("verified", [*slice, 0, 0]),
+            Self::Verified { slice, .. } => ("verified", [*slice, 0, 0]),
             Self::Summary { slice, .. } => ("summary", [*slice, 0, 0]),
             Self::Program { slice, .. } => ("program", [*slice, 0, 0]),
             Self::Failed { slice, .. } => ("failed", [*slice, 0, 0]),

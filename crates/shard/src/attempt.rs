@@ -27,6 +27,7 @@ use crate::{
     serial_work::SerialWork,
     shard::Completion,
     verification::Verification,
+    verification_meter::VerificationMeter,
 };
 
 /// The state that all attempts of a shard share.
@@ -38,6 +39,7 @@ pub(crate) struct Environment {
     /// The replicas whose records are on disk.
     pub(crate) key_subscribers: BTreeSet<NodeId>,
     pub(crate) hedge_policy: HedgePolicy,
+    pub(crate) verification_meter: VerificationMeter,
     pub(crate) options: ShardOptions,
     pub(crate) counters: Counters,
 }
@@ -166,7 +168,12 @@ impl SliceState {
         if let Some(verdicts) = (self.verification.as_ref()).and_then(|it| it.collect_verdicts()) {
             self.job_count += (self.verification.take()).map_or(0, |it| it.count_verified_chunks());
             self.inputs.push(ExecutorInput::Verdicts(verdicts));
-            scope.send_body(scope.get_coordinator(), Body::Verified { slice });
+            let meter = &scope.environment.verification_meter;
+            let body = Body::Verified {
+                slice,
+                transaction_nanoseconds: meter.compute_transaction_nanoseconds(),
+            };
+            scope.send_body(scope.get_coordinator(), body);
             scope.record_stage(Stage::Verified);
         }
         if !self.reads.is_empty() && self.reads.iter().all(|read| read.values.is_some()) {

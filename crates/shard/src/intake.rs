@@ -283,6 +283,10 @@ impl Intake {
         }
     }
 
+    pub(crate) fn is_verifying(&self) -> bool {
+        self.verification_job_count > 0
+    }
+
     pub(crate) fn handle_verdicts(&mut self, chunk: VerifiedChunk, outbox: &mut Outbox<Shard>) {
         self.verification_job_count -= 1;
         chunk.store_verdicts();

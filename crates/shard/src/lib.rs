@@ -20,6 +20,7 @@ mod serial_host;
 mod serial_work;
 mod shard;
 mod verification;
+mod verification_meter;
 
 pub use execution::{
     DependencyMessage, ExecutionError, ExecutorInput, Progress, SERIAL_SLICE, SerialExecutor,

@@ -69,6 +69,7 @@ impl Shard {
                 unreachable: BTreeSet::new(),
                 key_subscribers: BTreeSet::new(),
                 hedge_policy: HedgePolicy::new(&options),
+                verification_meter: Default::default(),
                 options,
                 counters: Counters::default(),
             },
@@ -280,6 +281,8 @@ impl Shard {
                 let counters = &mut self.environment.counters;
                 counters.verified_transactions += chunk.verdicts.len() as u64;
                 counters.skipped_verification_jobs += u64::from(chunk.verdicts.is_empty());
+                let meter = &mut self.environment.verification_meter;
+                meter.record_verdicts(now, chunk.verdicts.len());
                 self.intake.handle_verdicts(chunk, outbox);
                 self.visit_attempts(now, outbox, Attempt::advance_slices);
             }
@@ -478,6 +481,8 @@ impl Machine for Shard {
             }),
         }
         self.send_prepared_keys(outbox);
+        let meter = &mut self.environment.verification_meter;
+        meter.set_busy(now, self.intake.is_verifying());
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {

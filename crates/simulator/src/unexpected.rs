@@ -117,7 +117,7 @@ fn set_slice(mut body: Body, index: u16) -> Body {
         Body::Summary { slice, .. }
         | Body::Program { slice, .. }
         | Body::Failed { slice, .. }
-        | Body::Verified { slice }
+        | Body::Verified { slice, .. }
         | Body::Dependency { source: slice, .. } => *slice = index,
         Body::ReadRequest { id, .. }
         | Body::StoredReadRequest { id, .. }

@@ -258,8 +258,11 @@ impl UploadTracker {
             false => placement.slice_count,
         };
         let has_enough_idle = idle.len() >= usize::from(slice_count.max(1));
+        let mut capacities = placement.capacities.clone();
+        capacities.retain(|(shard, _)| usable.iter().any(|(other, _)| other == shard));
         Some(Placement {
             weights: if has_enough_idle { idle } else { usable },
+            capacities,
             slice_count,
             requested_runs: Vec::new(),
             ..*placement

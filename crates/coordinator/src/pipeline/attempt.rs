@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use kiroa_protocol::{
-    Assignment, Backup, Body, Envelope, LiveAttempt, Outbox, Tag, Timestamp,
+    Assignment, Backup, Body, Envelope, LiveAttempt, Outbox, SlicePlacement, Tag, Timestamp,
     api::{ApiError, RunRequest, check_block_bytes},
 };
 use kiroa_types::NodeId;
@@ -29,6 +29,8 @@ pub(super) struct Attempt {
     run_holders: BTreeSet<(u16, u16)>,
     /// When the first host of each slice finished its verification.
     verified_at: BTreeMap<u16, Timestamp>,
+    /// By slice, the time for one transaction that its first host reported.
+    transaction_times: BTreeMap<u16, Duration>,
     /// The runs that hosts await from the sender, by slice and shard.
     run_requests: BTreeMap<(u16, u16), RunRequest>,
     resupplied_hosts: BTreeSet<(u16, u16)>,
@@ -48,6 +50,7 @@ impl Attempt {
             programs: Vec::new(),
             run_holders: BTreeSet::new(),
             verified_at: BTreeMap::new(),
+            transaction_times: BTreeMap::new(),
             run_requests: BTreeMap::new(),
             resupplied_hosts: BTreeSet::new(),
             is_watch_restarted: false,
@@ -149,10 +152,36 @@ impl Attempt {
         self.run_bytes.values().map(|&count| count as usize).sum()
     }
 
-    pub(super) fn record_verification(&mut self, now: Timestamp, slice: u16, shard: u16) {
+    pub(super) fn record_verification(
+        &mut self,
+        now: Timestamp,
+        slice: u16,
+        shard: u16,
+        transaction_nanoseconds: u32,
+    ) {
         if self.assignment.iter_hosts(slice).next() == Some(shard) {
             self.verified_at.entry(slice).or_insert(now);
+            let time = Duration::from_nanos(transaction_nanoseconds.into());
+            self.transaction_times.insert(slice, time);
         }
+    }
+
+    /// Returns by shard the time for one transaction that it reported with its last slice of at
+    /// least `min_transactions`. The time of a smaller slice is mostly that of its wakeups.
+    pub(super) fn list_transaction_times(
+        &self,
+        min_transactions: usize,
+    ) -> BTreeMap<u16, Duration> {
+        let find_time = |(slice, placement): (u16, &SlicePlacement)| {
+            let time = *self.transaction_times.get(&slice)?;
+            let is_valid =
+                placement.transaction_count as usize >= min_transactions && !time.is_zero();
+            is_valid.then_some((placement.shard, time))
+        };
+        (0..)
+            .zip(&self.assignment.placements)
+            .filter_map(find_time)
+            .collect()
     }
 
     /// Returns whether `shard` is the first host of `slice`, and has verified it.

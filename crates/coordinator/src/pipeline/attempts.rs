@@ -384,8 +384,11 @@ impl Attempts {
                 }
                 Some(Event::Confirmed(session))
             }
-            Body::Verified { slice } => {
-                attempt.record_verification(now, slice, shard);
+            Body::Verified {
+                slice,
+                transaction_nanoseconds,
+            } => {
+                attempt.record_verification(now, slice, shard, transaction_nanoseconds);
                 None
             }
             Body::Failed { slice, failure } if assignment.is_host(slice, shard) => {

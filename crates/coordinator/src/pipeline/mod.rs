@@ -2,6 +2,7 @@
 
 mod attempt;
 mod attempts;
+mod capacity;
 mod chain;
 mod monitor;
 mod placement;
@@ -376,6 +377,8 @@ impl Pipeline {
                 let pending_count = self.sessions.iter_final().count();
                 self.window
                     .record_execution(pending_count, context.is_overloaded());
+                let round_trip = context.get_load().round_latency;
+                self.placer.record_block(attempt, round_trip, &self.options);
                 let latencies = attempt.measure_latencies(now);
                 let detector = context.health.detector_mut();
                 detector.record_block(now, attempt.started_at(), &latencies, pending_count > 2);

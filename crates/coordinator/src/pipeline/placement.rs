@@ -1,12 +1,14 @@
 //! The shard of each slice, and how its run gets there.
 
+use std::time::Duration;
+
 use kiroa_protocol::{
     Assignment, BlockRun, Message, Outbox, RunScheduler, SlicePlacement,
     api::{ApiError, Placement, RunRequest, RunSource, SubmittedBlock},
 };
 use kiroa_types::NodeId;
 
-use super::attempt::Attempt;
+use super::{attempt::Attempt, capacity::CapacityEstimator};
 use crate::{
     Coordinator, CoordinatorOptions, Overlap,
     health::{Health, Selection},
@@ -25,6 +27,7 @@ pub(super) struct Placer {
     /// The serial executor stays while it is usable, so that its chain continues.
     executor: Option<u16>,
     next_request_id: u64,
+    capacity_estimator: CapacityEstimator,
     published: Placement,
 }
 
@@ -46,6 +49,17 @@ impl Placer {
             .filter(|_| selection.has_compact_records && options.overlap != Overlap::None)
     }
 
+    /// Records the speeds that the hosts of the executed `attempt` reported.
+    pub(super) fn record_block(
+        &mut self,
+        attempt: &Attempt,
+        round_trip: Duration,
+        options: &CoordinatorOptions,
+    ) {
+        let samples = attempt.list_transaction_times(options.min_slice_transactions);
+        self.capacity_estimator.record_block(&samples, round_trip);
+    }
+
     /// Updates what senders are told, given the number of unexecuted final blocks.
     pub(super) fn publish_placement(
         &mut self,
@@ -55,7 +69,14 @@ impl Placer {
         options: &CoordinatorOptions,
     ) {
         let shard_count = selection.shards.len();
-        let (slice_count, idle_shard) = match self.select_executor(selection, options) {
+        let executor = self.select_executor(selection, options);
+        // Signatures are most of a slice's work only if its transactions are cheap, and blocks that
+        // overlap need all shards.
+        let capacities = match executor.is_some() && backlog <= 1 {
+            true => self.capacity_estimator.update_capacities(&selection.shards),
+            false => Vec::new(),
+        };
+        let (slice_count, idle_shard) = match executor {
             None => (shard_count, None),
             Some(_) if backlog < MIN_BACKLOG_BLOCKS => (MAX_COMPACT_SLICES, None),
             Some(executor) => (
@@ -71,6 +92,7 @@ impl Placer {
             slice_count: slice_count.min(shard_count).max(1) as u16,
             max_run_bytes: options.max_run_bytes as u32,
             min_slice_transactions: options.min_slice_transactions as u32,
+            capacities,
             requested_runs,
         };
         if placement != self.published {

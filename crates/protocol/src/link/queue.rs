@@ -238,7 +238,11 @@ mod tests {
                 sequence,
                 plan_hash: Hash::ZERO,
             };
-            let envelope = Envelope::new(Tag { session, attempt }, Body::Verified { slice: 0 });
+            let body = Body::Verified {
+                slice: 0,
+                transaction_nanoseconds: 0,
+            };
+            let envelope = Envelope::new(Tag { session, attempt }, body);
             queue.push_message(Timestamp::ZERO, envelope.into(), 100, 200)
         };
         assert_eq!(

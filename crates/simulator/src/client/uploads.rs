@@ -156,11 +156,16 @@ impl Client<'_> {
         let placement = (self.uploads.placements.get(&self.coordinator))
             .or(self.uploads.last_placement.as_ref().filter(|_| is_polling))
             .cloned();
-        let runs = match &placement {
-            Some(placement) => placement
-                .create_cutter(block.as_bytes().len())
-                .cut_block(block),
-            None => self.uploads.cut_at_random(block),
+        let distribution = placement.as_ref().and_then(|it| it.distribute_block(block));
+        let (shards, runs): (Vec<_>, _) = match (distribution, &placement) {
+            (Some(runs), _) => runs.into_iter().unzip(),
+            (None, Some(placement)) => (
+                Vec::new(),
+                placement
+                    .create_cutter(block.as_bytes().len())
+                    .cut_block(block),
+            ),
+            (None, None) => (Vec::new(), self.uploads.cut_at_random(block)),
         };
         let (weights, height) = (
             placement.unwrap_or_default().weights,
@@ -168,8 +173,11 @@ impl Client<'_> {
         );
         let unplaced_probability = self.scenario.client.unplaced_run_probability;
         let mut manifest = Vec::new();
-        for run in runs {
-            let shard = (self.uploads.scheduler.choose_shard(&weights))
+        for (index, run) in runs.into_iter().enumerate() {
+            let shard = shards
+                .get(index)
+                .copied()
+                .or_else(|| self.uploads.scheduler.choose_shard(&weights))
                 .filter(|_| !self.uploads.random.draw_bool(unplaced_probability));
             if let Some(shard) = shard {
                 self.supply_run(shard, height, run.clone());

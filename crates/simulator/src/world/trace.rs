@@ -87,7 +87,7 @@ fn describe_message(message: &Message) -> String {
                 ),
                 Body::Summary { slice, .. }
                 | Body::Program { slice, .. }
-                | Body::Verified { slice } => {
+                | Body::Verified { slice, .. } => {
                     format!("slice {slice}")
                 }
                 Body::Output(output) => format!("slice {}", output.slice),

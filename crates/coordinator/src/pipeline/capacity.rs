@@ -1,0 +1,153 @@
+//! How many transactions each shard verifies while a block is planned (journal/shard-capacities.md).
+//!
+//! The failure detector removes a shard that is far slower than the others. These estimates balance
+//! the healthy ones, whose machines can differ by a factor of three.
+
+use std::{collections::BTreeMap, time::Duration};
+
+/// The share of a new sample in an estimate.
+const SAMPLE_WEIGHT: f64 = 1.0 / 4.0;
+/// With each block that a shard has no part in, its estimate moves this far towards the median. It
+/// thereby gets another slice eventually, and the later the slower it was.
+const AGING_WEIGHT: f64 = 1.0 / 64.0;
+/// Bound on the ratio of a sample to its estimate, and of an estimate to the median. One pause thus
+/// has a small effect, and a failing shard keeps enough work for the detector to notice it.
+const MAX_RATIO: f64 = 3.0;
+/// A slice's access sets, summary, plan and program take about this many round trips.
+const PLANNING_ROUND_TRIPS: f64 = 2.0;
+
+#[derive(Default)]
+pub(super) struct CapacityEstimator {
+    /// By shard, the seconds in which it verifies a transaction.
+    transaction_times: BTreeMap<u16, f64>,
+    round_trip_seconds: Option<f64>,
+}
+
+fn smooth_sample(estimate: Option<f64>, sample: f64) -> f64 {
+    estimate.map_or(sample, |it| {
+        it + (sample.min(it * MAX_RATIO) - it) * SAMPLE_WEIGHT
+    })
+}
+
+impl CapacityEstimator {
+    fn find_median_time(&self) -> Option<f64> {
+        let mut times = Vec::from_iter(self.transaction_times.values().copied());
+        times.sort_unstable_by(f64::total_cmp);
+        times.get(times.len().checked_sub(1)? / 2).copied()
+    }
+
+    /// Records the time for one transaction that the hosts of a block reported, each above zero.
+    pub(super) fn record_block(&mut self, samples: &BTreeMap<u16, Duration>, round_trip: Duration) {
+        if samples.is_empty() || round_trip.is_zero() {
+            return;
+        }
+        self.round_trip_seconds = Some(smooth_sample(
+            self.round_trip_seconds,
+            round_trip.as_secs_f64(),
+        ));
+        for (&shard, sample) in samples {
+            let time = smooth_sample(
+                self.transaction_times.get(&shard).copied(),
+                sample.as_secs_f64(),
+            );
+            self.transaction_times.insert(shard, time);
+        }
+        let median = self.find_median_time().expect("`samples` is not empty");
+        for (shard, time) in &mut self.transaction_times {
+            if !samples.contains_key(shard) {
+                *time += (median - *time) * AGING_WEIGHT;
+            }
+        }
+    }
+
+    /// Returns the capacity of each of the usable `shards`, or none before the first sample. The
+    /// others are forgotten, and count as the fastest when they return, so that they are measured.
+    pub(super) fn update_capacities(&mut self, shards: &[u16]) -> Vec<(u16, u32)> {
+        self.transaction_times
+            .retain(|shard, _| shards.contains(shard));
+        let Some((median, round_trip)) = self.find_median_time().zip(self.round_trip_seconds)
+        else {
+            return Vec::new();
+        };
+        let lowest = self
+            .transaction_times
+            .values()
+            .copied()
+            .fold(median, f64::min);
+        let compute_capacity = |&shard: &u16| {
+            let time = self
+                .transaction_times
+                .get(&shard)
+                .copied()
+                .unwrap_or(lowest);
+            let time = time.clamp(median / MAX_RATIO, median * MAX_RATIO);
+            (
+                shard,
+                (round_trip * PLANNING_ROUND_TRIPS / time).round().max(1.0) as u32,
+            )
+        };
+        // A sender takes shards of equal capacity in this order.
+        let (known, unknown): (Vec<u16>, Vec<u16>) = shards
+            .iter()
+            .partition(|it| self.transaction_times.contains_key(it));
+        unknown.iter().chain(&known).map(compute_capacity).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHARDS: [u16; 4] = [0, 1, 2, 3];
+
+    /// Records a block whose first shards took `microseconds`, and returns the capacities.
+    fn record_times(estimator: &mut CapacityEstimator, microseconds: &[u64]) -> Vec<u32> {
+        let samples = (0..).zip(microseconds.iter().map(|&it| Duration::from_micros(it)));
+        estimator.record_block(&samples.collect(), Duration::from_millis(3));
+        BTreeMap::from_iter(estimator.update_capacities(&SHARDS))
+            .into_values()
+            .collect()
+    }
+
+    #[test]
+    fn capacity_follows_the_speed_within_a_factor_of_the_median() {
+        let mut estimator = CapacityEstimator::default();
+        assert_eq!(estimator.update_capacities(&SHARDS), []);
+        assert_eq!(
+            record_times(&mut estimator, &[1, 2, 3, 60]),
+            [6000, 3000, 2000, 1000]
+        );
+    }
+
+    #[test]
+    fn one_pause_takes_a_third_off_a_capacity() {
+        let mut estimator = CapacityEstimator::default();
+        record_times(&mut estimator, &[2; 4]);
+        assert_eq!(
+            record_times(&mut estimator, &[2, 2, 2, 2000]),
+            [3000, 3000, 3000, 2000]
+        );
+    }
+
+    #[test]
+    fn unused_shard_approaches_the_median() {
+        let mut estimator = CapacityEstimator::default();
+        record_times(&mut estimator, &[2, 2, 2, 4]);
+        let capacities = Vec::from_iter((0..300).map(|_| record_times(&mut estimator, &[2; 3])[3]));
+        assert!(
+            capacities[10] < 1700 && capacities[299] > 2950,
+            "{capacities:?}"
+        );
+    }
+
+    #[test]
+    fn returned_shard_comes_first_until_it_is_measured() {
+        let mut estimator = CapacityEstimator::default();
+        record_times(&mut estimator, &[1, 2, 2, 6]);
+        estimator.update_capacities(&SHARDS[..3]);
+        assert_eq!(
+            estimator.update_capacities(&SHARDS)[..2],
+            [(3, 6000), (0, 6000)]
+        );
+    }
+}
