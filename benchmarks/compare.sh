@@ -48,7 +48,7 @@ run_cluster() {
   else
     "$executor" up --dir "$cluster" &>"$work/up.log" &
     local supervisor=$!
-    trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
+    trap 'kill $(jobs -rp) 2>/dev/null || true' EXIT
     "$executor" status --dir "$cluster" --wait 300s >/dev/null
     local start_us=${EPOCHREALTIME/./}
     # A pipe, because `submit` would first check a whole regular file.

@@ -14,8 +14,8 @@ cluster=$output_directory/cluster
 
 stop_processes() {
   # A stalled subscriber handles SIGTERM only once it continues.
-  jobs -p | xargs -r kill 2>/dev/null || true
-  jobs -p | xargs -r kill -CONT 2>/dev/null || true
+  { jobs -rp && jobs -sp; } | xargs -r kill 2>/dev/null || true
+  { jobs -rp && jobs -sp; } | xargs -r kill -CONT 2>/dev/null || true
   wait
   rm -rf "$cluster"
 }

@@ -13,7 +13,7 @@ generate=("$kiroa" generate --accounts "${ACCOUNTS:-10000000}" --block-count "${
 mkdir "$directory"
 "${generate[@]}" --genesis "$directory/genesis.json" >/dev/null
 "$kiroa" init --dir "$directory/cluster" --genesis "$directory/genesis.json" "$@" >/dev/null
-trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
+trap 'kill $(jobs -rp) 2>/dev/null || true' EXIT
 "$kiroa" up --dir "$directory/cluster" &>"$directory/up.log" &
 supervisor=$!
 "$kiroa" status --dir "$directory/cluster" --wait 300s >/dev/null

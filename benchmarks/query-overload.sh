@@ -8,7 +8,7 @@ set -euo pipefail
 kiroa=${KIROA:-target/release/kiroa}
 block_count=${BLOCKS:-100}
 directory=$(mktemp -d)
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+trap 'kill $(jobs -rp) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 "$kiroa" generate --genesis "$directory/genesis.json" --blocks "$directory/blocks.bin" \
   --block-count "$block_count" >/dev/null

@@ -9,6 +9,7 @@ from support import Vector, derive_synthetic_key, run_command
 
 import kiroa
 from kiroa import Status, Transaction
+from kiroa._feed import _iter_records
 from kiroa._keys import _is_private_file
 from kiroa._submitter import _encode_request
 from kiroa.v1 import kiroa_pb2
@@ -183,3 +184,12 @@ def test_saving_a_key_syncs_the_file_and_then_its_directory(tmp_path, monkeypatc
     monkeypatch.setattr(os, "fsync", lambda descriptor: inodes.append(os.fstat(descriptor).st_ino))
     KEY.save(tmp_path / "key.json")
     assert inodes == [(tmp_path / "key.json").stat().st_ino, tmp_path.stat().st_ino]
+
+
+def test_changed_records_of_every_length_parse_and_truncated_ones_are_refused():
+    records = [(os.urandom(32), os.urandom(length)) for length in range(256)]
+    packed = b"".join(key + bytes([len(value)]) + value for key, value in records)
+    assert list(_iter_records(packed)) == records
+    for missing_count in [1, 255, 256, 287]:
+        with pytest.raises(kiroa.InvalidResponseError, match="truncated"):
+            _iter_records(packed[:-missing_count])

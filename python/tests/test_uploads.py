@@ -9,8 +9,8 @@ from proxy import ProxiedBundle
 from support import run_command, wait_until
 
 import kiroa
-from kiroa._runs import RunScheduler, cut_runs
-from kiroa.v1.kiroa_pb2 import SubmitRequest, UploadRunRequest
+from kiroa._runs import RunScheduler, cut_runs, distribute_block
+from kiroa.v1.kiroa_pb2 import Placement, SubmitRequest, UploadRunRequest
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 
@@ -50,12 +50,26 @@ def test_runs_are_contiguous_ranges_of_the_encoded_block(run_count, min_count):
     sizes = [[], [3, 0, 90, 7], [], [20] * 9, []]
     batches = [kiroa.encode_batch([bytes([size]) * size for size in batch]) for batch in sizes]
     block = kiroa.Block(1, bytes(32), batches)
-    requests = [run.request for run in cut_runs(block, run_count, min_count)]
+    requests = [run.request for run in cut_runs(block, [1] * run_count, min_count)]
     runs = list(map(UploadRunRequest.FromString, requests))
     prefixes = [b"" if run.batch_offset else run.batch_bytes.to_bytes(4, "little") for run in runs]
     parts = [prefix + run.content for prefix, run in zip(prefixes, runs, strict=True)]
     assert b"".join(parts) == block.encode()[44:]
     assert (run_count > 1) < len(runs) <= run_count
+
+
+def test_runs_go_to_the_fastest_usable_shards_in_proportion_to_their_capacities():
+    batch = kiroa.encode_batch([bytes(96)] * 900)
+    block = kiroa.Block(1, bytes(32), [batch])
+    placement = Placement(slice_count=12, min_slice_transactions=1, max_run_bytes=1 << 20)
+    for shard, capacity in enumerate([10, 900, *[100] * 7, 200, 50, 50]):
+        placement.capacities.add(shard=shard, transaction_count=capacity)
+    distribution = distribute_block(block, placement, set(range(12)) - {1})
+    assert distribution == [(9, 200), *((shard, 100) for shard in range(2, 9))]
+    runs = cut_runs(block, [share for _, share in distribution], 1)
+    assert [round(run.byte_count, -3) for run in runs] == [20_000, *[10_000] * 6, 9000]
+    placement.max_run_bytes = 4000
+    assert len(distribute_block(block, placement, range(12))) == 24
 
 
 def test_scheduler_follows_the_weights():

@@ -1,7 +1,7 @@
 """The division of a block into runs, and of runs among shards."""
 
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from kiroa._block import Block
@@ -9,6 +9,9 @@ from kiroa._encoding import encode_field_prefix
 from kiroa.v1 import kiroa_pb2 as proto
 
 _LENGTH = struct.Struct("<I")
+_MAX_RUN_COUNT = 256
+# A block is not concentrated on fewer shards, because their messages are a small part of its cost.
+_MIN_SHARD_COUNT = 8
 
 
 class Run(NamedTuple):
@@ -41,9 +44,40 @@ def _find_boundary(batch: bytes, offset: int, target: int, min_count: int) -> tu
     return (offset if offset <= last_offset else len(batch)), count
 
 
-def cut_runs(block: Block, max_run_count: int, min_transactions: int) -> Iterator[Run]:
-    """Yields runs of about equal bytes. The shards refuse those of a misframed batch."""
-    run_bytes = -(-sum(map(len, block.batches)) // max_run_count)
+def distribute_block(
+    block: Block, placement: proto.Placement, usable_shards: Container[int]
+) -> list[tuple[int, int]]:
+    """Returns the shard and the share of each run, so that all shards finish together.
+
+    The list is empty if the placement has no capacities, or if the block is too small for it.
+    """
+    if block.transaction_count < placement.slice_count * placement.min_slice_transactions:
+        return []
+    shards = [(it.shard, it.transaction_count) for it in placement.capacities]
+    shards = sorted(
+        (it for it in shards if it[0] in usable_shards and it[1]), key=lambda it: -it[1]
+    )
+    byte_count, round_count, total_capacity = sum(map(len, block.batches)), 1, 0
+    selected: list[tuple[int, int]] = []
+    for shard, capacity in shards[: min(placement.slice_count, _MAX_RUN_COUNT)]:
+        selected.append((shard, capacity))
+        total_capacity += capacity
+        round_bytes = len(selected) * placement.max_run_bytes or byte_count
+        round_count = min(-(-byte_count // round_bytes), _MAX_RUN_COUNT // len(selected))
+        is_sufficient = total_capacity >= block.transaction_count and round_count == 1
+        if is_sufficient and len(selected) >= _MIN_SHARD_COUNT:
+            break
+    return selected * round_count
+
+
+def cut_runs(block: Block, shares: Sequence[int], min_transactions: int) -> Iterator[Run]:
+    """Yields at most one run for each of `shares`, with bytes in about that proportion.
+
+    The shards refuse the runs of a misframed batch.
+    """
+    block_bytes, total_share = sum(map(len, block.batches)), sum(shares)
+    run_sizes = (-(-block_bytes * share // total_share) for share in shares)
+    run_bytes = next(run_sizes)
     parts: list[bytes | memoryview] = []
     fields = proto.UploadRunRequest(height=block.height, is_descriptor_requested=True)
     byte_count = transaction_count = 0
@@ -62,6 +96,7 @@ def cut_runs(block: Block, max_run_count: int, min_transactions: int) -> Iterato
             if is_full or (end == len(batch) and index == len(block.batches) - 1):
                 yield _encode_run(fields, parts)
                 parts, byte_count, transaction_count = [], 0, 0
+                run_bytes = next(run_sizes, block_bytes)
             if end == len(batch):
                 break
             start = end

@@ -15,7 +15,7 @@ import grpc
 from kiroa._block import Block
 from kiroa._cluster import ClusterDirectory
 from kiroa._leader import Leader, LeaderTracker
-from kiroa._runs import Run, RunScheduler, cut_runs
+from kiroa._runs import Run, RunScheduler, cut_runs, distribute_block
 from kiroa._shards import UPLOAD_TIMEOUT_SECONDS, ShardLinks
 from kiroa.v1 import kiroa_pb2 as proto
 
@@ -193,9 +193,15 @@ class Uploader:
             return None
         upload = _BlockUpload(self._links)
         run_count = max(min(placement.slice_count, len(weights)), 1)
-        for run in cut_runs(block, run_count, placement.min_slice_transactions):
+        distribution = distribute_block(block, placement, weights)
+        shares = [share for _, share in distribution] or [1] * run_count
+        for index, run in enumerate(cut_runs(block, shares, placement.min_slice_transactions)):
             with self._lock:
-                shard = self._scheduler.choose_shard(weights)
+                shard = (
+                    distribution[index][0]
+                    if distribution
+                    else self._scheduler.choose_shard(weights)
+                )
             upload.add_run(run, shard)
         if not upload.wait_for_results():
             return None
