@@ -100,3 +100,11 @@ With 64 shards and two coordinators on two cores of that machine, the goodput wa
 
 What does each single fault cost at peak and at base load on the production layout? On one machine a paused node frees its
 cores for the others, and no link can be cut or slowed alone.
+
+## Prompt verifications displaced the samples of delays
+
+With 100 ms between two shards, each overdue block gave one late sample. The same block and the rest of its burst then gave
+on-time samples, because both shards verified promptly, so two of three samples were rarely late. A block that is in flight when one with a
+backup executes now gives only late samples. Of 60 seeds of `two_shards_whose_only_route_to_each_other_is_slow_do_not_share_blocks`, each with
+and without uploads, 2 of 120 runs miss its limit. With a narrower rule, for only the blamed shard, 5 did. In the one of those that
+was traced, the blame also alternated between the two shards. The rate without either rule was not measured.

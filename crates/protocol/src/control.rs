@@ -123,7 +123,7 @@ impl Message {
         };
         match &heartbeat.phase {
             Phase::Probe { .. } => true,
-            Phase::Elect { .. } => false,
+            Phase::Elect { .. } | Phase::Retire => false,
             Phase::Lead(leadership) => leadership.is_status_requested,
         }
     }

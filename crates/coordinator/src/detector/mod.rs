@@ -104,6 +104,8 @@ pub(crate) struct FailureDetector {
     prober: PathProber,
     /// The median `peak_excess`: what this cluster's healthy shards do without a fault.
     jitter: Duration,
+    /// When a block with a backup last executed.
+    repaired_at: Option<Timestamp>,
     has_changed: bool,
     suspicion_count: u64,
 }
@@ -116,6 +118,7 @@ impl FailureDetector {
             peers: BTreeMap::new(),
             prober: PathProber::default(),
             jitter: Duration::ZERO,
+            repaired_at: None,
             has_changed: false,
             suspicion_count: 0,
         }
@@ -221,6 +224,11 @@ impl FailureDetector {
         self.record_block_sample(now, id, true, false);
     }
 
+    /// Records that a block has executed with a backup. No block in flight shows a shard's health.
+    pub(crate) fn record_repair(&mut self, now: Timestamp) {
+        self.repaired_at = Some(now);
+    }
+
     /// A shard that is late and `has_queue` is only busy. Its exclusion balances unequal machines.
     fn record_block_sample(&mut self, now: Timestamp, id: u16, is_late: bool, has_queue: bool) {
         let Some(peer) = self.peers.get_mut(&id) else {
@@ -268,7 +276,10 @@ impl FailureDetector {
                 peer.peak_excess
                     .record_sample(now, latency.saturating_sub(reference));
             }
-            self.record_block_sample(now, id, latency > limit, has_backlog);
+            // A prompt verification must not displace the sample of a delay in a later step.
+            if latency > limit || self.repaired_at < Some(started_at) {
+                self.record_block_sample(now, id, latency > limit, has_backlog);
+            }
         }
         let peaks = latencies.keys().filter_map(|id| self.peers.get(id));
         let peaks = peaks.map(|it| it.peak_excess.get_value(now));

@@ -302,3 +302,21 @@ fn probes_of_many_slow_shards_visit_every_healthy_one_and_at_most_128_links_in_a
         assert_eq!(fixture.max_link_count, expected_link_count);
     }
 }
+
+#[test]
+fn shard_that_delays_two_bursts_is_slow_although_it_verifies_promptly() {
+    let mut fixture = Fixture::new(4);
+    let latencies = BTreeMap::from_iter((0..4).map(|id| (id, milliseconds(2))));
+    for expected in [vec![], vec![3]] {
+        let started_at = fixture.now;
+        fixture.now += milliseconds(100);
+        fixture.detector.record_delay(fixture.now, 3);
+        fixture.detector.record_repair(fixture.now);
+        for _ in 0..3 {
+            let detector = &mut fixture.detector;
+            detector.record_block(fixture.now, started_at, &latencies, true);
+        }
+        assert_eq!(fixture.list_slow_shards(), expected);
+        fixture.now += milliseconds(200);
+    }
+}

@@ -381,6 +381,9 @@ impl Pipeline {
                 self.placer.record_block(attempt, round_trip, &self.options);
                 let latencies = attempt.measure_latencies(now);
                 let detector = context.health.detector_mut();
+                if !attempt.assignment().backups.is_empty() {
+                    detector.record_repair(now);
+                }
                 detector.record_block(now, attempt.started_at(), &latencies, pending_count > 2);
             }
         }

@@ -108,9 +108,11 @@ fn p3_lagging_voter_keeps_its_blocks_when_the_source_of_a_recovery_loses_its_dis
         ];
         let scenario = build_scenario(build_topology(1, 1, 1, 3), millis(1300), faults);
         let coverage = assert_scenario_passes(scenario, &["recovery.interrupted"]);
+        // The first recovery finishes if the source has logged no block after the cut.
+        let finished_count = 2 * SEED_COUNT - coverage.get_count("recovery.interrupted");
         assert_eq!(
             coverage.get_count("check.recovery_keeps_commits"),
-            SEED_COUNT
+            finished_count
         );
     }
 }
