@@ -32,18 +32,18 @@ probably with cold caches, so the cost follows the number of wakeups. Counting s
 
 ## Changes
 
-1. The driver runs a machine's due timeout right after each batch of inputs. The trial below did it in `Endpoint::poll_effect`.
+1. A machine's due timeout runs right after each batch of inputs. `Endpoint::poll_effect` does it, so the simulator does too.
 2. A status that answers a round travels with the heartbeat's acknowledgement and has no sequence. The heartbeat's probes recover
    it, because the answer to a probe repeats it. Neither has a copy. A status with receipts stays an ordinary message, since the
    next one does not replace it.
 3. The second arrival of a sequence on the other connection is dropped.
 4. A frame without a delay skips the injector's queue.
+5. `Verified`, and a heartbeat without live attempts, have no copy, since no block waits for them.
 
-Only 1 and 4 are in the product. With all four, the simulator draws other timings, and seed 6 of
-`shard_whose_execution_hangs_costs_no_slot` misses its 300 ms: two blocks each wait about 85 ms for their own backup before the
-hung shard is suspected. That must be fixed first. Another seed exposed [a late block of a promotion](membership-records.md#the-late-block-of-a-promotion).
+Changes 2 and 3 made the simulator draw other timings, which exposed three delays: the later blocks of a burst each waited for their
+own backup, [prompt verifications displaced the samples of delays](failure-detector.md#prompt-verifications-displaced-the-samples-of-delays), and [a late block of a promotion](membership-records.md#the-late-block-of-a-promotion).
 
-System calls of all I/O threads for each block, with blocks of 4,200 every 300 ms; one run each. "After" has all four changes.
+System calls of all I/O threads for each block, with blocks of 4,200 every 300 ms; one run each. "After" has changes 1 to 4.
 
 | fault | build | `writev` | `recv` | `epoll_wait` | `timerfd_settime` | sleeps |
 |---|---|---|---|---|---|---|
@@ -55,6 +55,14 @@ System calls of all I/O threads for each block, with blocks of 4,200 every 300 m
 Most of the last row's drop in `epoll_wait` and `timerfd_settime` is change 4. `--inject-latency` still costs each frame a
 second wakeup, so a figure with it overstates the cost of a real network.
 
+In the production layout with late messages, on the same machines with AVX2 and with 16 equal slices; one run of 60 base blocks each.
+"After" also has the disk engine and a third of the routine path probes. The frames are from traces on two sets of machines.
+
+| | frames a block | of those, for heartbeats and statuses of replicas | CPU of coordinators, shards, replicas, µs a transaction |
+|---|---|---|---|
+| before | 3,041 | 1,101 | 3.7, 21.6, 19.9 |
+| after changes 2, 3 and 5 | 2,037 | 399 | 2.4, 21.3, 15.3 |
+
 ## Not built
 
 | option | reason |
@@ -62,6 +70,10 @@ second wakeup, so a figure with it overstates the cost of a real network.
 | Delay every acknowledgement | One that no frame carries costs a timer's wakeup more, and outputs have no reply. An earlier trial gained nothing. |
 | Encode and decode without copies | All of `memmove` in the I/O threads is 0.5 µs, and four of its six copies are in or around rustls. |
 | An epoll loop in place of tokio | At most 1.2 µs, for a second runtime beside the API's. |
+| Hold the acknowledgement of a read request for its reply | About 0.16 µs, calculated, for one more timer. |
+| Both copies of a small message in one write | It would cover the injected delay, but no lost packet or stalled connection. |
+| Serialize a large message once for all its fragments | The suspicion was wrong. Its fields are byte strings, which `take_fragment` skips without copying, and a peak block has only six fragments. |
+| One message for each host | Every replica of the production layout has its own machine. |
 
-What remains is the number of messages: about 420 a block for the slices, each with an acknowledgement, 144 for a standby's
-rounds, and 80 for path probes. The latency of large messages in a peak block was not profiled.
+What remains is the number of messages: about 25 for each slice, with an acknowledgement, which [capacities](shard-capacities.md)
+reduce, and 144 frames a block for each coordinator's rounds.

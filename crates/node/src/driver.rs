@@ -246,16 +246,6 @@ impl<M: Machine> Driver<M> {
         let mut core = self.core.lock();
         let now = self.origin.elapsed();
         handle_input(&mut core, now);
-        // A machine defers work to the end of a batch of inputs with a timeout that is already due.
-        // Here it needs no wakeup, and its messages carry the batch's acknowledgements.
-        if core
-            .endpoint
-            .machine()
-            .poll_timeout()
-            .is_some_and(|time| time <= now)
-        {
-            core.endpoint.handle_timeout(now);
-        }
         while let Some(effect) = core.endpoint.poll_effect() {
             match effect {
                 Effect::Transmit { peer, frame } => batch.queue_frame(peer, frame),
