@@ -9,6 +9,7 @@ mod upload;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -28,7 +29,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use self::{tracker::UploadTracker, upload::QueuedRun};
+use self::{
+    tracker::UploadTracker,
+    upload::{QueuedRun, count_concurrent_runs},
+};
 use crate::{Client, ClientError, Submission, client::Connection};
 
 /// A smaller block reaches the shards as soon through the coordinator, with fewer calls.
@@ -227,28 +231,37 @@ impl Sender {
                 }
             }
         };
-        // Hashing comes first: no shard starts its slice before the manifest arrives.
-        let describe_run = |(run, &shard): (&Run, &u16)| {
-            let run = run.clone();
-            tokio::spawn(async move { ManifestRun::describe(&run, Some(shard)) })
+        // Hashing comes first, because no shard starts its slice before the manifest arrives. The
+        // runs that would only wait for the link are hashed while it carries the first ones.
+        let (height, first_count) = (block.context().height, count_concurrent_runs(&runs));
+        let mut manifest = Vec::new();
+        let mut hash_runs = async |range: Range<usize>| {
+            let describe_run = |index: usize| {
+                let (run, shard) = (runs[index].clone(), shards[index]);
+                tokio::spawn(async move { ManifestRun::describe(&run, Some(shard)) })
+            };
+            for entry in try_join_all(range.clone().map(describe_run)).await.ok()? {
+                manifest.push(entry.ok()?);
+            }
+            let queue_run = |index: usize| QueuedRun {
+                shard: shards[index],
+                digest: manifest[index].descriptor.digest(),
+                run: BlockRun {
+                    height,
+                    run: runs[index].clone(),
+                },
+            };
+            Some(Vec::from_iter(range.map(queue_run)))
         };
-        let manifest = try_join_all(runs.iter().zip(&shards).map(describe_run)).await;
-        let manifest: Vec<_> = (manifest.ok()?.into_iter().collect::<Result<_, _>>()).ok()?;
+        let tasks = self.start_uploads(hash_runs(0..first_count).await?, false);
+        self.queue_uploads(tasks, hash_runs(first_count..runs.len()).await?);
         let held = HeldBlock {
             bytes: block.as_bytes().clone(),
-            runs: runs.clone(),
+            runs,
             manifest: manifest.clone(),
             held_since: Instant::now(),
         };
         self.state.lock().hold_block(get_key(block), held);
-        let height = block.context().height;
-        let queue_run = |((shard, entry), run): ((_, &ManifestRun), _)| QueuedRun {
-            shard,
-            digest: entry.descriptor.digest(),
-            run: BlockRun { height, run },
-        };
-        let queued_runs = shards.into_iter().zip(&manifest).zip(runs).map(queue_run);
-        self.start_uploads(queued_runs.collect(), false);
         Some(manifest)
     }
 }

@@ -50,58 +50,65 @@ impl QueuedRun {
 }
 
 /// Returns how many of the leading `runs` are uploaded at once; at least one.
-fn count_concurrent_runs(runs: &[QueuedRun]) -> usize {
+pub(super) fn count_concurrent_runs(runs: &[Run]) -> usize {
     let mut byte_count = 0;
-    let has_room = |queued: &&QueuedRun| {
-        byte_count += queued.get_size().1;
+    let has_room = |run: &&Run| {
+        byte_count += run.count_bytes();
         byte_count <= MAX_CONCURRENT_BYTES
     };
     runs.iter().take_while(has_room).count().max(1)
 }
 
+/// The uploads of one block that are running.
+pub(super) type UploadTasks = FuturesUnordered<JoinHandle<()>>;
+
 impl Sender {
-    /// Uploads the `runs` of one block in their order.
-    pub(super) fn start_uploads(self: &Arc<Self>, mut runs: Vec<QueuedRun>, is_requested: bool) {
-        let sizes = runs.iter().take(count_concurrent_runs(&runs));
-        let sizes = Vec::from_iter(sizes.map(QueuedRun::get_size));
-        let uploads = {
-            let mut state = self.state.lock();
-            for queued in &runs {
-                let upload = OpenUpload {
-                    height: queued.run.height,
-                    is_requested,
-                    is_on_time: true,
-                };
-                let key = (queued.shard, queued.digest);
-                state.open_uploads.insert(key, upload);
-            }
-            state.tracker.start_uploads(self.origin.elapsed(), &sizes)
-        };
-        let later_runs = runs.split_off(sizes.len());
-        let deliver = |(upload, queued)| tokio::spawn(self.clone().deliver_run(upload, queued));
-        let tasks = uploads.into_iter().zip(runs).map(deliver).collect();
-        if !later_runs.is_empty() {
-            tokio::spawn(self.clone().continue_uploads(tasks, later_runs));
+    fn record_open_uploads(&self, runs: &[QueuedRun], is_requested: bool) {
+        let mut state = self.state.lock();
+        for queued in runs {
+            let upload = OpenUpload {
+                height: queued.run.height,
+                is_requested,
+                is_on_time: true,
+            };
+            let key = (queued.shard, queued.digest);
+            state.open_uploads.insert(key, upload);
         }
     }
 
-    /// Starts the next of `runs` whenever any upload ends, so a late one delays no other.
-    async fn continue_uploads(
-        self: Arc<Self>,
-        mut tasks: FuturesUnordered<JoinHandle<()>>,
+    /// Uploads the first `runs` of one block at once.
+    pub(super) fn start_uploads(
+        self: &Arc<Self>,
         runs: Vec<QueuedRun>,
-    ) {
-        for queued in runs {
-            tasks.next().await;
-            let (now, size) = (self.origin.elapsed(), queued.get_size());
-            let upload = self
-                .state
-                .lock()
-                .tracker
-                .add_uploads(now, &[size])
-                .remove(0);
-            tasks.push(tokio::spawn(self.clone().deliver_run(upload, queued)));
-        }
+        is_requested: bool,
+    ) -> UploadTasks {
+        self.record_open_uploads(&runs, is_requested);
+        let (now, sizes) = (
+            self.origin.elapsed(),
+            Vec::from_iter(runs.iter().map(QueuedRun::get_size)),
+        );
+        let uploads = self.state.lock().tracker.start_uploads(now, &sizes);
+        let deliver = |(upload, queued)| tokio::spawn(self.clone().deliver_run(upload, queued));
+        uploads.into_iter().zip(runs).map(deliver).collect()
+    }
+
+    /// Starts the next of `runs` whenever any of `tasks` ends, so a late upload delays no other.
+    pub(super) fn queue_uploads(self: &Arc<Self>, mut tasks: UploadTasks, runs: Vec<QueuedRun>) {
+        self.record_open_uploads(&runs, false);
+        let sender = self.clone();
+        tokio::spawn(async move {
+            for queued in runs {
+                tasks.next().await;
+                let (now, size) = (sender.origin.elapsed(), queued.get_size());
+                let upload = sender
+                    .state
+                    .lock()
+                    .tracker
+                    .add_uploads(now, &[size])
+                    .remove(0);
+                tasks.push(tokio::spawn(sender.clone().deliver_run(upload, queued)));
+            }
+        });
     }
 
     async fn send_directly(
