@@ -23,34 +23,36 @@ pub(super) struct CapacityEstimator {
     round_trip_seconds: Option<f64>,
 }
 
-fn smooth_sample(estimate: Option<f64>, sample: f64) -> f64 {
-    estimate.map_or(sample, |it| {
-        it + (sample.min(it * MAX_RATIO) - it) * SAMPLE_WEIGHT
-    })
+fn add_sample(estimate: &mut f64, sample: f64) {
+    *estimate += (sample.min(*estimate * MAX_RATIO) - *estimate) * SAMPLE_WEIGHT;
+}
+
+fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len().checked_sub(1)? / 2).copied()
 }
 
 impl CapacityEstimator {
     fn find_median_time(&self) -> Option<f64> {
-        let mut times = Vec::from_iter(self.transaction_times.values().copied());
-        times.sort_unstable_by(f64::total_cmp);
-        times.get(times.len().checked_sub(1)? / 2).copied()
+        find_median(self.transaction_times.values().copied())
     }
 
     /// Records the time for one transaction that the hosts of a block reported, each above zero.
     pub(super) fn record_block(&mut self, samples: &BTreeMap<u16, Duration>, round_trip: Duration) {
-        if samples.is_empty() || round_trip.is_zero() {
+        let block_median = find_median(samples.values().map(Duration::as_secs_f64));
+        let Some(block_median) = block_median.filter(|_| !round_trip.is_zero()) else {
             return;
-        }
-        self.round_trip_seconds = Some(smooth_sample(
-            self.round_trip_seconds,
-            round_trip.as_secs_f64(),
-        ));
+        };
+        let round_trip = round_trip.as_secs_f64();
+        add_sample(
+            self.round_trip_seconds.get_or_insert(round_trip),
+            round_trip,
+        );
         for (&shard, sample) in samples {
-            let time = smooth_sample(
-                self.transaction_times.get(&shard).copied(),
-                sample.as_secs_f64(),
-            );
-            self.transaction_times.insert(shard, time);
+            // Shards count as equal until several samples show otherwise.
+            let time = self.transaction_times.entry(shard).or_insert(block_median);
+            add_sample(time, sample.as_secs_f64());
         }
         let median = self.find_median_time().expect("`samples` is not empty");
         for (shard, time) in &mut self.transaction_times {
@@ -109,10 +111,17 @@ mod tests {
             .collect()
     }
 
+    /// Returns an estimator that has converged on `microseconds`.
+    fn create_estimator(microseconds: &[u64]) -> CapacityEstimator {
+        let mut estimator = CapacityEstimator::default();
+        (0..60).for_each(|_| drop(record_times(&mut estimator, microseconds)));
+        estimator
+    }
+
     #[test]
     fn capacity_follows_the_speed_within_a_factor_of_the_median() {
-        let mut estimator = CapacityEstimator::default();
-        assert_eq!(estimator.update_capacities(&SHARDS), []);
+        assert_eq!(CapacityEstimator::default().update_capacities(&SHARDS), []);
+        let mut estimator = create_estimator(&[1, 2, 3, 60]);
         assert_eq!(
             record_times(&mut estimator, &[1, 2, 3, 60]),
             [6000, 3000, 2000, 1000]
@@ -122,7 +131,6 @@ mod tests {
     #[test]
     fn one_pause_takes_a_third_off_a_capacity() {
         let mut estimator = CapacityEstimator::default();
-        record_times(&mut estimator, &[2; 4]);
         assert_eq!(
             record_times(&mut estimator, &[2, 2, 2, 2000]),
             [3000, 3000, 3000, 2000]
@@ -131,8 +139,7 @@ mod tests {
 
     #[test]
     fn unused_shard_approaches_the_median() {
-        let mut estimator = CapacityEstimator::default();
-        record_times(&mut estimator, &[2, 2, 2, 4]);
+        let mut estimator = create_estimator(&[2, 2, 2, 4]);
         let capacities = Vec::from_iter((0..300).map(|_| record_times(&mut estimator, &[2; 3])[3]));
         assert!(
             capacities[10] < 1700 && capacities[299] > 2950,
@@ -142,8 +149,7 @@ mod tests {
 
     #[test]
     fn returned_shard_comes_first_until_it_is_measured() {
-        let mut estimator = CapacityEstimator::default();
-        record_times(&mut estimator, &[1, 2, 2, 6]);
+        let mut estimator = create_estimator(&[1, 2, 2, 6]);
         estimator.update_capacities(&SHARDS[..3]);
         assert_eq!(
             estimator.update_capacities(&SHARDS)[..2],
