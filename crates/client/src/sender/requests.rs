@@ -69,7 +69,7 @@ impl Sender {
                 digest: request.digest,
                 run: BlockRun { height, run },
             };
-            self.start_uploads(vec![queued], true);
+            drop(self.start_uploads(vec![queued], true));
         }
     }
 }
