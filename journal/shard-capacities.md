@@ -41,3 +41,18 @@ An unused shard has no new samples. If its estimate stayed, every shard would be
 of the unused ones would only rise. They therefore drift towards the median.
 
 Capacities do not choose the serial executor, and do not apply to preloaded batches or to blocks that the coordinator forwards.
+
+## Results
+
+One set of machines in the production layout, with late messages and every root verified; one run each. These had AVX2 but no
+IFMA, so every block used all 16 shards, and only the sizes differ. The equal slices of the first two rows come from a
+`min_slice_transactions` that makes the block too small for capacities. Those of the third come from `646e9e2`.
+
+| load | blocks | p50 / p90, ms, with equal slices | with capacities |
+|---|---|---|---|
+| base | 60; 100 and 60 | 66 / 92 | 52 / 72 and 58 / 74 |
+| sustained | 60 | 118 / 137 | 106 / 130 |
+| peak | 30; 40 | 476 / 544 | 348 / 379 |
+
+The first version took a shard's first sample as its estimate. In the simulator, one tiny slice then gave one of four equal shards 40% of
+the others' capacity, which took six blocks to fade. An estimate now starts at the block's median.
