@@ -31,6 +31,8 @@ pub(super) struct AttemptContext {
     pub(super) has_spare_shard: bool,
     /// Whether the stragglers belong to a later block, whose summaries the watched one needs.
     pub(super) is_descendant: bool,
+    /// Whether the stragglers' hosts have verified their slices, which is most of the work.
+    pub(super) is_verified: bool,
     pub(super) load_level: LoadLevel,
     /// The age of the oldest bulk message in transit to or from the attempt's shards.
     pub(super) transfer_age: Option<Duration>,
@@ -79,7 +81,7 @@ pub(super) struct Decision {
 /// Which repair fits the stragglers.
 #[derive(Clone, Copy, Debug)]
 enum Scope {
-    /// At most a quarter of the slices, or those of one idle host.
+    /// At most a quarter of the slices, those of one idle host, or one job that is not a verification.
     Few,
     /// More, so that only a lack of progress singles them out.
     Many,
@@ -90,7 +92,11 @@ enum Scope {
 }
 
 impl Scope {
-    fn classify_stragglers(stragglers: &Stragglers, context: &AttemptContext) -> Self {
+    fn classify_stragglers(
+        stragglers: &Stragglers,
+        context: &AttemptContext,
+        is_stalled: bool,
+    ) -> Self {
         let (count, slice_count) = (stragglers.len(), context.slice_count);
         let hosts = || stragglers.values().map(|evidence| &evidence.newest);
         let is_active = |host: &HostEvidence| host.is_computing() || host.is_silent();
@@ -98,9 +104,16 @@ impl Scope {
             |it: &SliceEvidence| it.count_backups() < MAX_IDLE_BACKUPS || is_active(&it.newest);
         let is_one_idle_host = hosts()
             .all(|it| !it.is_computing() && Some(it.shard) == hosts().next().map(|it| it.shard));
+        // In a small block no sibling shows a slice to be slow, but only its host can delay its job.
+        let is_one_job = count == 1
+            && hosts().all(HostEvidence::is_computing)
+            && (is_stalled || context.is_verified);
         if !context.has_spare_shard || !stragglers.values().any(can_hedge) {
             Self::Unhedgeable
-        } else if count * 4 <= slice_count || (is_one_idle_host && count < slice_count) {
+        } else if count * 4 <= slice_count
+            || (is_one_idle_host && count < slice_count)
+            || is_one_job
+        {
             Self::Few
         } else if hosts().all(HostEvidence::is_finished) {
             // Their receiver is the cause.
@@ -312,7 +325,7 @@ impl Monitor {
         }
         let hosts = || stragglers.values().map(|it| &it.newest);
         let slices = Vec::from_iter(stragglers.keys().copied());
-        let scope = Scope::classify_stragglers(stragglers, context);
+        let scope = Scope::classify_stragglers(stragglers, context, is_stalled);
         // A further backup would start behind one that already computes.
         let has_working_backup =
             |it: &SliceEvidence| it.count_backups() > 0 && it.newest.is_computing();
@@ -325,10 +338,6 @@ impl Monitor {
             }
             (_, false) => (Action::Wait, Blame::None),
             (Scope::Few | Scope::Many, true) => (Action::Hedge(slices), Blame::Failure),
-            // The only slice of a block has no sibling, but only its own host can fail to compute.
-            (Scope::All, true) if slices.len() == 1 && hosts().all(HostEvidence::is_computing) => {
-                (Action::Hedge(slices), Blame::Failure)
-            }
             (Scope::All, true) => (Action::Hedge(slices[..1].into()), Blame::None),
             (Scope::Unhedgeable, true) => self.choose_last_resort(
                 stragglers,

@@ -16,7 +16,7 @@ use super::{
     sessions::{Session, Sessions},
     stragglers::{SliceEvidence, find_stragglers},
 };
-use crate::{CoordinatorOptions, detector::LoadLevel, timing::TIMING};
+use crate::{CoordinatorOptions, timing::TIMING};
 
 /// What a recovery step found besides backups and retries.
 #[derive(Default)]
@@ -153,10 +153,11 @@ impl Recovery {
                 }
                 self.supply_missing_runs(sessions, &id, poll, repair);
                 let has_backup = self.monitor.backup_count() > backup_count;
-                has_lost_shard |= (has_backup || !repair.context.is_overloaded())
-                    && repair.context.health.take_shard_loss();
-                // Each block of a burst would otherwise wait for its own poll. A backlog hides those waits.
-                if has_backup && repair.context.get_load().level == LoadLevel::Normal {
+                if has_backup || !repair.context.is_overloaded() {
+                    has_lost_shard |= repair.context.health.take_shard_loss();
+                }
+                // Each block of a burst would otherwise wait for its own poll.
+                if has_backup && !repair.context.is_overloaded() {
                     late_shards.extend(self.iter_stragglers(&id).map(|it| it.newest.shard));
                     has_lost_shard = true;
                 }
@@ -325,6 +326,10 @@ impl Recovery {
             slice_count: attempt.live().slice_count.into(),
             has_spare_shard: repair.selection.shards.iter().any(is_spare),
             is_descendant: watched.id() != session.id(),
+            is_verified: slices
+                .iter()
+                .zip(&shards)
+                .all(|(&slice, &shard)| attempt.is_verified_by(slice, shard)),
             load_level: context.get_load().level,
             transfer_age: measure_transfers(attempt, revision, context),
         };

@@ -98,18 +98,21 @@ impl Repair<'_, '_> {
             let is_usable = |shard: &u16| {
                 let is_retiring = health.is_removed(*shard) || selection.build != live.build;
                 is_alive(shard)
-                    && !late_shards.contains(shard)
                     && (selection.shards.contains(shard)
                         || health.detector().is_busy(*shard)
                         || (is_retiring
                             && health.detector().get_state(*shard) == PeerState::Healthy))
             };
-            if hosts.is_empty() || hosts.iter().any(is_usable) {
+            if hosts.is_empty()
+                || hosts
+                    .iter()
+                    .any(|it| is_usable(it) && !late_shards.contains(it))
+            {
                 continue;
             }
             let cause = match hosts.iter().any(is_alive) {
-                true => BackupCause::SlowHost,
                 false => BackupCause::NoWorkingHost,
+                true => BackupCause::SlowHost,
             };
             if !self.start_backup(monitor, session, slice, late_shards, cause)
                 && cause == BackupCause::NoWorkingHost

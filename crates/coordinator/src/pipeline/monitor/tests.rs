@@ -34,6 +34,7 @@ impl Fixture {
                 slice_count,
                 has_spare_shard,
                 is_descendant: false,
+                is_verified: false,
                 load_level: LoadLevel::Normal,
                 transfer_age: None,
             },
