@@ -383,7 +383,7 @@ impl Coordinator {
         }
     }
 
-    fn handle_reachability(&mut self, peer: NodeId, is_reachable: bool) {
+    fn handle_reachability(&mut self, peer: NodeId, is_reachable: bool, outbox: &mut Outbox<Self>) {
         tracing::info!(%peer, is_reachable, "peer reachability changed");
         match peer {
             NodeId::Shard(id) => {
@@ -392,6 +392,18 @@ impl Coordinator {
                     .record_reachability(self.now, id, is_reachable)
             }
             NodeId::State { .. } => {
+                // A standby sends shards nothing. If the replica failed with a zone, it would learn of
+                // that zone's shards only after its first blocks have waited for them.
+                if !is_reachable
+                    && self.election.is_standby()
+                    && self.now >= self.next_shard_heartbeat
+                {
+                    self.next_shard_heartbeat = self.now + TIMING.response_timeout;
+                    let id = self.heartbeats.issue_id(self.now);
+                    for shard in self.health.iter_members() {
+                        outbox.send_message(NodeId::Shard(shard), Message::HeightRequest(id));
+                    }
+                }
                 self.replicas.record_reachability(peer, is_reachable);
                 if let Some(split) = &mut self.split {
                     split.children_mut().record_reachability(peer, is_reachable);
@@ -503,7 +515,7 @@ impl Machine for Coordinator {
             }
             Input::Request { id, request } => self.admit_request(id, request, outbox),
             Input::Reachability { peer, is_reachable } => {
-                self.handle_reachability(peer, is_reachable)
+                self.handle_reachability(peer, is_reachable, outbox)
             }
             Input::Membership(members) => {
                 self.election.set_members(&members);

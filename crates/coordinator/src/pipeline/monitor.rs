@@ -280,7 +280,13 @@ impl Monitor {
             BackupCause::SlowHost | BackupCause::IdleStraggler => byte_count,
             BackupCause::AdvancingStraggler => byte_count * ADVANCING_BACKUP_COST,
         };
-        if self.backup_credit_bytes > 0 {
+        // A debt for a slice that finishes anyway would leave nothing for a failure.
+        let min_credit = if cause == BackupCause::AdvancingStraggler {
+            cost
+        } else {
+            1
+        };
+        if self.backup_credit_bytes >= min_credit as isize {
             self.backup_credit_bytes -= cost as isize;
         } else if cost > 0 && !(cause == BackupCause::IdleStraggler && self.admit_last_resort(now))
         {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiroa_protocol::{Metrics, Timestamp, api::ApiError};
+use kiroa_protocol::{Metrics, SERIAL_SLICE, Timestamp, api::ApiError};
 use kiroa_types::{AttemptId, SessionId};
 
 use super::{
@@ -322,6 +322,11 @@ impl Recovery {
                     .iter()
                     .any(|&it| !attempt.assignment().is_host(it, *shard))
         };
+        // The serial executor verifies nothing, but in a deeper chain it has a queue of blocks.
+        let is_verified = |slice, shard| match slice {
+            SERIAL_SLICE => attempt.live().read_version == session.id().base_version,
+            _ => attempt.is_verified_by(slice, shard),
+        };
         let attempt_context = AttemptContext {
             slice_count: attempt.live().slice_count.into(),
             has_spare_shard: repair.selection.shards.iter().any(is_spare),
@@ -329,7 +334,7 @@ impl Recovery {
             is_verified: slices
                 .iter()
                 .zip(&shards)
-                .all(|(&slice, &shard)| attempt.is_verified_by(slice, shard)),
+                .all(|(&slice, &shard)| is_verified(slice, shard)),
             load_level: context.get_load().level,
             transfer_age: measure_transfers(attempt, revision, context),
         };
@@ -342,7 +347,7 @@ impl Recovery {
             match decision.blame {
                 Blame::Failure => detector.record_failure(now, shard, "it stalls a block"),
                 // A verification may wait in a queue, and the block's own sample measures it.
-                Blame::Delay if !decision.is_advancing || attempt.is_verified_by(slice, shard) => {
+                Blame::Delay if !decision.is_advancing || is_verified(slice, shard) => {
                     detector.record_delay(now, shard)
                 }
                 Blame::Delay | Blame::None => {}

@@ -143,6 +143,15 @@ fn shard_whose_execution_hangs_costs_no_slot() {
 }
 
 #[test]
+fn serial_executor_whose_jobs_hang_costs_no_slot() {
+    let kind = FaultKind::StallJobs(Some(JobClass::Critical));
+    assert_no_block_is_late(
+        vec![build_lasting_fault(NodeId::Shard(0), kind)],
+        "fault.stalled_jobs",
+    );
+}
+
+#[test]
 fn flapping_shard_or_replica_costs_no_slot() {
     for node in [SHARD, name_replica(0, 0)] {
         let isolate = |index| {

@@ -7,7 +7,7 @@ use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, Scenario, Tri
 use kiroa_types::NodeId;
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+    assert_scenario_passes, build_scenario, build_topology, create_fault, millis, name_replica,
 };
 
 const LEADER: NodeId = NodeId::Coordinator(0);
@@ -62,4 +62,22 @@ fn crash_looping_leader_is_replaced_by_a_standby_that_lags_or_once_did() {
         let scenario = build_lagging_scenario(crashes.collect(), lag_end_ms, millis(3000));
         assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
     }
+}
+
+/// The standby must know the zone's shards as lost before its first block, which then needs no backup.
+#[test]
+fn standby_gives_no_work_to_the_shards_of_a_zone_that_was_paused_with_the_leader() {
+    let zone = [
+        LEADER,
+        NodeId::Shard(0),
+        NodeId::Shard(3),
+        name_replica(0, 0),
+    ];
+    let pause = create_fault(100..2000, zone, FaultKind::Pause);
+    let mut scenario = build_scenario(build_topology(2, 6, 1, 3), millis(2000), vec![pause]);
+    scenario.client.interval = millis(100);
+    scenario.client.leader_poll_interval = Some(millis(25));
+    scenario.client.preload_probability = 0.0;
+    let coverage = assert_scenario_passes(scenario, &["fault.pause"]);
+    assert_eq!(coverage.get_count("node.backup_slices"), 0);
 }

@@ -182,6 +182,14 @@ fn find_retry_poll(get_transfer_age: fn(Timestamp) -> Duration) -> Option<u64> {
 }
 
 #[test]
+fn backup_of_a_slice_that_advances_leaves_no_debt() {
+    let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
+    let verdicts = [BackupCause::AdvancingStraggler, BackupCause::SlowHost]
+        .map(|cause| monitor.admit_backup(Timestamp::ZERO, cause, 8 << 20));
+    assert_eq!(verdicts, [false, true]);
+}
+
+#[test]
 fn token_bucket_holds_backups_near_a_tenth_of_the_work() {
     let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
     let mut backup_count = 0;
