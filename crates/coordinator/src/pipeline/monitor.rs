@@ -147,6 +147,11 @@ impl Watch {
         self.deadline
     }
 
+    /// Returns whether an attempt that began at `started_at` first had to wait for earlier blocks.
+    pub(super) fn was_queued(&self, started_at: Timestamp) -> bool {
+        self.runnable_since > started_at + self.expected_duration
+    }
+
     pub(super) fn get_stragglers(&self) -> Option<&Stragglers> {
         Some(&self.stragglers.as_ref()?.0)
     }

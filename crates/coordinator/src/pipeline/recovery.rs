@@ -156,8 +156,12 @@ impl Recovery {
                 if has_backup || !repair.context.is_overloaded() {
                     has_lost_shard |= repair.context.health.take_shard_loss();
                 }
-                // Each block of a burst would otherwise wait for its own poll.
-                if has_backup && !repair.context.is_overloaded() {
+                // Each block of a burst would otherwise wait for its own poll. Under a backlog,
+                // the wait for earlier blocks gives a late shard the time to catch up.
+                let watch = self.watches.get(&id).zip(repair.attempts.get(&id));
+                if has_backup
+                    && watch.is_some_and(|((_, watch), it)| !watch.was_queued(it.started_at()))
+                {
                     late_shards.extend(self.iter_stragglers(&id).map(|it| it.newest.shard));
                     has_lost_shard = true;
                 }
