@@ -78,6 +78,8 @@ struct Suspicion {
 struct Peer {
     is_unreachable: bool,
     suspicion: Option<Suspicion>,
+    /// Whether a block has waited for it, and no full probe has been on time since.
+    has_delayed: bool,
     block_samples: SampleHistory,
     probe_samples: SampleHistory,
     /// By how much its slices recently trailed those of its siblings.
@@ -219,9 +221,13 @@ impl FailureDetector {
         });
     }
 
-    /// Records that an overdue block waited for shard `id`.
+    /// Records that an overdue block waited for shard `id`. Its next probes test its jobs and its
+    /// links to other shards, so that no second block has to show the cause.
     pub(crate) fn record_delay(&mut self, now: Timestamp, id: u16) {
         self.record_block_sample(now, id, true, false);
+        if let Some(peer) = self.peers.get_mut(&id) {
+            (peer.has_delayed, peer.probe.is_current) = (true, false);
+        }
     }
 
     /// Records that a block has executed with a backup. No block in flight shows a shard's health.
@@ -290,6 +296,7 @@ impl FailureDetector {
     fn record_probe_sample(&mut self, now: Timestamp, id: u16, is_late: bool) {
         let level = self.get_load(now).level;
         let peer = self.peers.get_mut(&id).expect("only peers are probed");
+        peer.has_delayed &= !peer.probe.is_full || (is_late && level == LoadLevel::Normal);
         // Queues delay the probes of shards with work, so these then serve only as the reference.
         if peer.suspicion.is_none() && is_late && level > LoadLevel::Normal {
             return;

@@ -23,7 +23,7 @@ pub(super) struct Probe {
     /// The send time, which also identifies the round.
     sent_at: Timestamp,
     is_unanswered: bool,
-    is_full: bool,
+    pub(super) is_full: bool,
     /// The latency of the round's first reply.
     reference: Option<Duration>,
     /// Whether no sign of a fault has followed it.
@@ -33,7 +33,7 @@ pub(super) struct Probe {
 /// The probes to send now.
 pub(crate) struct ProbeRound {
     pub(crate) shards: Vec<u16>,
-    /// For a round that tests the return of slow shards, the healthy ones. Its probes run jobs, and
+    /// For a round that tests slow shards or those that delayed a block, the healthy ones. Its probes run jobs, and
     /// those of slow shards also visit these.
     pub(crate) healthy_shards: Option<Vec<u16>>,
 }
@@ -63,7 +63,9 @@ impl Peer {
                     false => time,
                 }
             }
-            None if samples.is_clean() => sent_at + TIMING.routine_probe_interval * peer_count,
+            None if samples.is_clean() && !self.has_delayed => {
+                sent_at + TIMING.routine_probe_interval * peer_count
+            }
             _ => sent_at,
         }
     }
@@ -113,7 +115,11 @@ impl FailureDetector {
             let peer = &self.peers[&id];
             (
                 peer.get_probe_time(members.len() as u32, timeout),
-                peer.get_state(),
+                peer.get_state().max(if peer.has_delayed {
+                    PeerState::Slow
+                } else {
+                    PeerState::Healthy
+                }),
                 id,
             )
         };

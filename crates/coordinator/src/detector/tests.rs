@@ -281,6 +281,20 @@ fn unreachable_shards_do_not_count_towards_the_probed_links() {
 }
 
 #[test]
+fn shard_that_delayed_one_block_gets_probes_that_visit_the_others() {
+    for (latency, expected) in [(5, vec![]), (200, vec![1])] {
+        let mut fixture = Fixture::new(4);
+        fixture.run_rounds(1, |_| 5);
+        fixture.detector.record_delay(fixture.now, 1);
+        fixture.run_rounds(8, |id| if id == 1 { latency } else { 5 });
+        assert_eq!(
+            (fixture.max_link_count, fixture.list_slow_shards()),
+            (3, expected)
+        );
+    }
+}
+
+#[test]
 fn saturated_cluster_gets_no_probe() {
     let mut fixture = Fixture::new(12);
     fixture
