@@ -137,7 +137,6 @@ define_settings! {
     shard.verification_chunk_transactions: parse_number(1..=MAX_BLOCK_TRANSACTIONS),
     shard.min_hedge_delay: parse_duration(),
     shard.max_hedge_delay: parse_duration(),
-    shard.request_bytes_per_second: parse_number(1..=1 << 50),
     shard.max_preloaded_bytes: parse_number(0..=1 << 40),
     replica.retained_version_count: parse_number(1..=1 << 20),
     replica.retained_version_bytes: parse_number(0..=1 << 50),

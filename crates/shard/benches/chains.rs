@@ -19,7 +19,7 @@ use bytes::Bytes;
 use kiroa_ledger::Ledger;
 use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS};
 use kiroa_reference::Reference;
-use kiroa_shard::{ExecutorInput, SerialExecutor, ShardOptions};
+use kiroa_shard::{ExecutorInput, SerialExecutor};
 use kiroa_types::Block;
 use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
 use pipeline::{Pipeline, check_contributions, execute_requests};
@@ -72,12 +72,6 @@ fn get_read_height(index: usize, depth: usize) -> u64 {
     index.saturating_sub(depth) as u64
 }
 
-/// Returns the shard's `reply_group_bytes`, or the environment variable `REPLY_GROUP_BYTES`.
-fn get_group_bytes() -> usize {
-    let default_bytes = ShardOptions::default().reply_group_bytes;
-    std::env::var("REPLY_GROUP_BYTES").map_or(default_bytes, |text| text.parse().unwrap())
-}
-
 fn run_chain(
     mut reference: Reference,
     blocks: &[Block],
@@ -108,7 +102,7 @@ fn run_chain(
             block.context(),
             read_height,
             &pipeline.requests,
-            get_group_bytes(),
+            0..slice_count,
         );
         let replies = replies.unwrap();
         let reply_bytes = replies.iter().map(|(_, reply)| reply.len()).sum();
@@ -167,7 +161,7 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
                 block,
                 read_height,
                 requests,
-                get_group_bytes(),
+                0..requests.len(),
             )
             .unwrap();
         }

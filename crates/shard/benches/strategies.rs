@@ -101,7 +101,7 @@ impl TimedPipeline<'_> {
                     block,
                     block.height - 1,
                     &self.pipeline.requests,
-                    usize::MAX,
+                    0..SLICE_COUNT,
                 );
                 self.processor_time += start.elapsed();
                 let mut time = link_times[SLICE_COUNT] + start.elapsed() + latency;

@@ -15,13 +15,11 @@ use kiroa_protocol::{
 use kiroa_types::{Hash, NodeId, Topology, ValueList};
 
 use crate::{
-    ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, ShardOptions, SliceContext,
-    SliceExecutor,
+    ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, SliceContext, SliceExecutor,
     counters::Counters,
     exchange::{Exchange, Receipt},
     execution::ChangedKeys,
     outputs::{RetainedKeys, pack_outputs},
-    pacing::compute_request_delay,
     prefetch::{HedgePolicy, PartitionRead},
     preparation::{Preparations, StoredKeys},
     serial_work::SerialWork,
@@ -40,7 +38,6 @@ pub(crate) struct Environment {
     pub(crate) key_subscribers: BTreeSet<NodeId>,
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) verification_meter: VerificationMeter,
-    pub(crate) options: ShardOptions,
     pub(crate) counters: Counters,
 }
 
@@ -149,7 +146,6 @@ pub(crate) struct SliceState {
     stored_keys: Vec<Option<StoredKeys>>,
     /// The keys to which the output may refer.
     retained_keys: Vec<RetainedKeys>,
-    program_received_at: Timestamp,
     /// The completed jobs, without those of `verification`.
     job_count: u64,
 }
@@ -358,9 +354,6 @@ impl Attempt {
         let Some(state) = self.slices.get_mut(&slice) else {
             return;
         };
-        if matches!(input, ExecutorInput::Program(_)) {
-            state.program_received_at = scope.now;
-        }
         state.inputs.push(input);
         state.advance_slice(slice, scope);
     }
@@ -482,7 +475,6 @@ impl Attempt {
         }
         send_results(
             slice,
-            state.program_received_at,
             progress,
             completion.outputs,
             &mut self.exchange,
@@ -496,7 +488,6 @@ impl Attempt {
 /// Sends the dependency messages of `progress`, and `outputs`.
 fn send_results(
     slice: u16,
-    program_received_at: Timestamp,
     progress: Progress,
     outputs: Vec<(NodeId, PackedContribution)>,
     exchange: &mut Exchange,
@@ -504,13 +495,7 @@ fn send_results(
 ) {
     scope.environment.counters.executed_transactions += progress.executed_count as u64;
     for message in progress.messages {
-        if message.destination == SERIAL_SLICE {
-            let options = &scope.environment.options;
-            let delay = compute_request_delay(options, slice, message.payload.len());
-            exchange.schedule_message(program_received_at + delay, slice, message, scope);
-        } else {
-            exchange.send_message(slice, message, scope);
-        }
+        exchange.send_message(slice, message, scope);
     }
     if !outputs.is_empty() {
         scope.record_stage(Stage::Executed);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use bytes::Bytes;
-use kiroa_protocol::{Assignment, Body, MAX_MESSAGE_BYTES, SERIAL_SLICE, Timestamp};
+use kiroa_protocol::{Assignment, Body, MAX_MESSAGE_BYTES, SERIAL_SLICE};
 use kiroa_types::NodeId;
 
 use crate::{DependencyMessage, attempt::Scope};
@@ -28,8 +28,6 @@ pub(crate) struct Exchange {
     assignment: Option<Assignment>,
     /// Every message sent, with its source slice. A later backup needs them too.
     sent: Vec<(u16, DependencyMessage)>,
-    /// The messages that await their send time, by that time and their source slice.
-    scheduled: BTreeMap<(Timestamp, u16), DependencyMessage>,
     /// By source, destination and round.
     received: BTreeMap<(u16, u16, u8), Bytes>,
     /// The messages that overtook the assignment which names their sender or this shard as a host.
@@ -85,37 +83,6 @@ impl Exchange {
             send_dependency(source, &message, shard, scope);
         }
         self.sent.push((source, message));
-    }
-
-    /// Sends `message` at `send_time`, or at once if that has passed. `source` must have no other
-    /// scheduled message.
-    pub(crate) fn schedule_message(
-        &mut self,
-        send_time: Timestamp,
-        source: u16,
-        message: DependencyMessage,
-        scope: &mut Scope<'_>,
-    ) {
-        let replaced = self.scheduled.insert((send_time, source), message);
-        assert!(replaced.is_none(), "a slice has one request");
-        self.send_due_messages(scope);
-    }
-
-    /// Returns when [`Self::send_due_messages`] next has work.
-    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        self.scheduled
-            .keys()
-            .next()
-            .map(|&(send_time, _)| send_time)
-    }
-
-    pub(crate) fn send_due_messages(&mut self, scope: &mut Scope<'_>) {
-        while let Some(entry) = self.scheduled.first_entry()
-            && entry.key().0 <= scope.now
-        {
-            let ((_, source), message) = entry.remove_entry();
-            self.send_message(source, message, scope);
-        }
     }
 
     /// Records the `payload` that a host of `source` sent to `destination` in `round`.

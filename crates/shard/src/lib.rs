@@ -10,7 +10,6 @@ mod execution;
 mod intake;
 mod options;
 mod outputs;
-mod pacing;
 mod path_probes;
 mod prefetch;
 mod preparation;

@@ -16,12 +16,6 @@ pub struct ShardOptions {
     /// A preloaded batch's keys go to a partition's replicas ahead of ordering if it has this many
     /// there. Fewer keys take less time in a request than the further messages do.
     pub min_stored_key_count: usize,
-    /// The serial executor replies whenever it has executed this many bytes of a block's requests.
-    /// A lower value sends outputs earlier, and repeats more keys in them. It is no node setting,
-    /// because it must stay the same when a shard restarts within an attempt.
-    pub reply_group_bytes: usize,
-    /// The rate at which the slices of a block together send their requests to the serial executor.
-    pub request_bytes_per_second: u64,
 }
 
 impl Default for ShardOptions {
@@ -32,8 +26,6 @@ impl Default for ShardOptions {
             max_hedge_delay: Duration::from_secs(1),
             max_preloaded_bytes: 128 << 20,
             min_stored_key_count: 1024,
-            reply_group_bytes: 768 << 10,
-            request_bytes_per_second: 400_000_000,
         }
     }
 }

@@ -84,7 +84,7 @@ impl SerialHost {
         }
     }
 
-    /// Starts the next group of requests of each idle chain, if it has arrived.
+    /// Starts a job for each idle chain whose next block has new requests.
     pub(crate) fn start_jobs(
         &mut self,
         now: Timestamp,
@@ -109,7 +109,7 @@ impl SerialHost {
                 continue;
             };
             let groups = jobs.entry(key).or_default();
-            if !group.is_last() || groups.len() + 1 == MAX_JOB_BLOCKS {
+            if !group.is_last || groups.len() + 1 == MAX_JOB_BLOCKS {
                 blocked.push(key);
             }
             groups.push((live.get_tag(), group));
@@ -141,29 +141,26 @@ impl SerialHost {
         attempt: &mut Attempt,
         scope: &mut Scope<'_>,
     ) -> Option<RequestGroup> {
-        if (self.chains.get(&key)).is_some_and(|chain| chain.executor.is_none()) {
+        let chain = self.chains.get(&key);
+        if chain.is_some_and(|chain| chain.executor.is_none()) {
             return None;
         }
-        let group = attempt.serial_work.take_group(&attempt.exchange, scope)?;
+        // A backup can get an earlier block between two requests of a later one, and has then dropped
+        // the later one's cells (P1).
+        let has_block = chain.is_some_and(|chain| chain.tag == Some(scope.live.get_tag()));
+        let work = &mut attempt.serial_work;
+        let group = work.take_group(&attempt.exchange, has_block, scope)?;
         let chain = self.chains.entry(key).or_insert_with(|| HostedChain {
             executor: Some(Box::new(self.spare_executor.take().unwrap_or_default())),
             versions: VecDeque::new(),
             tag: None,
         });
-        // A backup can get an earlier block between two groups of a later one, and has then dropped
-        // the later one's cells (P1).
-        let is_next = match group.is_first() {
-            true => chain.begin_block(scope.live),
-            false => chain.tag == Some(scope.live.get_tag()),
-        };
-        if !is_next {
-            attempt
-                .serial_work
-                .fail_work(SliceFailure::ChainBroken, scope);
+        if group.is_first && !chain.begin_block(scope.live) {
+            work.fail_work(SliceFailure::ChainBroken, scope);
             return None;
         }
-        scope.environment.counters.serial_blocks += u64::from(group.is_first());
-        if group.is_last() {
+        scope.environment.counters.serial_blocks += u64::from(group.is_first);
+        if group.is_last {
             let version = scope.live.session.derive_version();
             chain.versions.push_back(version);
         }

@@ -10,35 +10,29 @@ use crate::{
     exchange::Exchange,
 };
 
-/// The replies of a [`RequestGroup`], each with its slice.
+/// After a block's last [`RequestGroup`], the replies, each with its slice.
 pub(crate) type GroupResult = Result<Vec<(u16, Bytes)>, ExecutionError>;
 
-/// Consecutive requests of one block, which are executed and answered together.
+/// The requests of one block that one job takes.
 pub(crate) struct RequestGroup {
     context: Arc<SliceContext>,
-    first_slice: usize,
-    requests: Vec<Bytes>,
+    /// In slice order.
+    requests: Vec<(u16, Bytes)>,
+    pub(crate) is_first: bool,
+    pub(crate) is_last: bool,
 }
 
 impl RequestGroup {
-    pub(crate) fn is_first(&self) -> bool {
-        self.first_slice == 0
-    }
-
-    pub(crate) fn is_last(&self) -> bool {
-        self.first_slice + self.requests.len() == self.context.placements.len()
-    }
-
     pub(crate) fn execute_requests(self, executor: &mut SerialExecutor) -> GroupResult {
-        let context = &*self.context;
-        if self.is_first() {
+        let (context, mut replies) = (&*self.context, Vec::new());
+        if self.is_first {
             let slice_count = context.placements.len() as u16;
             executor.begin_block(&context.block, context.read_height, slice_count)?;
         }
-        for request in &self.requests {
-            executor.execute_request(&*context.runtime, request)?;
+        for (slice, request) in &self.requests {
+            replies = executor.add_request(&*context.runtime, *slice, request)?;
         }
-        Ok(executor.take_replies())
+        Ok(replies)
     }
 }
 
@@ -47,8 +41,8 @@ impl RequestGroup {
 pub(crate) struct SerialWork {
     /// `None` if no assignment has given this shard the work, or it failed.
     context: Option<Arc<SliceContext>>,
-    /// The first slice whose request no job has taken.
-    next_slice: usize,
+    /// The slices whose requests no job has taken, in ascending order.
+    remaining_slices: Vec<u16>,
     is_running: bool,
     job_count: u64,
 }
@@ -56,6 +50,7 @@ pub(crate) struct SerialWork {
 impl SerialWork {
     pub(crate) fn new(context: Arc<SliceContext>) -> Self {
         Self {
+            remaining_slices: (0..context.placements.len() as u16).collect(),
             context: Some(context),
             ..Self::default()
         }
@@ -68,8 +63,7 @@ impl SerialWork {
 
     /// Returns whether every reply is sent. The exchange retains them for backups.
     fn is_finished(&self) -> bool {
-        let slice_count = self.context.as_ref().map(|it| it.placements.len());
-        !self.is_running && slice_count == Some(self.next_slice)
+        !self.is_running && self.remaining_slices.is_empty()
     }
 
     /// Returns whether this shard has the work, and has neither finished nor failed it.
@@ -89,33 +83,35 @@ impl SerialWork {
         })
     }
 
-    /// Returns the next group of requests, if all of them have arrived.
+    /// Returns the requests that have arrived and that no job has taken, if there are any.
     ///
-    /// A group ends by the sizes of the requests and not by their arrival, so that an executor which
-    /// restarts and receives them again sends the same replies.
+    /// Unless the executor `has_block`, it has dropped what it got of this block, and gets that again.
+    /// No reply has left before the last request, so that changes no message.
     pub(crate) fn take_group(
         &mut self,
         exchange: &Exchange,
+        has_block: bool,
         scope: &mut Scope<'_>,
     ) -> Option<RequestGroup> {
         let context = self.context.as_ref().filter(|_| !self.is_running)?;
-        let (mut requests, mut byte_count) = (Vec::new(), 0);
-        for slice in self.next_slice..context.placements.len() {
-            let request = exchange.find_request(slice as u16)?;
-            requests.push(request);
-            byte_count += request.len();
-            if byte_count >= scope.environment.options.reply_group_bytes {
-                break;
-            }
+        let slice_count = context.placements.len();
+        if !has_block && self.remaining_slices.len() < slice_count {
+            self.remaining_slices = (0..slice_count as u16).collect();
         }
-        scope.environment.counters.serial_request_bytes += byte_count as u64;
-        let first_slice = self.next_slice;
-        self.next_slice += requests.len();
+        let (is_first, mut requests) = (self.remaining_slices.len() == slice_count, Vec::new());
+        self.remaining_slices.retain(|&slice| {
+            let request = exchange.find_request(slice);
+            requests.extend(request.map(|request| (slice, request.clone())));
+            request.is_none()
+        });
+        let byte_counts = requests.iter().map(|(_, request)| request.len() as u64);
+        scope.environment.counters.serial_request_bytes += byte_counts.sum::<u64>();
         self.is_running = !requests.is_empty();
         self.is_running.then(|| RequestGroup {
             context: context.clone(),
-            first_slice,
-            requests: requests.into_iter().cloned().collect(),
+            requests,
+            is_first,
+            is_last: self.remaining_slices.is_empty(),
         })
     }
 
@@ -124,7 +120,7 @@ impl SerialWork {
         scope.report_failure(SERIAL_SLICE, failure);
     }
 
-    /// Sends the replies of the running group.
+    /// Ends the running group, and sends the replies if it was the last.
     pub(crate) fn handle_result(
         &mut self,
         result: GroupResult,

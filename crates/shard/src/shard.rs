@@ -70,7 +70,6 @@ impl Shard {
                 key_subscribers: BTreeSet::new(),
                 hedge_policy: HedgePolicy::new(&options),
                 verification_meter: Default::default(),
-                options,
                 counters: Counters::default(),
             },
             intake: Intake::new(index, runtime, topology.partitioning, options),
@@ -475,10 +474,7 @@ impl Machine for Shard {
                 topology.include_members(&members.shards, &members.coordinators);
                 self.members = members;
             }
-            Input::Timeout => self.visit_attempts(now, outbox, |attempt, scope| {
-                attempt.hedge_late_reads(scope);
-                attempt.exchange.send_due_messages(scope);
-            }),
+            Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
         }
         self.send_prepared_keys(outbox);
         let meter = &mut self.environment.verification_meter;
@@ -486,14 +482,9 @@ impl Machine for Shard {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        let send_times = self
-            .fence
-            .iter_states()
-            .filter_map(|(_, attempt)| attempt.exchange.poll_timeout());
         (self.fence.iter_states())
             .flat_map(|(_, attempt)| attempt.iter_reads())
             .filter_map(|read| read.get_deadline(&self.environment.hedge_policy))
-            .chain(send_times)
             .min()
     }
 

@@ -38,7 +38,7 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 fn encode_request(cell_count: usize) -> Vec<u8> {
     const ABSENT_VALUE: u64 = 2;
     let mut request = vec![0];
-    for count in [0, 0, 0, 0, cell_count, 0] {
+    for count in [0, 0, cell_count, 0] {
         append_varint(&mut request, count as u64);
     }
     (0..cell_count).for_each(|_| append_varint(&mut request, ABSENT_VALUE));
@@ -51,15 +51,16 @@ fn measure_execution(requests: Vec<Vec<u8>>) -> (bool, usize) {
         height: 1,
         fee_recipient: Default::default(),
     };
+    let requests = Vec::from_iter(requests.into_iter().map(bytes::Bytes::from));
     let mut executor = SerialExecutor::new();
     let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
     PEAK_BYTES.store(initial_bytes, Relaxed);
     executor
         .begin_block(&block, 0, requests.len() as u16)
         .unwrap();
-    let result = requests
-        .iter()
-        .try_for_each(|request| executor.execute_request(&Ledger, request));
+    let mut slices = (0..).zip(&requests);
+    let result =
+        slices.try_for_each(|(slice, it)| executor.add_request(&Ledger, slice, it).map(drop));
     (result.is_ok(), PEAK_BYTES.load(Relaxed) - initial_bytes)
 }
 

@@ -22,8 +22,8 @@ use crate::{
 const MAX_COMPARED_UPDATES: usize = 64;
 
 impl Store {
-    /// Resolves one block's updates against `base`, without changing the store. A key gets the
-    /// value of the last list that sets it, and then the credits of all lists.
+    /// Resolves one block's updates against `base`, without changing the store. The result does
+    /// not depend on the order of the updates or on their division into lists.
     pub fn resolve(
         &self,
         base: StateVersion,
@@ -117,8 +117,8 @@ impl Store {
     }
 }
 
-/// Sorts `updates`, whose keys share `depth` bits, stably by key. A counting sort on the next bits
-/// leaves few keys out of order, so the comparison sorts that follow are short.
+/// Sorts `updates`, whose keys share `depth` bits, by key. A counting sort on the next bits leaves
+/// few keys out of order, so the comparison sorts that follow are short.
 fn sort_updates<'a>(updates: &[KeyUpdate<'a>], depth: u32) -> Vec<KeyUpdate<'a>> {
     let bit_count = (updates.len().max(1).ilog2() + 3).min(20);
     let find_bin = |update: &KeyUpdate<'_>| extract_bits(update.prefix, depth, bit_count);
@@ -148,7 +148,7 @@ fn sort_updates<'a>(updates: &[KeyUpdate<'a>], depth: u32) -> Vec<KeyUpdate<'a>>
             bin.copy_from_slice(&sorted_bin);
             continue;
         }
-        bin.sort_by(|left, right| {
+        bin.sort_unstable_by(|left, right| {
             left.prefix
                 .cmp(&right.prefix)
                 .then_with(|| compare_keys(left.get_key(), right.get_key()))
@@ -181,20 +181,16 @@ fn resolve_updates(
     Ok(changes.finish(range))
 }
 
-/// Returns the last `Set` of a key, and the sum of its credits.
+/// Returns the at most one `Set` of a key, and the sum of its credits.
 #[inline(always)]
 fn fold_updates<'a>(updates: &[KeyUpdate<'a>]) -> Result<(Option<&'a [u8]>, u64), StoreError> {
     let (mut set_value, mut credit) = (None, 0u64);
-    for &update in updates {
+    for update in updates {
         match update.get_update() {
             Update::Credit(amount) => credit = credit.wrapping_add(amount),
-            Update::Set(value) => {
-                if set_value.is_some_and(|(earlier, _)| update.is_in_list_of(earlier)) {
-                    return Err(StoreError::DuplicateKey(*update.get_key()));
-                }
-                set_value = Some((update, value));
-            }
+            Update::Set(value) if set_value.is_none() => set_value = Some(value),
+            Update::Set(_) => return Err(StoreError::DuplicateKey(*update.get_key())),
         }
     }
-    Ok((set_value.map(|(_, value)| value), credit))
+    Ok((set_value, credit))
 }

@@ -92,11 +92,6 @@ impl<'a> KeyUpdate<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn is_in_list_of(self, other: Self) -> bool {
-        std::ptr::eq(self.pool, other.pool)
-    }
-
-    #[inline(always)]
     pub(crate) fn get_update(self) -> Update<'a> {
         match self.entry.is_credit {
             true => Update::Credit(u64::from_le_bytes(self.entry.slot.get_inline_value().0)),

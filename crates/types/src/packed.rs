@@ -194,8 +194,7 @@ impl ValueListBuilder {
     }
 }
 
-/// A change to one key. A slice's output has at most one `Set` for a key. That of the block's last
-/// such slice counts, and the credits of all slices apply after it.
+/// A change to one key. A block's output has at most one `Set` for a key; its credits apply after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Update<'a> {
     /// Replaces the value; empty deletes the record.

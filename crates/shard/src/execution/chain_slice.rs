@@ -102,15 +102,11 @@ impl ChainSlice {
         let mut groups: [Vec<u32>; CellGroup::COUNT] = Default::default();
         for (key, (marks, key_use)) in (0..).zip(key_marks.iter().zip(&key_uses)) {
             if marks.is_shared() | (key_use.access_count > 0) {
-                let group = CellGroup::classify_cell(
-                    marks.is_shared(),
-                    marks.is_stale(),
-                    key_use.is_observed,
-                );
+                let group = CellGroup::classify_cell(marks.is_shared(), key_use.is_observed);
                 groups[group as usize].push(key);
             }
         }
-        let shared_keys = groups[..CellGroup::SHARED.len()].iter().flatten();
+        let shared_keys = groups[..CellGroup::SHARED_COUNT].iter().flatten();
         let identities =
             (context.fingerprinter).compute_identities(shared_keys.map(|&key| keys[key as usize]));
         Ok(Self {
@@ -211,7 +207,7 @@ impl ChainSlice {
         );
         header.append_to(&mut bytes);
         for (group, keys) in self.groups.iter().enumerate() {
-            let is_shared = group < CellGroup::SHARED.len();
+            let is_shared = group < CellGroup::SHARED_COUNT;
             for &key in keys {
                 let (index, key_use) = (key as usize, self.key_uses[key as usize]);
                 if key_use.is_observed {
@@ -220,7 +216,7 @@ impl ChainSlice {
                         move_change(&mut self.cells, key, key_use, &mut items);
                     }
                 } else if is_shared {
-                    Datum::append_change(&mut bytes, &self.cells, index, 0);
+                    Datum::append_change(&mut bytes, &self.cells, index);
                     self.cells.discard_change(index);
                 }
             }
@@ -250,7 +246,7 @@ impl ChainSlice {
                 *status = *reply.split_off_first()?;
             }
         }
-        let (shared, private) = self.groups.split_at(CellGroup::SHARED.len());
+        let (shared, private) = self.groups.split_at(CellGroup::SHARED_COUNT);
         for &key in private.iter().chain(shared).flatten() {
             Datum::take(&mut reply)?.merge_into(&mut self.cells, key as usize);
         }

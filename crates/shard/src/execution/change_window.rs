@@ -9,7 +9,7 @@ use kiroa_planner::{CellIdentity, MAX_WINDOW_ENTRIES, WindowQueue, ZeroedArray};
 use kiroa_types::{Cells, Value, prefetch_ahead, prefetch_line};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::{datum::Datum, prefetched::Prefetched, serial_message::CellGroup};
+use super::{datum::Datum, prefetched::Prefetched};
 
 /// The number of cells by which loads of entries run ahead. Loads from the index, which name those
 /// entries, run ahead twice as far.
@@ -166,7 +166,7 @@ impl ChangeWindow {
     }
 
     #[inline(always)]
-    fn push_entry(&mut self, identity: &CellIdentity, content: Content) {
+    fn push_entry(&mut self, identity: &CellIdentity) {
         let position = self.entries.count_items() as u32 + 1;
         let distance = position - self.get_newest_position(identity);
         let bucket = self.find_bucket(identity);
@@ -175,105 +175,87 @@ impl ChangeWindow {
             identity: *identity,
             word: 0,
             distance,
-            content,
+            content: Content::UNLOADED_CELL,
         });
     }
 
-    /// Applies the datums of the cells of a shared `group`, which `bytes` start with, and returns
-    /// the other bytes, or `None` if the datums are malformed. It appends to `cell_indexes` the
-    /// block's cell for each of `identities`. A new identity gets the next of `cells`.
-    pub(super) fn bind_cells<'a>(
+    /// Returns the index of the current block's cell for `identities[offset]`, which is the next one
+    /// if that identity is new, and starts loading what later offsets need.
+    #[inline(always)]
+    fn bind_cell(&mut self, identities: &[CellIdentity], offset: usize) -> u32 {
+        if let Some(later) = identities.get(offset + 2 * PREFETCH_DISTANCE) {
+            prefetch_line(&self.stamps[self.find_bucket(later)]);
+            prefetch_ahead(later);
+        }
+        if let Some(later) = identities.get(offset + PREFETCH_DISTANCE) {
+            let position = self.get_newest_position(later) as usize;
+            self.entries.prefetch_item(position.wrapping_sub(1));
+        }
+        let identity = &identities[offset];
+        let position = self.find_position(identity) as usize;
+        let cell = position.checked_sub(self.block_start + 1);
+        cell.unwrap_or_else(|| {
+            self.push_entry(identity);
+            self.count_block_entries() - 1
+        }) as u32
+    }
+
+    /// Appends to `cell_indexes` the block's cell for each of `identities`.
+    #[inline(never)]
+    pub(super) fn bind_unobserved_cells(
         &mut self,
-        group: CellGroup,
         identities: &[CellIdentity],
-        bytes: &'a [u8],
+        cell_indexes: &mut Vec<u32>,
+    ) {
+        cell_indexes.extend((0..identities.len()).map(|offset| self.bind_cell(identities, offset)));
+    }
+
+    /// Like [`Self::bind_unobserved_cells`], and gives each cell its base value unless it has one.
+    /// `rest` starts with their prefetched values. Returns the other bytes, or `None` if a value is
+    /// malformed.
+    ///
+    /// All slices of a block prefetch at one version, so any of them yields the same base value, and
+    /// the block's own changes apply on top of it before or after this call.
+    #[inline(never)]
+    pub(super) fn bind_observed_cells<'a>(
+        &mut self,
+        identities: &[CellIdentity],
+        mut rest: &'a [u8],
         cells: &mut Cells,
         cell_indexes: &mut Vec<u32>,
     ) -> Option<&'a [u8]> {
-        let bind_group = match group {
-            CellGroup::FreshObserved => Self::bind_group::<false, true>,
-            CellGroup::FreshUnobserved => Self::bind_group::<false, false>,
-            CellGroup::StaleObserved => Self::bind_group::<true, true>,
-            CellGroup::StaleUnobserved => Self::bind_group::<true, false>,
-            CellGroup::PrivateObserved | CellGroup::PrivateUnobserved => return None,
-        };
-        let start = cell_indexes.len();
-        cell_indexes.resize(start + identities.len(), 0);
-        bind_group(self, identities, &mut cell_indexes[start..], bytes, cells)
-    }
-
-    #[inline(never)]
-    fn bind_group<'a, const IS_STALE: bool, const IS_OBSERVED: bool>(
-        &mut self,
-        identities: &[CellIdentity],
-        cell_indexes: &mut [u32],
-        mut rest: &'a [u8],
-        cells: &mut Cells,
-    ) -> Option<&'a [u8]> {
-        let content = [Content::UNLOADED_CELL, Content::LOADED_CELL][usize::from(IS_OBSERVED)];
         let mut lookups = Vec::with_capacity(MAX_LOOKUPS);
-        for (offset, (identity, cell)) in identities.iter().zip(cell_indexes).enumerate() {
-            if let Some(later) = identities.get(offset + 2 * PREFETCH_DISTANCE) {
-                prefetch_line(&self.stamps[self.find_bucket(later)]);
-                prefetch_ahead(later);
-            }
-            if IS_STALE && let Some(later) = identities.get(offset + PREFETCH_DISTANCE) {
-                let index = (self.get_newest_position(later) as usize).wrapping_sub(1);
-                self.entries.prefetch_item(index);
-                cells.prefetch_cell(index.saturating_sub(self.block_start));
-            }
+        for (offset, identity) in identities.iter().enumerate() {
+            let cell = self.bind_cell(identities, offset);
+            cell_indexes.push(cell);
             prefetch_ahead(rest.as_ptr());
-            // No earlier request of the block names a fresh cell: its slice would have modified the
-            // cell or seen it stale, and either makes it stale here.
-            let mut position = if IS_STALE {
-                self.find_position(identity)
-            } else {
-                0
-            };
-            let mut needs_value = true;
-            if position as usize > self.block_start {
-                let entry = &mut self.entries[position as usize - 1];
-                *cell = position - 1 - self.block_start as u32;
-                needs_value =
-                    entry.content == Content::UNLOADED_CELL && !cells.is_written(*cell as usize);
-                if IS_OBSERVED {
-                    entry.content = Content::LOADED_CELL;
-                }
-                position = position.saturating_sub(entry.distance);
-            } else {
-                *cell = self.count_block_entries() as u32;
-                self.push_entry(identity, content);
-            }
-            if !IS_OBSERVED {
-                Datum::take(&mut rest)?.merge_into(cells, *cell as usize);
+            let value = Prefetched::take(&mut rest)?;
+            let index = self.block_start + cell as usize;
+            let entry = &mut self.entries[index];
+            if std::mem::replace(&mut entry.content, Content::LOADED_CELL) == Content::LOADED_CELL {
                 continue;
             }
-            let value = Prefetched::take(&mut rest)?;
-            if !IS_STALE {
-                value
-                    .apply_change(Datum::NONE)
-                    .load_into(cells, *cell as usize);
-            } else if needs_value {
-                self.entries
-                    .prefetch_item((position as usize).wrapping_sub(1));
-                lookups.push(Lookup {
-                    identity,
-                    value,
-                    credit: 0,
-                    position,
-                    cell: *cell,
-                });
-                if lookups.len() == MAX_LOOKUPS {
-                    self.finish_lookups(&mut lookups, cells);
-                }
+            let position = (index as u32 + 1).saturating_sub(entry.distance);
+            self.entries
+                .prefetch_item((position as usize).wrapping_sub(1));
+            cells.prefetch_cell(cell as usize);
+            lookups.push(Lookup {
+                identity,
+                value,
+                credit: 0,
+                position,
+                cell,
+            });
+            if lookups.len() == MAX_LOOKUPS {
+                self.finish_lookups(&mut lookups, cells);
             }
         }
         self.finish_lookups(&mut lookups, cells);
         Some(rest)
     }
 
-    /// Loads the base value of each of `lookups` into its cell. They advance one entry at a time, so
-    /// that the cache misses of different lists overlap.
+    /// Loads the base value of each of `lookups` into its cell, unless the block has replaced that
+    /// value. They advance one entry at a time, so that the cache misses of different lists overlap.
     #[inline(never)]
     fn finish_lookups(&self, lookups: &mut Vec<Lookup<'_>>, cells: &mut Cells) {
         while !lookups.is_empty() {
@@ -282,7 +264,10 @@ impl ChangeWindow {
                     self.entries.prefetch_item(lookup.position as usize - 1);
                     return true;
                 };
-                (lookup.value.apply_change(change)).load_into(cells, lookup.cell as usize);
+                let cell = lookup.cell as usize;
+                if !cells.is_written(cell) {
+                    lookup.value.apply_change(change).load_into(cells, cell);
+                }
                 false
             });
         }
@@ -368,23 +353,20 @@ mod tests {
         for height in 0..10 {
             window.begin_block(height.min(1) as usize, &cells).unwrap();
             cells.remove_cells();
-            let (group, count, datum) = match height % 2 {
-                0 => (CellGroup::StaleUnobserved, 300, Datum::Credit(height)),
-                _ => (CellGroup::StaleObserved, 600, Datum::Counter(1000)),
-            };
-            let (mut bytes, mut indexes) = (Vec::new(), Vec::new());
-            (0..count).for_each(|_| datum.append_to(&mut bytes));
+            let (count, mut indexes) = (300 + 300 * (height as usize % 2), Vec::new());
             cells.extend_to_count(count);
-            assert_eq!(
-                window.bind_cells(
-                    group,
-                    &identities[..count],
-                    &bytes,
-                    &mut cells,
-                    &mut indexes
-                ),
-                Some(&[][..])
-            );
+            if height % 2 == 0 {
+                window.bind_unobserved_cells(&identities[..count], &mut indexes);
+                for &cell in &indexes {
+                    Datum::Credit(height).merge_into(&mut cells, cell as usize);
+                }
+            } else {
+                let mut bytes = Vec::new();
+                (0..count).for_each(|_| Datum::Counter(1000).append_to(&mut bytes));
+                let rest =
+                    window.bind_observed_cells(&identities, &bytes, &mut cells, &mut indexes);
+                assert_eq!(rest, Some(&[][..]));
+            }
             for cell in (0..count).filter(|_| height % 2 == 1) {
                 let expected = 1000 + if cell < 300 { height - 1 } else { 0 };
                 assert_eq!(cells.resolve_counter(cell), Some(expected));

@@ -50,25 +50,16 @@ impl<'a> Datum<'a> {
         }
     }
 
-    /// Appends the net change of cell `index`, less `reported_credit`.
+    /// Appends the net change of cell `index`.
     #[inline(always)]
-    pub(super) fn append_change(
-        bytes: &mut Vec<u8>,
-        cells: &'a Cells,
-        index: usize,
-        reported_credit: u64,
-    ) {
+    pub(super) fn append_change(bytes: &mut Vec<u8>, cells: &'a Cells, index: usize) {
         // The common forms take no branch, because their mix is unpredictable.
         let is_written = cells.is_written(index);
         let counter = cells.resolve_counter(index);
         let number =
-            select_unpredictable(is_written, counter.unwrap_or(0), cells.get_credit(index))
-                .wrapping_sub(reported_credit);
+            select_unpredictable(is_written, counter.unwrap_or(0), cells.get_credit(index));
         if (number >> 62 != 0) | (is_written & counter.is_none()) {
-            let change = Self::from_change(cells, index);
-            return change
-                .add_credit(reported_credit.wrapping_neg())
-                .append_to(bytes);
+            return Self::from_change(cells, index).append_to(bytes);
         }
         let kind = select_unpredictable(is_written, COUNTER_KIND, CREDIT_KIND);
         append_varint(bytes, number << 2 | kind);

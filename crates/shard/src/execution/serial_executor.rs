@@ -1,5 +1,7 @@
 //! Execution of the dependent transactions of a chain, in block order on one thread.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use kiroa_types::{
     BlockContext, Cells, CompactRuntime, Runtime, SlotState,
@@ -20,30 +22,40 @@ const MAX_ANTICIPATED_CELLS: usize = 1 << 19;
 
 /// Executes the requests of one chain's slices, and retains the changes that later blocks need.
 ///
-/// A block is one call of [`Self::begin_block`], and one of [`Self::execute_request`] for each slice
-/// in order. [`Self::take_replies`] may follow any request and must follow the last. After an error,
-/// no block can begin and no request execute.
+/// A block is one call of [`Self::begin_block`], and one of [`Self::add_request`] for each slice in
+/// any order. After an error, no block can begin and no request execute.
 #[derive(Default)]
 pub struct SerialExecutor {
     window: ChangeWindow,
     /// The shared cells of the current block, followed during a request by its private cells.
     cells: Cells,
-    /// For each cell of the current request, its index in `cells`.
-    cell_indexes: Vec<u32>,
-    replies: PendingReplies,
     block: Option<BlockProgress>,
     has_failed: bool,
     executed_count: u64,
 }
 
 /// The last block that has begun.
-#[derive(Clone, Copy)]
 struct BlockProgress {
     context: BlockContext,
+    /// The first slice whose request has not executed.
     next_slice: u16,
     slice_count: u16,
-    /// The sum over the executed requests.
+    /// The sum over the added requests.
     cell_count: usize,
+    /// The requests that wait for that of an earlier slice.
+    waiting_requests: BTreeMap<u16, BoundRequest>,
+    replies: PendingReplies,
+}
+
+/// A request whose shared cells are found and loaded. That half of the work needs no order, so it
+/// overlaps with the wait for the slowest slice.
+struct BoundRequest {
+    is_reply_required: bool,
+    cell_counts: [usize; CellGroup::COUNT],
+    /// For each shared cell, its index in [`SerialExecutor::cells`].
+    cell_indexes: Vec<u32>,
+    /// What follows the datums of [`CellGroup::SharedObserved`].
+    rest: Bytes,
 }
 
 impl SerialExecutor {
@@ -74,7 +86,9 @@ impl SerialExecutor {
         slice_count: u16,
     ) -> Result<(), ExecutionError> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
-        let finished_height = (self.block)
+        let finished_height = self
+            .block
+            .as_ref()
             .filter(|block| block.next_slice == block.slice_count)
             .map(|block| block.context.height);
         let base_height = context.height.checked_sub(1);
@@ -88,94 +102,119 @@ impl SerialExecutor {
                 read_height,
             })?;
         self.cells.remove_cells();
-        self.replies.begin_block();
         self.block = Some(BlockProgress {
             context: *context,
             next_slice: 0,
             slice_count,
             cell_count: 0,
+            waiting_requests: BTreeMap::new(),
+            replies: PendingReplies::default(),
         });
         self.has_failed = false;
         Ok(())
     }
 
-    /// Executes the `request` of the current block's next slice.
-    pub fn execute_request(
+    /// Adds the `request` of `slice` to the current block, and executes those that no longer wait for
+    /// an earlier one. The block's last call returns all replies, each with its slice.
+    pub fn add_request(
         &mut self,
         runtime: &dyn Runtime,
-        mut request: &[u8],
-    ) -> Result<(), ExecutionError> {
+        slice: u16,
+        request: &Bytes,
+    ) -> Result<Vec<(u16, Bytes)>, ExecutionError> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
         let runtime = runtime
             .get_compact_form()
             .ok_or(ExecutionError::NoCompactForm)?;
-        let error = ExecutionError::MalformedRequest(self.block.map_or(0, |it| it.next_slice));
-        let mut block = (self.block)
-            .filter(|block| !has_failed && block.next_slice < block.slice_count)
-            .ok_or(error)?;
-        let header = RequestHeader::take(&mut request).ok_or(error)?;
-        // A cell takes 32 bytes for as little as 1 of a request. Each is a declared access.
-        block.cell_count += header.count_cells();
-        if block.cell_count > MAX_BLOCK_ACCESSES {
-            return Err(error);
+        let is_awaited = |block: &mut BlockProgress| {
+            !has_failed
+                && (block.next_slice..block.slice_count).contains(&slice)
+                && !block.waiting_requests.contains_key(&slice)
+        };
+        let error = ExecutionError::MalformedRequest(slice);
+        let mut block = self.block.take_if(is_awaited).ok_or(error)?;
+        let request = self.bind_request(&mut block, request).ok_or(error)?;
+        block.waiting_requests.insert(slice, request);
+        while let Some(request) = block.waiting_requests.remove(&block.next_slice) {
+            self.execute_request(runtime, &mut block, request)
+                .ok_or(ExecutionError::MalformedRequest(block.next_slice))?;
+            block.next_slice += 1;
         }
-        self.load_cells(&block, &header, &mut request)
-            .and_then(|()| self.execute_items(runtime, &block, &header, request))
-            .ok_or(error)?;
-        block.next_slice += 1;
+        let replies = match block.next_slice == block.slice_count {
+            true => std::mem::take(&mut block.replies).finish_replies(&self.cells),
+            false => Vec::new(),
+        };
         (self.block, self.has_failed) = (Some(block), false);
-        Ok(())
+        Ok(replies)
     }
 
-    /// Gives each cell of a request its index and its datum, which it removes from `rest`.
-    fn load_cells(
-        &mut self,
-        block: &BlockProgress,
-        header: &RequestHeader<'_>,
-        rest: &mut &[u8],
-    ) -> Option<()> {
-        let mut identities = header.identities;
-        // Growing the window for each request would rebuild its index several times.
-        // A slice shares new cells with the later ones, so the mean slice has half as many as the first.
-        let anticipated_count = match block.next_slice {
-            0 => MAX_ANTICIPATED_CELLS.min(identities.len() * usize::from(block.slice_count) / 2),
+    /// Returns `None` if `request` is malformed, or exceeds the limits of `block` or of the window.
+    fn bind_request(&mut self, block: &mut BlockProgress, request: &Bytes) -> Option<BoundRequest> {
+        let mut rest = &request[..];
+        let header = RequestHeader::take(&mut rest)?;
+        let shared_count = header.identities.len();
+        // Growing the window for each request would rebuild its index several times. A slice adds
+        // cells only if a later one needs them, so on average at most half of its cells are new.
+        let anticipated_count = match block.cell_count {
+            0 => MAX_ANTICIPATED_CELLS.min(shared_count * usize::from(block.slice_count) / 2),
             _ => 0,
         };
-        self.window
-            .reserve_entries(identities.len().max(anticipated_count))?;
-        let (cells, cell_indexes) = (&mut self.cells, &mut self.cell_indexes);
-        cells.extend_to_count(cells.count_cells() + identities.len());
-        cell_indexes.clear();
-        for (group, count) in CellGroup::SHARED.into_iter().zip(header.cell_counts) {
-            let identities = identities.split_off(..count)?;
-            *rest = self
-                .window
-                .bind_cells(group, identities, rest, cells, cell_indexes)?;
-        }
-        let start = self.window.count_block_entries();
-        let end = start + header.count_cells() - cell_indexes.len();
-        cells.extend_to_count(end);
-        cell_indexes.extend(start as u32..end as u32);
-        for cell in start..start + header.cell_counts[CellGroup::PrivateObserved as usize] {
-            Prefetched::take(rest)?
-                .apply_change(Datum::NONE)
-                .load_into(cells, cell);
-        }
-        Some(())
+        // A cell takes 32 bytes for as little as 1 of a request. Each is a declared access.
+        block.cell_count = Some(block.cell_count + header.count_cells())
+            .filter(|&count| count <= MAX_BLOCK_ACCESSES)?;
+        let (window, cells) = (&mut self.window, &mut self.cells);
+        window.reserve_entries(shared_count.max(anticipated_count))?;
+        cells.extend_to_count(cells.count_cells() + shared_count);
+        let observed_count = header.cell_counts[CellGroup::SharedObserved as usize];
+        let (observed, unobserved) = header.identities.split_at(observed_count);
+        let mut cell_indexes = Vec::with_capacity(header.count_cells());
+        rest = window.bind_observed_cells(observed, rest, cells, &mut cell_indexes)?;
+        window.bind_unobserved_cells(unobserved, &mut cell_indexes);
+        cells.truncate_cells(window.count_block_entries());
+        Some(BoundRequest {
+            is_reply_required: header.is_reply_required,
+            cell_counts: header.cell_counts,
+            cell_indexes,
+            rest: request.slice_ref(rest),
+        })
     }
 
-    fn execute_items(
+    /// Gives `request` its private cells, and applies its remaining datums. Returns its items.
+    fn load_cells(&mut self, request: &mut BoundRequest) -> Option<Bytes> {
+        let [observed_count, _, private_count, credited_count] = request.cell_counts;
+        let (cells, mut rest) = (&mut self.cells, &request.rest[..]);
+        // The rules would wait for each of these loads in turn.
+        for &cell in request.cell_indexes.iter().rev() {
+            cells.prefetch_cell(cell as usize);
+        }
+        for &cell in &request.cell_indexes[observed_count..] {
+            Datum::take(&mut rest)?.merge_into(cells, cell as usize);
+        }
+        let start = cells.count_cells();
+        let end = start + private_count + credited_count;
+        cells.extend_to_count(end);
+        request.cell_indexes.extend(start as u32..end as u32);
+        for cell in start..start + private_count {
+            let value = Prefetched::take(&mut rest)?;
+            value.apply_change(Datum::NONE).load_into(cells, cell);
+        }
+        Some(request.rest.slice_ref(rest))
+    }
+
+    /// Executes the `request` of the next slice of `block`, or returns `None` if it is malformed.
+    fn execute_request(
         &mut self,
         runtime: &dyn CompactRuntime,
-        block: &BlockProgress,
-        header: &RequestHeader<'_>,
-        items: &[u8],
+        block: &mut BlockProgress,
+        mut request: BoundRequest,
     ) -> Option<()> {
+        let shared_count = request.cell_indexes.len();
+        let items = self.load_cells(&mut request)?;
         let (cells, context) = (&mut self.cells, &block.context);
-        let mut statuses = Vec::with_capacity(header.count_cells());
+        let mut statuses = Vec::with_capacity(request.cell_indexes.len());
         visit_items(
-            items,
-            &self.cell_indexes,
+            &items,
+            &request.cell_indexes,
             #[inline(always)]
             |item| match item {
                 // Nothing precedes an independent write, so no pending credit is older than it.
@@ -191,19 +230,14 @@ impl SerialExecutor {
             },
         )?;
         self.executed_count += statuses.len() as u64;
-        if header.is_reply_required || !statuses.is_empty() || !self.cell_indexes.is_empty() {
-            let (shared, private) = self.cell_indexes.split_at(header.identities.len());
-            self.replies
-                .push_reply(block.next_slice, &statuses, cells, shared, private);
+        if request.is_reply_required || !statuses.is_empty() || !request.cell_indexes.is_empty() {
+            let (slice, indexes) = (block.next_slice, request.cell_indexes);
+            block
+                .replies
+                .push_reply(slice, &statuses, cells, indexes, shared_count);
         }
         cells.truncate_cells(self.window.count_block_entries());
         Some(())
-    }
-
-    /// Returns the replies that the requests since the last call await, each with its slice. They
-    /// depend on the calls' positions among the requests, so those must be deterministic.
-    pub fn take_replies(&mut self) -> Vec<(u16, Bytes)> {
-        self.replies.take_replies(&self.cells)
     }
 
     /// Returns the number of transactions executed since the last call.

@@ -40,36 +40,25 @@ const NEW_LAYOUT_KIND: u64 = 3;
 /// another shared cell is the slice's change, which commutes with the dependent transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CellGroup {
-    /// Shared, and no earlier slice of the window modifies it.
-    FreshObserved,
-    FreshUnobserved,
-    /// Shared, and the executor may have changes of it.
-    StaleObserved,
-    StaleUnobserved,
+    SharedObserved,
+    SharedUnobserved,
     PrivateObserved,
     /// Only credited. The slice keeps its own change, so the cell has no datum.
     PrivateUnobserved,
 }
 
 impl CellGroup {
-    pub(super) const COUNT: usize = 6;
+    pub(super) const COUNT: usize = 4;
     /// The shared groups are first.
-    pub(super) const SHARED: [Self; 4] = [
-        Self::FreshObserved,
-        Self::FreshUnobserved,
-        Self::StaleObserved,
-        Self::StaleUnobserved,
-    ];
+    pub(super) const SHARED_COUNT: usize = 2;
 
     #[inline]
-    pub(super) fn classify_cell(is_shared: bool, is_stale: bool, is_observed: bool) -> Self {
-        match (is_shared, is_stale, is_observed) {
-            (true, false, true) => Self::FreshObserved,
-            (true, false, false) => Self::FreshUnobserved,
-            (true, true, true) => Self::StaleObserved,
-            (true, true, false) => Self::StaleUnobserved,
-            (false, _, true) => Self::PrivateObserved,
-            (false, _, false) => Self::PrivateUnobserved,
+    pub(super) fn classify_cell(is_shared: bool, is_observed: bool) -> Self {
+        match (is_shared, is_observed) {
+            (true, true) => Self::SharedObserved,
+            (true, false) => Self::SharedUnobserved,
+            (false, true) => Self::PrivateObserved,
+            (false, false) => Self::PrivateUnobserved,
         }
     }
 }
@@ -104,7 +93,7 @@ impl<'a> RequestHeader<'a> {
         for count in &mut cell_counts {
             *count = take_count(rest)?;
         }
-        let shared_count: usize = cell_counts[..CellGroup::SHARED.len()].iter().sum();
+        let shared_count: usize = cell_counts[..CellGroup::SHARED_COUNT].iter().sum();
         let identities = rest.split_off(..shared_count.checked_mul(size_of::<CellIdentity>())?)?;
         Some(Self {
             is_reply_required,

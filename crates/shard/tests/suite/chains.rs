@@ -10,7 +10,7 @@ use kiroa_reference::Reference;
 use kiroa_shard::{ExecutionError, ExecutorInput, SerialExecutor};
 use kiroa_types::{Block, Runtime};
 use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
 struct Trace {
     dependent_counts: Vec<u32>,
     requests: Vec<Vec<Bytes>>,
+    replies: Vec<Vec<(u16, Bytes)>>,
     reply_counts: Vec<usize>,
     retained_counts: Vec<usize>,
 }
@@ -38,12 +39,11 @@ struct Chain {
     runtime: Arc<dyn Runtime>,
     /// The state after the last executed block.
     reference: Reference,
-    /// Orders the inputs of the slices.
+    /// Orders the inputs of the slices and of the serial executor.
     random: ChaCha8Rng,
     fingerprint_bits: u32,
     /// The probability with which a program, request or reply is mutated.
     mutation_rate: f64,
-    reply_group_bytes: usize,
     planner: ChainPlanner,
     serial_executor: SerialExecutor,
     unsealed: VecDeque<(Block, u64, Pipeline)>,
@@ -63,7 +63,6 @@ impl Chain {
             random: ChaCha8Rng::seed_from_u64(seed),
             fingerprint_bits,
             mutation_rate: 0.0,
-            reply_group_bytes: [usize::MAX, 1, 100, 1000][seed as usize % 4],
             planner: ChainPlanner::new(),
             serial_executor: SerialExecutor::new(),
             unsealed: VecDeque::new(),
@@ -114,17 +113,20 @@ impl Chain {
             pipeline.push_programs(&plan.programs);
             self.deliver_inputs(&mut pipeline)?;
             self.mutate_messages(pipeline.requests.iter_mut());
+            let mut slices = Vec::from_iter(0..pipeline.requests.len());
+            slices.shuffle(&mut self.random);
             let mut replies = execute_requests(
                 &mut self.serial_executor,
                 &*self.runtime,
                 block.context(),
                 read_height,
                 &pipeline.requests,
-                self.reply_group_bytes,
+                slices,
             )?;
             self.mutate_messages(replies.iter_mut().map(|(_, reply)| reply));
             let dependent_count = self.serial_executor.take_executed_count();
             self.trace.dependent_counts.push(dependent_count as u32);
+            self.trace.replies.push(replies.clone());
             self.trace.reply_counts.push(replies.len());
             self.trace
                 .retained_counts

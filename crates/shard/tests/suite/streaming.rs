@@ -1,6 +1,4 @@
-//! The serial executor overlaps its work with the transfer of requests and outputs.
-
-use std::collections::BTreeSet;
+//! The serial executor overlaps its work with the transfer of requests.
 
 use kiroa_protocol::{Body, SERIAL_SLICE};
 use kiroa_shard::ShardOptions;
@@ -10,14 +8,9 @@ use crate::support::{
     toy,
 };
 
-/// Starts four slices that all update the same keys, and forms one group of replies for each.
-fn start_contended_block(request_bytes_per_second: u64) -> Cluster {
-    let options = ShardOptions {
-        reply_group_bytes: 1,
-        request_bytes_per_second,
-        ..ShardOptions::default()
-    };
-    let mut cluster = Cluster::new(0, 5, options);
+/// Starts four slices that all update the same keys.
+fn start_contended_block() -> Cluster {
+    let mut cluster = Cluster::new(0, 5, ShardOptions::default());
     let transactions = (0..40).map(|index| vec![toy::UPDATE, index % 10, toy::CREDIT, 3]);
     cluster.block = toy::build_block(2, &Vec::from_iter(transactions));
     cluster.serial_executor = Some(4);
@@ -35,46 +28,30 @@ fn run_except(cluster: &mut Cluster, is_withheld: impl Fn(&Body) -> bool) -> Vec
     withheld
 }
 
-fn list_output_slices(packets: &[Packet]) -> Vec<u16> {
-    let find_slice = |packet: &Packet| match packet.get_content()? {
-        (_, Body::Output(output)) => Some(output.slice),
-        _ => None,
-    };
-    Vec::from_iter(BTreeSet::from_iter(packets.iter().filter_map(find_slice)))
-}
-
 #[test]
-fn slices_before_a_missing_request_send_their_outputs() {
-    let mut cluster = start_contended_block(u64::MAX);
-    let withheld = run_except(&mut cluster, |body| {
-        matches!(
-            body,
-            Body::Output(_)
-                | Body::Dependency {
-                    source: 2,
-                    destination: SERIAL_SLICE,
-                    ..
-                }
-        )
+fn requests_before_a_missing_one_execute_and_later_ones_are_taken() {
+    let mut cluster = start_contended_block();
+    let withheld = run_except(&mut cluster, |body| match body {
+        Body::Dependency { source, .. } => matches!(*source, 2 | SERIAL_SLICE),
+        _ => false,
     });
-    assert_eq!(list_output_slices(&withheld), [0, 1]);
+    let [request] = &withheld[..] else {
+        panic!("a reply left before the last request arrived");
+    };
+    let Some((_, Body::Dependency { payload, .. })) = request.get_content() else {
+        unreachable!("only dependencies are withheld");
+    };
+    let expected_bytes = cluster.sum_metric("serial_request_bytes") + payload.len() as u64;
+    // Slice 0 executes its own 10 transactions, and the serial executor those of slice 1.
+    assert_eq!(cluster.sum_metric("executed_transactions"), 20);
     cluster.packets.extend(withheld);
     cluster.finish_attempt("a late request");
-}
-
-#[test]
-fn later_slices_delay_their_requests_until_a_timeout() {
-    let mut cluster = start_contended_block(1000);
-    let outputs = run_except(&mut cluster, |body| matches!(body, Body::Output(_)));
-    assert_eq!(list_output_slices(&outputs), [0]);
-    cluster.packets.extend(outputs);
-    cluster.advance_time(25);
-    cluster.finish_attempt("paced requests");
+    assert_eq!(cluster.sum_metric("serial_request_bytes"), expected_bytes);
 }
 
 #[test]
 fn p5_serial_job_that_outlives_the_state_of_its_attempt_is_ignored() {
-    let mut cluster = start_contended_block(u64::MAX);
+    let mut cluster = start_contended_block();
     // Shard 4 has no slice, so its only jobs are those of the serial executor.
     while !cluster.jobs.iter().any(|job| job.0 == 4) {
         assert!(cluster.run_random_step());

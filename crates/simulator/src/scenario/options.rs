@@ -55,10 +55,6 @@ impl NodeOptions {
         coordinator.max_hops = random.choose_item(&[1, 1, 2, 4, 16]);
         coordinator.request_timeout = random.choose_item(&[500, 2000, 5000].map(millis));
         shard.verification_chunk_transactions = random.choose_item(&[2, 640]);
-        if shard.verification_chunk_transactions == 2 {
-            // Small blocks then have paced requests and several groups of replies, as large ones do.
-            (shard.reply_group_bytes, shard.request_bytes_per_second) = (48, 200_000);
-        }
         shard.max_preloaded_bytes = random.choose_item(&[8 << 10, 256 << 20]);
         replica.retained_version_count = random.choose_item(&[0, 1, 4, 64]);
         replica.watermark_flush_delay = random.choose_item(&[1, 20, 300].map(millis));

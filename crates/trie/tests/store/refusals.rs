@@ -20,18 +20,19 @@ fn foreign_keys_and_repeated_sets_are_refused() {
     });
     assert_eq!(store.read(GENESIS, &[ONE, FOREIGN]).err(), foreign_error);
     assert_eq!(store.prove(GENESIS, &FOREIGN).err(), foreign_error);
-    let list_sets = |keys: &[_]| {
+    let list_set = |key| {
         let mut list = UpdateListBuilder::default();
-        keys.iter()
-            .for_each(|key| list.push_set(key, &Value::ABSENT));
+        list.push_set(&key, &Value::ABSENT);
         list.finish()
     };
     assert_eq!(
-        store.resolve(GENESIS, &[list_sets(&[FOREIGN])]).err(),
+        store.resolve(GENESIS, &[list_set(FOREIGN)]).err(),
         foreign_error
     );
     assert_eq!(
-        store.resolve(GENESIS, &[list_sets(&[ONE, ONE])]).err(),
+        store
+            .resolve(GENESIS, &[list_set(ONE), list_set(ONE)])
+            .err(),
         Some(StoreError::DuplicateKey(ONE))
     );
     let builder = StoreBuilder::new(store.layout());
@@ -200,26 +201,4 @@ fn altered_proofs_and_claims_are_refused() {
         );
     }
     assert_eq!(fold_roots(&[]), Err(ProofError::InvalidPartitionCount(0)));
-}
-
-/// With 100 lists, the updates of one key exceed what a sort handles by insertion.
-#[test]
-fn value_of_the_last_list_gets_the_credits_of_all_lists() {
-    let store = create_store(create_layout(2, 0, 4), &Records::new());
-    let mut neighbor = ONE;
-    neighbor.0[31] = 0;
-    let create_list = |counter: u64, credit: u64| {
-        let mut list = UpdateListBuilder::default();
-        for key in [ONE, neighbor] {
-            list.push_credit(&key, credit);
-            list.push_set(&key, &Value::from_counter(counter));
-        }
-        list.finish()
-    };
-    let encode_write_set = |lists: &[_]| store.resolve(GENESIS, lists).unwrap().encode();
-    let lists = Vec::from_iter((0..100).map(|index| create_list(1000 + index * 37 % 100, 2)));
-    assert_eq!(
-        encode_write_set(&lists),
-        encode_write_set(&[create_list(1063 + 200, 0)])
-    );
 }

@@ -130,26 +130,21 @@ impl Pipeline {
     }
 }
 
-/// Executes the `requests` of `block`, and takes the replies after every `group_bytes` of them.
+/// Adds the `requests` of `block` in the order of `slices`, and returns the replies.
 pub(crate) fn execute_requests(
     executor: &mut SerialExecutor,
     runtime: &dyn Runtime,
     block: &BlockContext,
     read_height: u64,
     requests: &[Bytes],
-    group_bytes: usize,
+    slices: impl IntoIterator<Item = usize>,
 ) -> Result<Vec<(u16, Bytes)>, ExecutionError> {
     executor.begin_block(block, read_height, requests.len() as u16)?;
-    let (mut replies, mut pending_bytes) = (Vec::new(), 0);
-    for request in requests {
-        executor.execute_request(runtime, request)?;
-        pending_bytes += request.len();
-        if pending_bytes >= group_bytes {
-            replies.extend(executor.take_replies());
-            pending_bytes = 0;
-        }
+    let mut replies = Vec::new();
+    for slice in slices {
+        assert!(replies.is_empty(), "a reply preceded slice {slice}");
+        replies = executor.add_request(runtime, slice as u16, &requests[slice])?;
     }
-    replies.extend(executor.take_replies());
     Ok(replies)
 }
 
@@ -167,8 +162,7 @@ pub(crate) fn convert_message(slice: usize, message: DependencyMessage) -> (usiz
 }
 
 /// Executes `block` on `reference`, and checks that `contributions` give the same receipts and the
-/// same value for every declared key, with each receipt once and at most one `Set` for a key in a
-/// slice.
+/// same value for every declared key, with each receipt once and at most one `Set` for a key.
 pub(crate) fn check_contributions(
     runtime: &dyn Runtime,
     reference: &mut Reference,
@@ -182,28 +176,22 @@ pub(crate) fn check_contributions(
         &Vec::from_iter(block.iter_transactions()),
         &mut sets,
     );
-    let mut records: BTreeMap<Key, (Value, Option<u16>)> = (sets.accesses.iter())
-        .map(|access| (access.key, (reference.get_value(&access.key), None)))
+    let mut records: BTreeMap<Key, (Value, bool)> = (sets.accesses.iter())
+        .map(|access| (access.key, (reference.get_value(&access.key), false)))
         .collect();
     let mut updates: Vec<_> = contributions
         .iter()
-        .flat_map(|it| {
-            it.updates
-                .iter()
-                .map(|(key, update)| (it.slice, key, update))
-        })
+        .flat_map(|it| it.updates.iter())
         .collect();
-    updates.sort_by_key(|&(slice, _, update)| (matches!(update, Update::Credit(_)), slice));
-    for (slice, key, update) in updates {
-        let (value, last_slice) = records.get_mut(key).expect("an updated key is declared");
+    updates.sort_by_key(|(_, update)| matches!(update, Update::Credit(_)));
+    for (key, update) in updates {
+        let (value, is_updated) = records.get_mut(key).expect("an updated key is declared");
         *value = match update {
-            Update::Set(_) if *last_slice == Some(slice) => {
-                panic!("{scenario}: two values for {key} in slice {slice}")
-            }
+            Update::Set(_) if *is_updated => panic!("{scenario}: two values for {key}"),
             Update::Set(bytes) => Value::new(bytes).unwrap(),
             Update::Credit(amount) => value.apply_credit(amount),
         };
-        *last_slice = Some(slice);
+        *is_updated = true;
     }
     let mut runs: Vec<_> = contributions.iter().flat_map(|it| &it.receipts).collect();
     runs.sort();
