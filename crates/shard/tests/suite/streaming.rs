@@ -1,10 +1,11 @@
 //! The serial executor overlaps its work with the transfer of requests.
 
-use kiroa_protocol::{Body, SERIAL_SLICE};
+use kiroa_protocol::{Body, Envelope, SERIAL_SLICE};
 use kiroa_shard::ShardOptions;
+use kiroa_types::{Hash, NodeId};
 
 use crate::support::{
-    cluster::{Cluster, Packet},
+    cluster::{COORDINATOR, Cluster, Packet},
     toy,
 };
 
@@ -14,6 +15,7 @@ fn start_contended_block() -> Cluster {
     let transactions = (0..40).map(|index| vec![toy::UPDATE, index % 10, toy::CREDIT, 3]);
     cluster.block = toy::build_block(2, &Vec::from_iter(transactions));
     cluster.serial_executor = Some(4);
+    cluster.live_attempts.next_sequence = 1;
     cluster.start_attempt(4);
     cluster
 }
@@ -47,6 +49,44 @@ fn requests_before_a_missing_one_execute_and_later_ones_are_taken() {
     cluster.packets.extend(withheld);
     cluster.finish_attempt("a late request");
     assert_eq!(cluster.sum_metric("serial_request_bytes"), expected_bytes);
+}
+
+/// A backup executor gets its blocks in any order.
+#[test]
+fn p1_block_starts_again_after_an_earlier_attempt_took_its_executor() {
+    let mut cluster = start_contended_block();
+    let withheld = run_except(&mut cluster, |body| {
+        matches!(body, Body::Dependency { source: 2, .. })
+    });
+    let mut earlier = cluster.live_attempts.attempts[0];
+    (earlier.attempt.sequence, earlier.session.block_hash) = (0, Hash::ZERO);
+    earlier.slice_count = 1;
+    cluster.live_attempts.attempts.push(earlier);
+    cluster.queue_live_attempts(false);
+    cluster.run_until_idle();
+    let mut assignment = cluster.assignment.clone().unwrap();
+    assignment.placements.truncate(1);
+    assignment.placements[0].transaction_count = earlier.transaction_count;
+    let empty_request = Body::Dependency {
+        source: 0,
+        destination: SERIAL_SLICE,
+        round: 0,
+        payload: vec![0, 1, 1, 1, 1].into(),
+    };
+    for (from, body) in [
+        (COORDINATOR, Body::Assign(assignment)),
+        (NodeId::Shard(0), empty_request),
+    ] {
+        let (to, message) = (
+            NodeId::Shard(4),
+            Envelope::new(earlier.get_tag(), body).into(),
+        );
+        cluster.packets.push(Packet { from, to, message });
+    }
+    cluster.run_until_idle();
+    assert_eq!(cluster.sum_metric("serial_blocks"), 3);
+    cluster.packets.extend(withheld);
+    cluster.finish_attempt("an interrupted block");
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub(crate) struct Cluster {
     pub(crate) lookback_depth: u64,
     pub(crate) failures: Vec<(u16, SliceFailure)>,
     /// The last assignment that [`Self::start_edited_attempt`] queued.
-    assignment: Option<Assignment>,
+    pub(crate) assignment: Option<Assignment>,
     programs: Vec<Bytes>,
     pub(crate) stages: Vec<Stage>,
     pub(crate) responses: Vec<ShardResponse>,
