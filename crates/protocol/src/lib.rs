@@ -48,7 +48,7 @@ pub use metrics::{MetricKind, Metrics, Sample};
 pub use packing::PackedContribution;
 pub use rules_fence::{ForeignRules, RulesClaim, RulesFence};
 pub use scheduler::RunScheduler;
-pub use session::{BlockRun, Body, Contribution, ReadId, ReadRefusal, SliceFailure};
+pub use session::{BlockRun, Body, Contribution, OutputPart, ReadId, ReadRefusal, SliceFailure};
 pub use shard_status::{
     Build, PartitionReplicas, PathProbe, ShardStatus, SliceProgress, SliceReport,
 };

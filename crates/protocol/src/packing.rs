@@ -20,7 +20,7 @@ use kiroa_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Contribution;
+use crate::{Contribution, OutputPart};
 
 const INDEX_FLAG: u8 = 0x80;
 const FIRST_COUNTER_TAG: u8 = MAX_VALUE_BYTES as u8 + 1;
@@ -34,6 +34,8 @@ const MIN_UPDATE_BYTES: usize = size_of::<Key>() + 1;
 pub struct PackedContribution {
     /// Index of the slice.
     pub slice: u16,
+    /// The part of its output.
+    pub part: OutputPart,
     /// Digest of the key list that indexes refer to; `None` if there is no index.
     pub keys_digest: Option<Hash>,
     /// The packed updates, which are not validated.
@@ -123,6 +125,7 @@ impl Contribution {
         }
         PackedContribution {
             slice: self.slice,
+            part: self.part,
             keys_digest: read_keys.map(KeyList::get_digest),
             updates: bytes.into(),
             receipts: self.receipts.clone(),
@@ -160,6 +163,7 @@ impl PackedContribution {
                 let (slice, receipts) = (self.slice, self.receipts.clone());
                 return Some(Contribution {
                     slice,
+                    part: self.part,
                     updates: builder.finish(),
                     receipts,
                 });
@@ -211,6 +215,7 @@ mod tests {
         builder.push_credit(&create_key(0), 0x0102);
         Contribution {
             slice: 3,
+            part: OutputPart::Remainder,
             updates: builder.finish(),
             receipts: vec![(7, vec![1, 2].into())],
         }

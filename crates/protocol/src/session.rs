@@ -150,11 +150,25 @@ pub enum ReadRefusal {
     UnknownKeys,
 }
 
-/// One slice's output for one partition.
+/// Which of a slice's updates a [`Contribution`] has. A slice sends either the first or both others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OutputPart {
+    /// All of them.
+    #[default]
+    Whole,
+    /// Those that no reply of the serial executor can change. They leave while it executes.
+    Early,
+    /// The others, with the receipts.
+    Remainder,
+}
+
+/// One slice's output for one partition, or a part of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Contribution {
     /// Index of the slice.
     pub slice: u16,
+    /// The part of its output.
+    pub part: OutputPart,
     /// Final values and unconsumed credits for keys of the partition.
     pub updates: UpdateList,
     /// Runs of status bytes, each with the block index of its first transaction. The runs of all
@@ -187,7 +201,9 @@ impl Body {
                 round,
                 ..
             } => ("dependency", [*source, *destination, (*round).into()]),
-            Self::Output(contribution) => ("output", [contribution.slice, 0, 0]),
+            Self::Output(contribution) => {
+                ("output", [contribution.slice, 0, contribution.part as u16])
+            }
         }
     }
 

@@ -8,9 +8,9 @@ use std::{
 use bytes::Bytes;
 use kiroa_planner::TaskId;
 use kiroa_protocol::{
-    Body, Envelope, JobClass, LiveAttempt, Message, Outbox, PackedContribution, PartitionReplicas,
-    ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag, Timestamp,
-    get_epoch_owner,
+    Body, Envelope, JobClass, LiveAttempt, Message, Outbox, OutputPart, PackedContribution,
+    PartitionReplicas, ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag,
+    Timestamp, get_epoch_owner,
 };
 use kiroa_types::{Hash, NodeId, Topology, ValueList};
 
@@ -497,7 +497,7 @@ fn send_results(
     for message in progress.messages {
         exchange.send_message(slice, message, scope);
     }
-    if !outputs.is_empty() {
+    if outputs.iter().any(|(_, it)| it.part != OutputPart::Early) {
         scope.record_stage(Stage::Executed);
     }
     for (replica, output) in outputs {

@@ -146,6 +146,7 @@ impl Intake {
             fingerprinter: Fingerprinter::new(&seed),
             partitioning: topology.partitioning,
             placements: assignment.placements.clone(),
+            min_early_update_count: self.options.min_early_update_count,
         });
         if assignment.is_host(SERIAL_SLICE, self.shard)
             && !attempt.exchange.is_host(SERIAL_SLICE, self.shard)

@@ -16,6 +16,9 @@ pub struct ShardOptions {
     /// A preloaded batch's keys go to a partition's replicas ahead of ordering if it has this many
     /// there. Fewer keys take less time in a request than the further messages do.
     pub min_stored_key_count: usize,
+    /// A slice sends the updates that need no reply ahead of the others if it has this many for each
+    /// partition. It is no node setting, because all hosts of a slice must send the same bytes.
+    pub min_early_update_count: usize,
 }
 
 impl Default for ShardOptions {
@@ -26,6 +29,7 @@ impl Default for ShardOptions {
             max_hedge_delay: Duration::from_secs(1),
             max_preloaded_bytes: 128 << 20,
             min_stored_key_count: 1024,
+            min_early_update_count: 2048,
         }
     }
 }

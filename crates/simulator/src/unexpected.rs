@@ -67,6 +67,7 @@ fn corrupt_content(mut body: Body) -> Body {
             let (slice, receipts) = (output.slice, output.receipts.clone());
             *output = kiroa_protocol::Contribution {
                 slice,
+                part: output.part,
                 updates: updates.finish(),
                 receipts,
             }

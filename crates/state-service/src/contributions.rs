@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kiroa_protocol::{Contribution, LiveAttempt, PackedContribution, RECEIPT_PARTITION, Tag};
+use kiroa_protocol::{
+    Contribution, LiveAttempt, OutputPart, PackedContribution, RECEIPT_PARTITION, Tag,
+};
 use kiroa_trie::GroupedUpdates;
 use kiroa_types::{BuildId, Hash, KeyList, Partitioning, limits::MAX_OUTPUT_BYTES};
 
@@ -51,19 +53,32 @@ pub(crate) enum Insertion {
     Invalid,
 }
 
+/// A slice, and whether the contribution is its last. A whole output thus counts as a copy of a
+/// remainder, and is never added to one.
+type PartKey = (u16, bool);
+
 #[derive(Default)]
 struct AttemptContributions {
-    /// The first copy of each slice. It stays for comparison with later ones.
-    by_slice: BTreeMap<u16, Contribution>,
+    /// The first copy of each part. It stays for comparison with later ones.
+    by_part: BTreeMap<PartKey, Contribution>,
     /// Prepared on arrival, so that the last contribution leaves little to do.
-    updates: BTreeMap<u16, GroupedUpdates>,
+    updates: BTreeMap<PartKey, GroupedUpdates>,
     /// The keys that each slice has read here, to which its updates may refer.
     read_keys: BTreeMap<u16, KeyList>,
     /// Likewise the keys that a slice had stored ahead, with their digest.
     stored_keys: BTreeMap<u16, (Hash, KeyList)>,
-    /// The size of `by_slice` and the keys.
+    /// The size of `by_part` and the keys.
     byte_count: usize,
     is_complete: bool,
+}
+
+impl AttemptContributions {
+    /// Returns whether `updates` has exactly the parts that make up the output of `slice` (P4).
+    fn has_output(&self, slice: u16) -> bool {
+        let has_part = |is_last| self.updates.contains_key(&(slice, is_last));
+        has_part(true)
+            && has_part(false) == (self.by_part[&(slice, true)].part == OutputPart::Remainder)
+    }
 }
 
 /// The contributions of the live attempts.
@@ -118,8 +133,7 @@ impl Contributions {
     /// Lists the slices that the replica needs if it no longer holds a complete output.
     pub(crate) fn list_missing_slices(&self, live: &LiveAttempt) -> Vec<u16> {
         let attempt = self.by_tag.get(&live.get_tag());
-        let is_missing =
-            |slice: &u16| attempt.is_none_or(|attempt| !attempt.updates.contains_key(slice));
+        let is_missing = |slice: &u16| attempt.is_none_or(|attempt| !attempt.has_output(*slice));
         (0..live.slice_count).filter(is_missing).collect()
     }
 
@@ -233,7 +247,8 @@ impl Contributions {
         }
         let receipt_bytes: usize = runs.map(|run| size_of_val(run) + run.1.len()).sum();
         let byte_count = contribution.updates.as_bytes().len() + receipt_bytes;
-        if let Some(first) = known.and_then(|attempt| attempt.by_slice.get(&contribution.slice)) {
+        let key = (contribution.slice, contribution.part != OutputPart::Early);
+        if let Some(first) = known.and_then(|attempt| attempt.by_part.get(&key)) {
             return check_copies(&tag, first, &contribution).map(|()| Insertion::Copy);
         }
         let partitioning = self.partitioning;
@@ -241,14 +256,14 @@ impl Contributions {
             return Ok(Insertion::Incomplete);
         };
         let updates = GroupedUpdates::new(partitioning, &contribution.updates);
-        attempt.updates.insert(contribution.slice, updates);
-        attempt.by_slice.insert(contribution.slice, contribution);
-        if attempt.by_slice.len() < usize::from(live.slice_count) {
+        attempt.updates.insert(key, updates);
+        attempt.by_part.insert(key, contribution);
+        if !(0..live.slice_count).all(|slice| attempt.has_output(slice)) {
             return Ok(Insertion::Incomplete);
         }
         attempt.is_complete = true;
         let updates = std::mem::take(&mut attempt.updates).into_values().collect();
-        let receipts = assemble_receipts(attempt.by_slice.values(), receipt_count);
+        let receipts = assemble_receipts(attempt.by_part.values(), receipt_count);
         Ok(receipts.map_or(Insertion::Invalid, |receipts| {
             Insertion::Complete(CompleteOutput {
                 tag,
@@ -274,6 +289,7 @@ mod tests {
         updates.push_credit(&Hash([0xff; 32]), 1);
         Contribution {
             slice,
+            part: OutputPart::Whole,
             updates: updates.finish(),
             receipts: Vec::new(),
         }
@@ -302,6 +318,39 @@ mod tests {
         assert!(matches!(insertion, Ok(Insertion::Complete(output)) if output.updates.len() == 2));
         contributions.retain_attempts(|_| false);
         assert_eq!(contributions.byte_count, 0);
+    }
+
+    #[test]
+    fn p4_slice_needs_its_whole_output_or_both_parts_in_any_order() {
+        use OutputPart::{Early, Remainder, Whole};
+        // The result is the number of collected contributions, or an error for a divergence.
+        for (parts, expected) in [
+            (&[Early, Early][..], Ok(None)),
+            (&[Remainder, Remainder], Ok(None)),
+            (&[Early, Whole], Ok(None)),
+            (&[Early, Remainder], Ok(Some(3))),
+            (&[Remainder, Early], Ok(Some(3))),
+            (&[Remainder, Whole], Err(())),
+        ] {
+            let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+            let live = create_live_attempt(1);
+            let create_part = |&part| Contribution {
+                part,
+                ..create_contribution(1)
+            };
+            let mut outputs = vec![create_contribution(0)];
+            outputs.extend(parts.iter().map(create_part));
+            let result = outputs.iter().try_fold(None, |_, output| {
+                match contributions.insert_contribution(&live, &output.pack(None)) {
+                    Ok(Insertion::Complete(output)) => Ok(Some(output.updates.len())),
+                    result => result.map(|_| None).map_err(drop),
+                }
+            });
+            assert_eq!(result, expected, "{parts:?}");
+            if result == Ok(None) {
+                assert_eq!(contributions.list_missing_slices(&live), [1]);
+            }
+        }
     }
 
     #[test]

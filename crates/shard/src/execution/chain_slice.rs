@@ -238,6 +238,19 @@ impl ChainSlice {
             || self.is_dependent.contains(&true)
     }
 
+    /// After the request, removes and returns the changes of the keys that it does not name, unless
+    /// they are fewer than `min_count`. No reply can alter those.
+    pub(super) fn take_settled_changes(&mut self, min_count: usize) -> Option<Cells> {
+        let mut settled = self.cells.clone();
+        for &key in self.groups.iter().flatten() {
+            settled.discard_change(key as usize);
+        }
+        let keys = (0..settled.count_cells()).filter(|&key| settled.get_change(key).is_some());
+        keys.clone().nth(min_count.saturating_sub(1))?;
+        keys.for_each(|key| self.cells.discard_change(key));
+        Some(settled)
+    }
+
     /// Takes over the statuses and changes in `reply`, or returns `None` if it is malformed.
     pub(super) fn apply_reply(&mut self, mut reply: &[u8]) -> Option<()> {
         take_varint(&mut reply).filter(|&count| count == self.count_dependent() as u64)?;

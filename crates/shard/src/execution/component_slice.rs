@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_planner::{RELOCATION_ROUND, TaskId};
-use kiroa_protocol::Contribution;
+use kiroa_protocol::{Contribution, OutputPart};
 use kiroa_types::ValueList;
 
 use super::{
@@ -178,7 +178,13 @@ impl ComponentSlice {
             .map(|task| task.get_table())
             .collect();
         let receipts = build_receipts(&mut self.statuses);
-        build_contributions(context.partitioning, self.slice, &tables, receipts)
+        build_contributions(
+            context.partitioning,
+            self.slice,
+            OutputPart::Whole,
+            &tables,
+            receipts,
+        )
     }
 }
 

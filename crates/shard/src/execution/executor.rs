@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kiroa_planner::{
     ChainProgram, ProgramError, SliceClasses, TaskId, encode_oversized_summary, encode_summary,
 };
-use kiroa_protocol::{Contribution, SliceProgress};
+use kiroa_protocol::{Contribution, OutputPart, SliceProgress};
 use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
@@ -63,7 +63,7 @@ pub struct Progress {
     pub messages: Vec<DependencyMessage>,
     /// Number of transactions executed.
     pub executed_count: usize,
-    /// At the end, one contribution for each partition.
+    /// One contribution for each partition: at the end, and for a large slice also after its request.
     pub contributions: Vec<Contribution>,
 }
 
@@ -117,11 +117,14 @@ enum Phase {
     Components(ComponentSlice),
     /// Linked to a chain program.
     ChainLinked(ChainSlice),
-    /// The request to the serial executor is sent.
-    ChainRequested {
+    /// The request is sent, and the slice may have enough settled changes for an early output.
+    ChainRequested(ChainSlice, Vec<Key>),
+    /// Only `part` of the output remains.
+    ChainAwaitingReply {
         chain: ChainSlice,
         keys: Vec<Key>,
         needs_reply: bool,
+        part: OutputPart,
     },
     /// The output is sent, or an input was invalid.
     Finished,
@@ -204,13 +207,13 @@ impl SliceExecutor {
 
     fn can_advance_phase(&self) -> bool {
         match &self.phase {
-            Phase::Created(_) => true,
+            Phase::Created(_) | Phase::ChainRequested(..) => true,
             Phase::Declared(_) => self.program.is_some(),
             Phase::Components(slice) => slice
                 .find_step(self.is_loadable(), &self.payloads)
                 .is_some(),
             Phase::ChainLinked(_) => self.is_loadable(),
-            Phase::ChainRequested { needs_reply, .. } => {
+            Phase::ChainAwaitingReply { needs_reply, .. } => {
                 !needs_reply || self.serial_reply.is_some()
             }
             Phase::Finished => false,
@@ -227,14 +230,20 @@ impl SliceExecutor {
             Phase::Components(slice) => {
                 SliceProgress::AwaitingSlices(slice.list_awaited_slices(&self.payloads))
             }
-            Phase::ChainRequested { .. } => SliceProgress::AwaitingSlices(vec![SERIAL_SLICE]),
+            Phase::ChainRequested(..) | Phase::ChainAwaitingReply { .. } => {
+                SliceProgress::AwaitingSlices(vec![SERIAL_SLICE])
+            }
         }
     }
 
     /// Works until there is something to send or an input is missing.
     pub fn run_steps(&mut self) -> Result<Progress, ExecutionError> {
         let mut progress = Progress::default();
-        while progress.summary.is_none() && progress.messages.is_empty() && self.is_runnable() {
+        while progress.summary.is_none()
+            && progress.messages.is_empty()
+            && progress.contributions.is_empty()
+            && self.is_runnable()
+        {
             if self.can_derive_records() {
                 let verdicts = check_verdicts(&self.verdicts, &self.transactions)?;
                 self.records = Some(Records::new(&self.context, &self.transactions, verdicts)?);
@@ -245,12 +254,17 @@ impl SliceExecutor {
                 Phase::Declared(classes) => self.link_program(classes, &mut progress)?,
                 Phase::Components(slice) => self.run_component_step(slice, &mut progress)?,
                 Phase::ChainLinked(chain) => self.send_request(chain, &mut progress)?,
-                Phase::ChainRequested {
+                Phase::ChainRequested(chain, keys) => {
+                    self.send_early_output(chain, keys, &mut progress)
+                }
+                Phase::ChainAwaitingReply {
                     chain,
                     keys,
                     needs_reply,
+                    part,
                 } => {
-                    progress.contributions = self.build_chain_output(chain, &keys, needs_reply)?;
+                    progress.contributions =
+                        self.build_chain_output(chain, &keys, needs_reply, part)?;
                     Phase::Finished
                 }
                 Phase::Finished => Phase::Finished,
@@ -378,12 +392,48 @@ impl SliceExecutor {
             payload,
         });
         progress.executed_count += self.transactions.len() - chain.count_dependent();
-        let needs_reply = chain.needs_reply();
-        Ok(Phase::ChainRequested {
+        let (needs_reply, keys) = (chain.needs_reply(), layout.keys);
+        if needs_reply && keys.len() >= self.count_min_early_updates() {
+            return Ok(Phase::ChainRequested(chain, keys));
+        }
+        Ok(Phase::ChainAwaitingReply {
             chain,
-            keys: layout.keys,
+            keys,
             needs_reply,
+            part: OutputPart::Whole,
         })
+    }
+
+    fn count_min_early_updates(&self) -> usize {
+        let partition_count = self.context.partitioning.partition_count().into();
+        usize::saturating_mul(self.context.min_early_update_count, partition_count)
+    }
+
+    /// It does so even if the reply has arrived, so that all hosts of the slice send the same parts.
+    fn send_early_output(
+        &self,
+        mut chain: ChainSlice,
+        keys: Vec<Key>,
+        progress: &mut Progress,
+    ) -> Phase {
+        let mut part = OutputPart::Whole;
+        if let Some(cells) = chain.take_settled_changes(self.count_min_early_updates()) {
+            let (partitioning, tables) = (self.context.partitioning, [(&keys[..], &cells)]);
+            progress.contributions = build_contributions(
+                partitioning,
+                self.slice,
+                OutputPart::Early,
+                &tables,
+                Vec::new(),
+            );
+            part = OutputPart::Remainder;
+        }
+        Phase::ChainAwaitingReply {
+            chain,
+            keys,
+            needs_reply: true,
+            part,
+        }
     }
 
     fn build_chain_output(
@@ -391,6 +441,7 @@ impl SliceExecutor {
         mut chain: ChainSlice,
         keys: &[Key],
         needs_reply: bool,
+        part: OutputPart,
     ) -> Result<Vec<Contribution>, ExecutionError> {
         if let Some(reply) = self.serial_reply.as_ref().filter(|_| needs_reply) {
             chain
@@ -404,6 +455,7 @@ impl SliceExecutor {
         Ok(build_contributions(
             self.context.partitioning,
             self.slice,
+            part,
             &tables,
             Vec::from_iter(receipts),
         ))

@@ -1,13 +1,14 @@
 //! The contributions of a slice.
 
 use bytes::Bytes;
-use kiroa_protocol::{Contribution, RECEIPT_PARTITION};
+use kiroa_protocol::{Contribution, OutputPart, RECEIPT_PARTITION};
 use kiroa_types::{CellChange, Cells, Key, Partitioning, UpdateListBuilder};
 
 /// Returns one contribution for each partition. Each of `tables` has one cell for each key.
 pub(super) fn build_contributions(
     partitioning: Partitioning,
     slice: u8,
+    part: OutputPart,
     tables: &[(&[Key], &Cells)],
     receipts: Vec<(u32, Bytes)>,
 ) -> Vec<Contribution> {
@@ -32,6 +33,7 @@ pub(super) fn build_contributions(
     let mut contributions: Vec<_> = (builders.into_iter())
         .map(|builder| Contribution {
             slice: slice.into(),
+            part,
             updates: builder.finish(),
             receipts: Vec::new(),
         })

@@ -27,6 +27,8 @@ pub struct SliceContext {
     pub partitioning: Partitioning,
     /// Every slice of the block, contiguous and in block order; at most `MAX_SLICES`.
     pub placements: Vec<SlicePlacement>,
+    /// See [`ShardOptions::min_early_update_count`](crate::ShardOptions::min_early_update_count).
+    pub min_early_update_count: usize,
 }
 
 /// Transactions in block order, with their access sets.

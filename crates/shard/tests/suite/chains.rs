@@ -6,6 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use kiroa_ledger::Ledger;
 use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS};
+use kiroa_protocol::OutputPart;
 use kiroa_reference::Reference;
 use kiroa_shard::{ExecutionError, ExecutorInput, SerialExecutor};
 use kiroa_types::{Block, Runtime};
@@ -134,7 +135,14 @@ impl Chain {
             pipeline.push_replies(replies);
             self.deliver_inputs(&mut pipeline)?;
             if self.mutation_rate == 0.0 {
-                assert_eq!(pipeline.contributions.len(), 4 * pipeline.executors.len());
+                let count_parts = |part| {
+                    let contributions = pipeline.contributions.iter();
+                    contributions.filter(|it| it.part == part).count()
+                };
+                let [whole_count, early_count, remainder_count] =
+                    [OutputPart::Whole, OutputPart::Early, OutputPart::Remainder].map(count_parts);
+                assert_eq!(whole_count + remainder_count, 4 * pipeline.executors.len());
+                assert_eq!(early_count, remainder_count);
                 let scenario = format!("{:?}, read height {read_height}", block.context());
                 let contributions = &pipeline.contributions;
                 check_contributions(

@@ -1,6 +1,6 @@
 //! The serial executor overlaps its work with the transfer of requests.
 
-use kiroa_protocol::{Body, Envelope, SERIAL_SLICE};
+use kiroa_protocol::{Body, Envelope, OutputPart, SERIAL_SLICE};
 use kiroa_shard::ShardOptions;
 use kiroa_types::{Hash, NodeId};
 
@@ -49,6 +49,31 @@ fn requests_before_a_missing_one_execute_and_later_ones_are_taken() {
     cluster.packets.extend(withheld);
     cluster.finish_attempt("a late request");
     assert_eq!(cluster.sum_metric("serial_request_bytes"), expected_bytes);
+}
+
+#[test]
+fn updates_that_need_no_reply_leave_before_it() {
+    let options = ShardOptions {
+        min_early_update_count: 2,
+        ..ShardOptions::default()
+    };
+    let mut cluster = Cluster::new(0, 3, options);
+    // Slice 0 has 9 keys of its own, and slice 1 only the one that both update.
+    let keys = (0..10).chain([0; 10]);
+    cluster.block = toy::build_block(2, &Vec::from_iter(keys.map(|key| vec![toy::UPDATE, key])));
+    cluster.serial_executor = Some(2);
+    cluster.start_attempt(2);
+    let withheld = run_except(&mut cluster, |body| match body {
+        Body::Dependency { source, .. } => *source == SERIAL_SLICE,
+        body => matches!(body, Body::Output(_)),
+    });
+    let parts = withheld.iter().filter_map(|it| match it.get_content()? {
+        (_, Body::Output(output)) => Some((output.slice, output.part)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(parts), [(0, OutputPart::Early); 6]);
+    cluster.packets.extend(withheld);
+    cluster.finish_attempt("an output in two parts");
 }
 
 /// A backup executor gets its blocks in any order.

@@ -55,6 +55,10 @@ impl NodeOptions {
         coordinator.max_hops = random.choose_item(&[1, 1, 2, 4, 16]);
         coordinator.request_timeout = random.choose_item(&[500, 2000, 5000].map(millis));
         shard.verification_chunk_transactions = random.choose_item(&[2, 640]);
+        if shard.verification_chunk_transactions == 2 {
+            // Small slices then send their outputs in two parts, as large ones do.
+            shard.min_early_update_count = 1;
+        }
         shard.max_preloaded_bytes = random.choose_item(&[8 << 10, 256 << 20]);
         replica.retained_version_count = random.choose_item(&[0, 1, 4, 64]);
         replica.watermark_flush_delay = random.choose_item(&[1, 20, 300].map(millis));

@@ -105,6 +105,7 @@ impl Coordinator {
                 updates.push_credit(&key, random.random_range(1..1_000_000));
             }
             Contribution {
+                part: Default::default(),
                 slice: 0,
                 updates: updates.finish(),
                 receipts: vec![(0, vec![0; BLOCK_KEY_COUNT as usize].into())],

@@ -160,6 +160,7 @@ impl Leader {
             live,
             version: session.derive_version(),
             contributions: std::array::from_fn(|slice| Contribution {
+                part: Default::default(),
                 slice: slice as u16,
                 updates: updates[slice].clone().finish(),
                 receipts: vec![(receipts[slice].0, receipts[slice].1.clone().into())],

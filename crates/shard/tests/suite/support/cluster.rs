@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kiroa_planner::{ChainPlanner, plan_block};
 use kiroa_protocol::{
     Assignment, Backup, BlockRun, Body, ChainAssignment, Contribution, Effect, Endpoint, Envelope,
-    Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message, ReadRefusal,
+    Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message, OutputPart, ReadRefusal,
     SliceFailure, Stage, Tag,
 };
 use kiroa_reference::Reference;
@@ -75,7 +75,7 @@ pub(crate) struct Cluster {
     summaries: BTreeMap<u16, Bytes>,
     read_keys: BTreeMap<(NodeId, u16), KeyList>,
     stored_keys: BTreeMap<(NodeId, Hash), KeyList>,
-    outputs: BTreeMap<(NodeId, u16), Contribution>,
+    outputs: BTreeMap<(NodeId, u16, OutputPart), Contribution>,
     /// The number of outputs with indexes in place of keys.
     pub(crate) indexed_output_count: usize,
 }
@@ -366,7 +366,7 @@ impl Cluster {
                     .unwrap();
                 let first = self
                     .outputs
-                    .insert((packet.to, output.slice), output.clone());
+                    .insert((packet.to, output.slice, output.part), output.clone());
                 assert!(first.is_none_or(|first| self.has_backup(output.slice) && first == output));
             }
             _ => panic!("a shard sent {packet:?}"),
@@ -494,11 +494,14 @@ impl Cluster {
         };
         for replica in (0..3).filter(|&replica| !is_silent(replica)) {
             let outputs: Vec<_> = (self.outputs.iter())
-                .filter(|((to, _), _)| matches!(*to, NodeId::State { replica: other, .. } if other == replica))
+                .filter(|((to, ..), _)| matches!(*to, NodeId::State { replica: other, .. } if other == replica))
                 .map(|(_, output)| output.clone())
                 .collect();
             assert_eq!(
-                outputs.len(),
+                outputs
+                    .iter()
+                    .filter(|it| it.part != OutputPart::Early)
+                    .count(),
                 2 * usize::from(self.live_attempts.attempts[0].slice_count),
                 "{scenario}"
             );

@@ -62,6 +62,8 @@ impl Pipeline {
         is_chained: bool,
     ) -> Self {
         let context = Arc::new(SliceContext {
+            // Some slices of the random tests are above this, and others below.
+            min_early_update_count: 1,
             runtime,
             block: *block.context(),
             read_height: block.context().height - 1,
