@@ -55,3 +55,4 @@ The last two rows are slightly worse, and need more runs.
 - **Open blocks.** Below 131,072 unexecuted transactions, an overlapping block shares all its changes and is sealed at once.
   With 4,000 transactions every 8 ms, p50 went from 33.6, 33.4, 34.1 to 30.3, 30.0, 28.5 ms, and CPU from 38 to 46 µs a
   transaction. An earlier prototype had gained 30 to 40% with longer hops. The target loads do not overlap, so they gain nothing.
+  They stay rejected: the measured gain costs a fifth more CPU, and in 90 peak blocks with late messages none overlapped its successor.

@@ -40,3 +40,27 @@ Three earlier beliefs were wrong:
 | Requests are paced from the first one, not from the end of the first group. | The delay was shorter than the slice's own job for six slices, so those competed. | See below. |
 | The client hashes batches when it preloads them. | It checked its references after the scheduled time, by hashing 52 MB. | One machine: the coordinator had the manifest after 6 ms. |
 | The harness preloads once the previous block has committed, at the latest two thirds of an interval ahead. | Upload and verification take 130 to 180 ms, and had 150. One slow block then made the next one slow. | A change of the load, not of the nodes. Batches still arrive within the preceding interval. |
+
+With these, `e29f301a` took 116 / 216 ms over 90 blocks with late messages on set C, with no suspicion. That commit also has the
+failure detector's new handling of preloaded batches, and the two were not separated.
+
+## Groups of replies and paced requests do not pay
+
+[They were built](streamed-requests.md) for requests that arrive in slice order. In most blocks one slice is 10 to 20 ms behind the
+others, because of a slow machine or a late read, and the executor can do nothing before that request. On set C, without late messages:
+
+| p50 of 20 blocks, ms; two runs each | latency | from the last request to the median replica's last output |
+|---|---|---|
+| groups and pacing | 95, 122 | 26, 40 |
+| groups | 91, 151 | 27, 39 |
+| neither | 158, 96 | 30, 27 |
+
+The machines' load moved the first column by 60 ms between runs. On set A, with the slow executor, pacing had given 127 against 138 ms in
+one pair. On one idle machine, three runs each took 111 to 115, 110 to 113 and 107 to 114 ms. Groups also cost 31% more updates, 25% more
+of the executor's CPU, and the replica's check that only one slice sets a key. Both were removed.
+
+Instead, the executor *binds* each request when it arrives: it finds the shared cells and loads their base values. That needs no order,
+because all slices prefetch at one version. Only the rules then wait for the late slice. It replies once, after the last request.
+
+A slice is idle while it awaits that reply, and two thirds of its `skewed` updates are already final. It now sends those first, as a
+separate part of its output, if it has 2,048 for each partition. Smaller slices would pay 12 more messages for less than 1 ms.

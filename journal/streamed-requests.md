@@ -74,3 +74,7 @@ A slice of 18,750 `skewed` transactions takes 5 ms from its program to its reque
 
 The largest remaining gain is to send a preloaded batch's identities to the executor before ordering, which would take
 2.8 of the 6 MB off the path.
+
+## Outcome
+
+Measured on separate machines, neither groups nor pacing shortened a block, and both were removed. See [peak-latency.md](peak-latency.md).
