@@ -174,9 +174,9 @@ def test_block_is_independent_of_the_list_and_the_buffers_of_its_caller():
 
 def test_statuses_of_a_custom_runtime_are_listed():
     header = kiroa.Header(1, *[bytes(32)] * 4)
-    statuses = kiroa.BlockResult(header, bytes([0, 12, 255])).list_statuses()
-    assert statuses == [0, 12, 255]
-    assert [status.name for status in statuses] == ["SUCCESS", "CUSTOM_12", "CUSTOM_255"]
+    statuses = kiroa.BlockResult(header, bytes([0, 99, 255])).list_statuses()
+    assert statuses == [0, 99, 255]
+    assert [status.name for status in statuses] == ["SUCCESS", "CUSTOM_99", "CUSTOM_255"]
 
 
 def test_saving_a_key_syncs_the_file_and_then_its_directory(tmp_path, monkeypatch):

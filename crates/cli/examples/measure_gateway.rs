@@ -78,6 +78,7 @@ impl Payments {
         let memo = index.is_multiple_of(10).then(|| format!("invoice {index}"));
         let body = TransactionBody {
             chain_id: self.genesis.chain_id,
+            lane: 0,
             asset: self.accounts.asset,
             nonce: index / signer_count,
             expiry_height: u64::MAX,

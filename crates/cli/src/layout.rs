@@ -8,7 +8,7 @@ use kiroa_config::{
 };
 use kiroa_harness::read_text;
 use kiroa_ledger::Ledger;
-use kiroa_types::{Hash, Header, Runtime};
+use kiroa_types::{Hash, Header, Rules, Runtime};
 
 /// Node counts, hosts, ports and tuning.
 #[derive(Debug, clap::Args)]
@@ -41,9 +41,18 @@ pub(crate) struct LayoutArguments {
     /// Hosts for the state nodes, instead of --hosts
     #[arg(long, value_name = "HOSTS")]
     state_hosts: Option<String>,
+    /// The ledger's rules: 1, 2, or 1,2@HEIGHT for a chain that changes at HEIGHT [default: those of
+    /// the genesis; 1 for a snapshot or backup]
+    #[arg(long, value_name = "SCHEDULE", value_parser = parse_rules)]
+    pub(crate) rules: Option<Rules>,
     /// Override a default option, such as coordinator.pipeline_depth=4; see docs/configuration.md
     #[arg(long = "set", value_name = "SECTION.NAME=VALUE")]
     assignments: Vec<String>,
+}
+
+/// Parses a schedule that the ledger has.
+pub(crate) fn parse_rules(text: &str) -> anyhow::Result<Rules> {
+    Ok(Ledger::from_rules(&text.parse()?)?.get_rules())
 }
 
 /// Parses a list of hosts, or the file that `@FILE` names.
@@ -110,6 +119,7 @@ impl LayoutArguments {
         kiroa_node::check_tuning(&tuning)?;
         Ok(ClusterSpec {
             runtime: Ledger.name().to_owned(),
+            rules: self.rules.clone().unwrap_or_default(),
             topology,
             hosts,
             base_port: self.base_port,

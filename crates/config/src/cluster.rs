@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiroa_types::{
-    ClusterMembers, DEFAULT_PROTOCOL_VERSION, Hash, Header, HistoryId, NodeId, Partitioning,
+    ClusterMembers, DEFAULT_PROTOCOL_VERSION, Hash, Header, HistoryId, NodeId, Partitioning, Rules,
     Topology,
     limits::{MAX_PARTITIONS, MAX_SHARDS},
 };
@@ -109,6 +109,8 @@ pub struct ClusterConfig {
     pub protocol_version: u16,
     /// The `Runtime::name` that every node must have.
     pub runtime: String,
+    /// The schedule that `kiroa node` gives the ledger at its start. Other runtimes have their own.
+    pub rules: Rules,
     /// Digest of the genesis, as the runtime defines it.
     pub genesis_digest: Hash,
     /// The header at which the cluster's history starts.
@@ -155,6 +157,7 @@ struct ConfigFile {
     protocol: Option<u16>,
     #[serde(default = "get_default_runtime")]
     runtime: String,
+    rules: Option<String>,
     genesis_digest: Hash,
     coordinators: u16,
     shards: u16,
@@ -223,6 +226,10 @@ impl ClusterConfig {
             history_id: file.history_id.unwrap_or(HistoryId(file.cluster_id)),
             protocol_version: file.protocol.unwrap_or(DEFAULT_PROTOCOL_VERSION),
             runtime: file.runtime,
+            rules: file
+                .rules
+                .as_deref()
+                .map_or(Ok(Rules::default()), str::parse)?,
             genesis_digest: file.genesis_digest,
             base: file.base,
             topology,
@@ -281,6 +288,7 @@ impl ClusterConfig {
             history_id: self.get_recovered_history_id(),
             protocol: self.get_later_protocol_version(),
             runtime: self.runtime.clone(),
+            rules: (self.rules != Rules::default()).then(|| self.rules.to_string()),
             genesis_digest: self.genesis_digest,
             coordinators: self.topology.coordinator_count,
             shards: self.topology.shard_count,

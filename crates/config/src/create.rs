@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use kiroa_types::{Hash, Header, HistoryId, NodeId, Runtime, Topology};
+use kiroa_types::{Hash, Header, HistoryId, NodeId, Rules, Runtime, Topology};
 
 use crate::{
     AUTHORITY_NAME, Cluster, ClusterConfig, ConfigError, Hosts, TargetTable, Tuning,
@@ -62,6 +62,8 @@ impl FileContent {
 pub struct ClusterSpec {
     /// The `Runtime::name` that every node must have.
     pub runtime: String,
+    /// See [`ClusterConfig::rules`].
+    pub rules: Rules,
     /// The node counts, from [`crate::build_topology`].
     pub topology: Topology,
     /// The hosts.
@@ -89,6 +91,7 @@ impl ClusterSpec {
     ) -> Self {
         Self {
             runtime: runtime.name().to_owned(),
+            rules: runtime.get_rules(),
             topology,
             hosts: Hosts::default(),
             base_port,
@@ -138,6 +141,7 @@ pub fn write_cluster(
         history_id: HistoryId(cluster_id),
         protocol_version: kiroa_types::PROTOCOL_VERSION,
         runtime: spec.runtime.clone(),
+        rules: spec.rules.clone(),
         genesis_digest: spec.genesis_digest,
         base: spec.base,
         topology: spec.topology,

@@ -21,6 +21,7 @@ type Change = fn(&mut ClusterEditor) -> Result<(), ConfigError>;
 fn create_cluster() -> (TempDir, Cluster) {
     let spec = ClusterSpec {
         runtime: "test".to_owned(),
+        rules: Default::default(),
         topology: build_topology(1, 2, 1, 3).unwrap(),
         hosts: Hosts {
             shared: ["a.example", "b.example", "c.example"]

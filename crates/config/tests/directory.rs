@@ -20,6 +20,7 @@ const VERSION_3_FIXTURE: &str = include_str!("fixtures/cluster-v3.toml");
 fn build_spec(hosts: &[&str]) -> ClusterSpec {
     ClusterSpec {
         runtime: "test".to_owned(),
+        rules: Default::default(),
         topology: build_topology(2, 5, 4, 3).unwrap(),
         hosts: Hosts {
             shared: hosts.iter().map(|&host| host.into()).collect(),

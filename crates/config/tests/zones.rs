@@ -12,6 +12,7 @@ const ZONED_HOSTS: &str = "a1@a a2@a a3@a b1@b b2@b b3@b c1@c c2@c";
 fn create_cluster(hosts: &str, replica_count: u16) -> Result<(TempDir, Cluster), ConfigError> {
     let spec = ClusterSpec {
         runtime: "test".to_owned(),
+        rules: Default::default(),
         topology: build_topology(2, 3, 4, replica_count).unwrap(),
         hosts: Hosts {
             shared: hosts.split_whitespace().map(Into::into).collect(),

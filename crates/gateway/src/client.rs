@@ -107,7 +107,7 @@ impl GatewayClient {
         url
     }
 
-    /// Returns the chain id, the minimum fee and the indexed height.
+    /// Returns the chain id, the authority, the assets and the indexed height.
     pub async fn get_status(&self) -> Result<ChainStatus, GatewayClientError> {
         send_request(self.http.get(self.build_url("status", &[]))).await
     }
@@ -172,7 +172,20 @@ impl GatewayClient {
         address: &Address,
         height: Option<u64>,
     ) -> Result<Account, GatewayClientError> {
-        let query = [("height", height.map(|it| it.to_string()))];
+        self.get_lane(address, 0, height).await
+    }
+
+    /// As [`Self::get_account`], with the nonces of `lane` instead of lane 0.
+    pub async fn get_lane(
+        &self,
+        address: &Address,
+        lane: u16,
+        height: Option<u64>,
+    ) -> Result<Account, GatewayClientError> {
+        let query = [
+            ("height", height.map(|it| it.to_string())),
+            ("lane", Some(lane.to_string())),
+        ];
         let url = self.build_url(&format!("accounts/{}", Hash(*address)), &query);
         send_request(self.http.get(url)).await
     }

@@ -67,6 +67,17 @@ async fn wait_for_header(client: &Client, height: Option<u64>) -> Result<Header,
     }
 }
 
+/// Returns the ledger with the coordinator's schedule, which the client's bundle may lack.
+async fn fetch_ledger(client: &Client) -> Result<Ledger, GatewayError> {
+    loop {
+        match client.get_runtime().await {
+            Err(cause) if cause.is_retryable() => tracing::warn!(%cause, "waiting for the cluster"),
+            result => return Ok(Ledger::from_rules(&result?.rules)?),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 fn import_genesis(
     client: &Client,
     index: &Index,
@@ -195,19 +206,25 @@ impl Follower {
             {
                 return std::future::pending().await;
             }
-            let changes = block_in_place(|| self.execute_block(&block, header))?;
+            let ledger = fetch_ledger(&self.client).await?;
+            let changes = block_in_place(|| self.execute_block(ledger, &block, header))?;
             add_block(&mut self, &block, offset, &changes).await;
         }
     }
 
     /// Computes the changes of `block` from the indexed state of its parent.
-    fn execute_block(&self, block: &Block, header: Header) -> Result<BlockChanges, GatewayError> {
+    fn execute_block(
+        &self,
+        ledger: Ledger,
+        block: &Block,
+        header: Header,
+    ) -> Result<BlockChanges, GatewayError> {
         let transactions = Vec::from_iter(block.iter_transactions());
         let chunks = transactions.par_chunks(VERIFICATION_CHUNK_SIZE);
         let verdicts: Vec<_> = chunks
-            .flat_map_iter(|chunk| Ledger.verify_transactions(chunk))
+            .flat_map_iter(|chunk| ledger.verify_transactions(chunk))
             .collect();
-        let declared = DeclaredBlock::new(&Ledger, block);
+        let declared = DeclaredBlock::new(&ledger, block);
         let (index, parent_height) = (&self.index, self.chain.version.height);
         let keys = declared.keys().par_iter();
         let values: Result<Vec<_>, _> = keys

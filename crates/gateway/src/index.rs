@@ -244,6 +244,7 @@ impl Index {
             else {
                 continue;
             };
+            chain.asset_ids.extend(envelope.find_created_asset(status));
             let position = Position { height, index };
             let receipt = Receipt {
                 position,

@@ -144,10 +144,31 @@ pub(crate) fn name_status(status: u8) -> String {
 pub struct ChainStatus {
     /// The value that every transaction must carry.
     pub chain_id: u32,
-    /// The minimum fee of a transaction, or of each output of a transfer.
+    /// The minimum fee of a transaction, or of each output of a transfer, in asset 0.
     pub min_fee: u64,
     /// The highest indexed height.
     pub height: u64,
+    /// The version of the rules of the next block, according to the gateway's cluster.toml.
+    pub rules_version: u32,
+    /// The chain's authority; null under rules 1.
+    #[schema(value_type = Option<String>)]
+    pub authority: Option<Hash>,
+    /// Every asset: those of the genesis, then the others in the order of their creation.
+    pub assets: Vec<Asset>,
+}
+
+/// An asset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Asset {
+    /// The asset's id.
+    pub id: u32,
+    /// The address that may mint, burn and freeze.
+    #[schema(value_type = String)]
+    pub issuer: Hash,
+    /// The sum of all balances.
+    pub supply: u64,
+    /// The minimum fee of a transaction, or of each output of a transfer.
+    pub min_fee: u64,
 }
 
 /// An account's balance in one asset.
@@ -169,7 +190,7 @@ pub struct Account {
     pub address: Hash,
     /// The height of `nonce` and `balances`.
     pub height: u64,
-    /// The number of the account's committed transactions.
+    /// The number of the account's committed transactions in the requested lane.
     pub nonce: u64,
     /// The nonce for a new transaction: the first that is neither used nor pending. It is absent if
     /// the request names a height, or the mempool is unavailable.

@@ -47,6 +47,9 @@ pub struct GatewayOptions {
 /// The reason that a gateway has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
+    /// The cluster has rules that this build lacks.
+    #[error(transparent)]
+    Rules(#[from] kiroa_ledger::UnsupportedRules),
     /// The index cannot be read or written.
     #[error("cannot use the index: {0}")]
     Index(#[from] IndexError),
@@ -80,6 +83,7 @@ pub enum GatewayError {
 
 /// What the handlers share.
 struct Gateway {
+    client: Client,
     index: Arc<Index>,
     resolver: StateResolver,
     heights: Heights,
@@ -168,6 +172,7 @@ pub async fn run_gateway(
     let index = Arc::new(Index::open(&options.index_directory)?);
     let heights = Heights::default();
     let gateway = Arc::new(Gateway {
+        client: client.clone(),
         index: index.clone(),
         resolver: StateResolver::new(index.clone()),
         heights: heights.clone(),

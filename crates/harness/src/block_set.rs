@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressIterator;
 use kiroa_config::Cluster;
-use kiroa_ledger::{Genesis, Ledger};
+use kiroa_ledger::Genesis;
 use kiroa_reference::{Reference, compute_genesis_root};
 use kiroa_types::{BLOCK_FILE_MAGIC, Block, Hash, Header};
 use kiroa_workload::{WorkloadConfig, WorkloadKind};
@@ -331,7 +331,7 @@ impl BlockSet {
                 return Ok(lines);
             }
         }
-        let mut reference = Reference::new(Arc::new(Ledger), &self.genesis);
+        let mut reference = Reference::new(Arc::new(self.genesis.ledger()), &self.genesis);
         let mut execute_block =
             |block: &Block| Ok((&reference.execute_block(block)?.header).into());
         let progress = create_progress_bar("running the reference", block_count as u64);

@@ -100,6 +100,7 @@ impl TestCluster {
         let ports = PortReservation::new(topology.list_nodes().count())?;
         let spec = ClusterSpec {
             runtime: Ledger.name().to_owned(),
+            rules: genesis.ledger().get_rules(),
             topology,
             hosts: Hosts::default(),
             base_port: ports.base_port,

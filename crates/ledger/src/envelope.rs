@@ -44,7 +44,7 @@ impl<'a> Envelope<'a> {
     /// Returns the hash of the malformed `bytes`, and whether no transaction can have that id. A
     /// body without its signatures is malformed too, but its hash is the id of a transaction.
     pub fn identify_malformed(bytes: &[u8]) -> (Hash, bool) {
-        (Hash::digest(bytes), !TransactionBody::is_valid(bytes))
+        (Hash::digest(bytes), TransactionBody::parse(bytes).is_none())
     }
 
     /// Computes `transaction_id`.
@@ -57,7 +57,7 @@ impl<'a> Envelope<'a> {
         let body = &self.0.body;
         Validity {
             chain_id: body.chain_id,
-            nonce_key: RecordId::Nonce(body.sender).derive_key(),
+            nonce_key: RecordId::LaneNonce(body.lane, body.sender).derive_key(),
             nonce: body.nonce,
             expiry_height: body.expiry_height,
         }
@@ -77,7 +77,7 @@ impl<'a> Envelope<'a> {
             }
             Operation::Sweep(_) => (1, u64::MAX),
             Operation::Burn(amount) => (1, amount),
-            Operation::Mint(_) | Operation::SetFrozen(..) => (1, 0),
+            _ => (1, 0),
         };
         let payer = self.get_payer();
         Charge {
@@ -91,10 +91,18 @@ impl<'a> Envelope<'a> {
     /// Derives the keys of the records whose presence gives the status `frozen`.
     pub fn derive_frozen_keys(&self) -> Vec<Key> {
         let body = &self.0.body;
-        let addresses = [body.sender].into_iter().chain(body.fee_payer);
-        addresses
+        // An issuer or the authority may act without a fee even while it is frozen.
+        let may_be_exempt = body.fee == 0 && body.operation.is_administrative();
+        body.iter_signers()
+            .filter(|_| !may_be_exempt)
             .map(|address| RecordId::Frozen(body.asset, address).derive_key())
             .collect()
+    }
+
+    /// Returns the asset that exists from this transaction on, if it ends with `status`.
+    pub fn find_created_asset(&self, status: u8) -> Option<u32> {
+        let body = &self.0.body;
+        (status == 0 && matches!(body.operation, Operation::CreateAsset(..))).then_some(body.asset)
     }
 
     /// Returns the memo, which may be empty.
@@ -112,8 +120,13 @@ impl<'a> Envelope<'a> {
             _ if status != 0 => {}
             Operation::Transfer(outputs) => outputs.iter().for_each(|it| visit(&it.recipient)),
             Operation::Mint(output) => visit(&output.recipient),
-            Operation::Sweep(address) | Operation::SetFrozen(address, _) => visit(address),
-            Operation::Burn(_) => {}
+            Operation::Sweep(address)
+            | Operation::SetFrozen(address, _)
+            | Operation::BurnFrozen(address, _)
+            | Operation::SetIssuer(address)
+            | Operation::CreateAsset(address, _)
+            | Operation::SetAuthority(address) => visit(address),
+            Operation::Burn(_) | Operation::SetMinFee(_) => {}
         }
     }
 }

@@ -3,22 +3,22 @@
 use kiroa_types::SlotState;
 
 use crate::{
-    Address, AssetRecord, ChainConfig, Status,
+    ChainConfig, Status,
     instruction::{Action, Instruction},
-    records::FROZEN_VALUE,
 };
 
 const CONFIG_SLOT: usize = 0;
 const FEE_RECIPIENT_SLOT: usize = 1;
 pub(crate) const NONCE_SLOT: usize = 2;
 const SENDER_FROZEN_SLOT: usize = 3;
-const SENDER_BALANCE_SLOT: usize = 4;
-/// Present only with a fee payer. The operation's slots follow the payer's balance slot.
+pub(crate) const SENDER_BALANCE_SLOT: usize = 4;
+/// Present only with a fee payer. The payer's balance slot is followed by that of the default
+/// config, if any, and then by those of the operation.
 const FEE_PAYER_FROZEN_SLOT: usize = 5;
 const FEE_PAYER_BALANCE_SLOT: usize = 6;
 
 #[inline]
-fn require(condition: bool, failure: Status) -> Result<(), Status> {
+pub(crate) fn require(condition: bool, failure: Status) -> Result<(), Status> {
     if condition { Ok(()) } else { Err(failure) }
 }
 
@@ -28,13 +28,13 @@ fn read_counter(state: &mut SlotState<'_>, slot: usize) -> u64 {
 }
 
 #[inline(always)]
-fn is_absent(state: &mut SlotState<'_>, slot: usize) -> bool {
+pub(crate) fn is_absent(state: &mut SlotState<'_>, slot: usize) -> bool {
     state.read_counter(slot) == Some(0)
 }
 
 /// Subtracts `amount` from the balance in `slot`, or changes nothing and returns `failure`.
 #[inline(always)]
-fn debit_balance(
+pub(crate) fn debit_balance(
     state: &mut SlotState<'_>,
     slot: usize,
     amount: u64,
@@ -53,7 +53,20 @@ pub(crate) fn execute_instruction(
     instruction: Instruction<'_, impl Iterator<Item = u64> + Clone>,
     state: &mut SlotState<'_>,
 ) -> Result<(), Status> {
-    let config = ChainConfig::decode(state.read_value(CONFIG_SLOT).as_bytes())
+    let payer_balance_slot = match instruction.has_fee_payer {
+        true => FEE_PAYER_BALANCE_SLOT,
+        false => SENDER_BALANCE_SLOT,
+    };
+    let first_slot = payer_balance_slot + 1 + usize::from(instruction.has_default_config);
+    let mut config = ChainConfig::decode(state.read_value(CONFIG_SLOT).as_bytes());
+    if instruction.has_default_config && config.is_none() {
+        config = ChainConfig::decode(state.read_value(payer_balance_slot + 1).as_bytes());
+    }
+    require(
+        config.is_some() || !instruction.is_version_2,
+        Status::UnknownAsset,
+    )?;
+    let config = config
         .filter(|config| config.chain_id == instruction.chain_id)
         .ok_or(Status::WrongChain)?;
     require(!instruction.is_expired, Status::Expired)?;
@@ -61,8 +74,17 @@ pub(crate) fn execute_instruction(
         Action::Transfer { output_count, .. } => output_count.into(),
         _ => 1,
     };
+    // No balance, minimum fee or frozen flag can then keep an issuer or the authority from acting.
+    let is_exempt = match &instruction.action {
+        Action::Administer(action) => {
+            instruction.is_version_2
+                && instruction.fee == 0
+                && action.is_permitted(first_slot, state)
+        }
+        _ => false,
+    };
     require(
-        u128::from(instruction.fee) >= u128::from(config.min_fee) * fee_units,
+        is_exempt || u128::from(instruction.fee) >= u128::from(config.min_fee) * fee_units,
         Status::FeeTooLow,
     )?;
     require(instruction.is_verified, Status::InvalidSignature)?;
@@ -70,11 +92,15 @@ pub(crate) fn execute_instruction(
         read_counter(state, NONCE_SLOT) == instruction.nonce,
         Status::InvalidNonce,
     )?;
-    require(is_absent(state, SENDER_FROZEN_SLOT), Status::Frozen)?;
-    let mut payer_balance_slot = SENDER_BALANCE_SLOT;
+    require(
+        is_exempt || is_absent(state, SENDER_FROZEN_SLOT),
+        Status::Frozen,
+    )?;
     if instruction.has_fee_payer {
-        require(is_absent(state, FEE_PAYER_FROZEN_SLOT), Status::Frozen)?;
-        payer_balance_slot = FEE_PAYER_BALANCE_SLOT;
+        require(
+            is_exempt || is_absent(state, FEE_PAYER_FROZEN_SLOT),
+            Status::Frozen,
+        )?;
     }
     debit_balance(
         state,
@@ -84,22 +110,17 @@ pub(crate) fn execute_instruction(
     )?;
     state.add_credit(FEE_RECIPIENT_SLOT, instruction.fee);
     state.write_value(NONCE_SLOT, &instruction.nonce.wrapping_add(1).to_le_bytes());
-    apply_action(instruction.action, payer_balance_slot + 1, state)
+    apply_action(instruction, first_slot, state)
 }
 
 /// Applies the whole operation or none of it. Its own slots start at `first_slot`.
 #[inline(always)]
 fn apply_action(
-    action: Action<'_, impl Iterator<Item = u64> + Clone>,
+    instruction: Instruction<'_, impl Iterator<Item = u64> + Clone>,
     first_slot: usize,
     state: &mut SlotState<'_>,
 ) -> Result<(), Status> {
-    let read_issued_asset = |state: &mut SlotState<'_>, sender: &Address| {
-        AssetRecord::decode(state.read_value(first_slot).as_bytes())
-            .filter(|asset| asset.issuer == *sender)
-            .ok_or(Status::Unauthorized)
-    };
-    match action {
+    match instruction.action {
         Action::Transfer { mut amounts, .. } => {
             // The compiler does not inline iterator adapters here.
             let mut total = 0u64;
@@ -117,36 +138,12 @@ fn apply_action(
             state.write_value(SENDER_BALANCE_SLOT, &[]);
             state.add_credit(first_slot, balance);
         }
-        Action::Mint { sender, amount } => {
-            let mut asset = read_issued_asset(state, sender)?;
-            asset.supply = asset
-                .supply
-                .checked_add(amount)
-                .ok_or(Status::SupplyOverflow)?;
-            state.write_value(first_slot, &asset.encode());
-            state.add_credit(first_slot + 1, amount);
-        }
-        Action::Burn { sender, amount } => {
-            let mut asset = read_issued_asset(state, sender)?;
-            debit_balance(
-                state,
-                SENDER_BALANCE_SLOT,
-                amount,
-                Status::InsufficientFunds,
-            )?;
-            // The supply is at least the debited balance.
-            asset.supply = asset.supply.wrapping_sub(amount);
-            state.write_value(first_slot, &asset.encode());
-        }
-        Action::SetFrozen {
-            sender,
-            is_own_flag,
-            is_frozen,
-        } => {
-            read_issued_asset(state, sender)?;
-            require(!is_own_flag, Status::Unauthorized)?;
-            state.write_value(first_slot + 1, if is_frozen { FROZEN_VALUE } else { &[] });
-        }
+        Action::Administer(action) => action.apply(
+            instruction.chain_id,
+            instruction.is_version_2,
+            first_slot,
+            state,
+        )?,
     }
     Ok(())
 }

@@ -19,7 +19,7 @@ use balances::BalanceTable;
 pub(crate) use parser::parse_integer;
 pub use records::GenesisRecords;
 
-use crate::{AssetRecord, SyntheticAccounts};
+use crate::{AssetRecord, Ledger, SyntheticAccounts};
 
 /// The reason that a genesis file is refused.
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +57,9 @@ pub enum GenesisError {
         /// The chain's minimum fee.
         min_fee: u64,
     },
+    /// `rules` is unknown, or does not match the presence of `authority`.
+    #[error("genesis has rules {0}; expected rules 1 without an authority, or rules 2 with one")]
+    Rules(u32),
     /// There are more synthetic signers than accounts.
     #[error("genesis signer_count {signer_count} exceeds account_count {account_count}")]
     TooManySigners {
@@ -100,6 +103,12 @@ pub struct GenesisFile {
     pub chain_id: u32,
     /// The minimum fee.
     pub min_fee: u64,
+    /// The version of the rules from the first block on: 1 or 2; by default 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<u32>,
+    /// The first authority, which rules 2 need and rules 1 do not have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<Hash>,
     /// The assets.
     pub assets: Vec<GenesisAsset>,
     /// The explicit balances.
@@ -111,6 +120,14 @@ pub struct GenesisFile {
 }
 
 impl GenesisFile {
+    fn select_ledger(&self) -> Result<Ledger, GenesisError> {
+        match (self.rules.unwrap_or(1), self.authority) {
+            (1, None) => Ok(Ledger),
+            (2, Some(_)) => Ok(Ledger::VERSION_2),
+            (version, _) => Err(GenesisError::Rules(version)),
+        }
+    }
+
     /// Sums the supplies and applies every rule that JSON decoding does not. `totals` has the sum
     /// of the explicit balances of each asset.
     fn compute_assets(
@@ -162,10 +179,12 @@ impl GenesisFile {
             add_supply(asset, u128::from(amount) * u128::from(account_count))?;
         }
         match assets.iter().find(|(_, asset)| asset.supply == 0) {
-            Some((&asset, _)) if self.min_fee > 0 => Err(GenesisError::ZeroSupply {
-                asset,
-                min_fee: self.min_fee,
-            }),
+            Some((&asset, _)) if self.min_fee > 0 && self.select_ledger()? == Ledger => {
+                Err(GenesisError::ZeroSupply {
+                    asset,
+                    min_fee: self.min_fee,
+                })
+            }
             _ => Ok(assets),
         }
     }
@@ -210,6 +229,11 @@ impl Genesis {
     /// Returns the fields of the file.
     pub fn file(&self) -> &GenesisFile {
         &self.file
+    }
+
+    /// Returns the runtime with the rules that the file selects.
+    pub fn ledger(&self) -> Ledger {
+        self.records.ledger()
     }
 
     /// Returns the file as indented JSON.

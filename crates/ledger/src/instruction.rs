@@ -7,39 +7,26 @@ use std::iter::{Once, once};
 
 use kiroa_types::{append_varint, take_varint};
 
-use crate::{Address, Operation, Output, TransactionBody, transaction::take_array};
+use crate::{
+    Operation, Output, TransactionBody, administration::Administration, transaction::take_array,
+};
 
 const KIND_MASK: u8 = 7;
 const TRANSFER: u8 = 0;
 const SINGLE_TRANSFER: u8 = 1;
 const SWEEP: u8 = 2;
-const MINT: u8 = 3;
-const BURN: u8 = 4;
-const SET_FROZEN: u8 = 5;
+const ADMINISTRATION: u8 = 3;
 const IS_EXPIRED: u8 = 8;
 const IS_VERIFIED: u8 = 16;
 const HAS_FEE_PAYER: u8 = 32;
+const HAS_DEFAULT_CONFIG: u8 = 64;
+const IS_VERSION_2: u8 = 128;
 
 /// An [`Operation`] without the addresses that only select slots.
 pub(crate) enum Action<'a, Amounts> {
-    Transfer {
-        output_count: u16,
-        amounts: Amounts,
-    },
+    Transfer { output_count: u16, amounts: Amounts },
     Sweep,
-    Mint {
-        sender: &'a Address,
-        amount: u64,
-    },
-    Burn {
-        sender: &'a Address,
-        amount: u64,
-    },
-    SetFrozen {
-        sender: &'a Address,
-        is_own_flag: bool,
-        is_frozen: bool,
-    },
+    Administer(Administration<'a>),
 }
 
 /// The input of the rules, from a transaction or from its record.
@@ -50,17 +37,20 @@ pub(crate) struct Instruction<'a, Amounts> {
     pub(crate) is_expired: bool,
     pub(crate) is_verified: bool,
     pub(crate) has_fee_payer: bool,
+    /// Whether a slot has the config that applies if the asset has none.
+    pub(crate) has_default_config: bool,
+    pub(crate) is_version_2: bool,
     pub(crate) action: Action<'a, Amounts>,
 }
 
 /// Returns the instruction of `body` in the block at `height`.
 #[inline(always)]
 pub(crate) fn convert_body<'a>(
+    ledger: crate::Ledger,
     body: &TransactionBody<'a>,
     height: u64,
     is_verified: bool,
 ) -> Instruction<'a, impl Iterator<Item = u64> + Clone + use<'a>> {
-    let sender = body.sender;
     Instruction {
         chain_id: body.chain_id,
         nonce: body.nonce,
@@ -68,22 +58,19 @@ pub(crate) fn convert_body<'a>(
         is_expired: height > body.expiry_height,
         is_verified,
         has_fee_payer: body.fee_payer.is_some(),
+        has_default_config: ledger.needs_default_config(body),
+        is_version_2: ledger.is_version_2(height),
         action: match body.operation {
             Operation::Transfer(outputs) => Action::Transfer {
                 output_count: outputs.len() as u16,
                 amounts: outputs.iter().map(Output::amount),
             },
             Operation::Sweep(_) => Action::Sweep,
-            Operation::Mint(output) => Action::Mint {
-                sender,
-                amount: output.amount(),
-            },
-            Operation::Burn(amount) => Action::Burn { sender, amount },
-            Operation::SetFrozen(address, is_frozen) => Action::SetFrozen {
-                sender,
-                is_own_flag: address == sender,
-                is_frozen,
-            },
+            operation => Action::Administer(Administration {
+                sender: body.sender,
+                fee_payer: body.fee_payer,
+                operation,
+            }),
         },
     }
 }
@@ -98,14 +85,14 @@ impl<Amounts: Iterator<Item = u64>> Instruction<'_, Amounts> {
             } => SINGLE_TRANSFER,
             Action::Transfer { .. } => TRANSFER,
             Action::Sweep => SWEEP,
-            Action::Mint { .. } => MINT,
-            Action::Burn { .. } => BURN,
-            Action::SetFrozen { .. } => SET_FROZEN,
+            Action::Administer(_) => ADMINISTRATION,
         };
         record.push(
             kind | (IS_EXPIRED * u8::from(self.is_expired))
                 | (IS_VERIFIED * u8::from(self.is_verified))
-                | (HAS_FEE_PAYER * u8::from(self.has_fee_payer)),
+                | (HAS_FEE_PAYER * u8::from(self.has_fee_payer))
+                | (HAS_DEFAULT_CONFIG * u8::from(self.has_default_config))
+                | (IS_VERSION_2 * u8::from(self.is_version_2)),
         );
         for field in [self.nonce, self.chain_id.into(), self.fee] {
             append_varint(record, field);
@@ -121,17 +108,15 @@ impl<Amounts: Iterator<Item = u64>> Instruction<'_, Amounts> {
                 amounts.for_each(|amount| append_varint(record, amount));
             }
             Action::Sweep => {}
-            Action::Mint { sender, amount } | Action::Burn { sender, amount } => {
-                record.extend_from_slice(sender);
-                append_varint(record, amount);
-            }
-            Action::SetFrozen {
+            Action::Administer(Administration {
                 sender,
-                is_own_flag,
-                is_frozen,
-            } => {
+                fee_payer,
+                operation,
+            }) => {
                 record.extend_from_slice(sender);
-                record.extend([u8::from(is_own_flag), u8::from(is_frozen)]);
+                record.extend(fee_payer.into_iter().flatten());
+                record.push(operation.get_kind());
+                operation.append_payload(record);
             }
         }
     }
@@ -164,18 +149,21 @@ fn take_instruction<'a, Amounts>(
         is_expired: flags & IS_EXPIRED != 0,
         is_verified: flags & IS_VERIFIED != 0,
         has_fee_payer: flags & HAS_FEE_PAYER != 0,
-        action: take_action(flags & KIND_MASK, rest)?,
+        has_default_config: flags & HAS_DEFAULT_CONFIG != 0,
+        is_version_2: flags & IS_VERSION_2 != 0,
+        action: take_action(flags, rest)?,
     })
 }
 
-/// Returns the instruction in `record` if that is a transfer with one output.
+/// Returns the instruction in `record` if that is a transfer with one output and one config.
 #[inline(always)]
 pub(crate) fn decode_single_transfer(mut record: &[u8]) -> Option<Instruction<'_, Once<u64>>> {
     take_instruction(
         &mut record,
         #[inline(always)]
-        |kind, rest| {
-            let amount = take_varint(rest).filter(|_| kind == SINGLE_TRANSFER)?;
+        |flags, rest| {
+            let amount = take_varint(rest)
+                .filter(|_| flags & (KIND_MASK | HAS_DEFAULT_CONFIG) == SINGLE_TRANSFER)?;
             Some(Action::Transfer {
                 output_count: 1,
                 amounts: once(amount),
@@ -189,7 +177,8 @@ pub(crate) fn decode_single_transfer(mut record: &[u8]) -> Option<Instruction<'_
 pub(crate) fn decode_record(
     mut record: &[u8],
 ) -> Option<Instruction<'_, impl Iterator<Item = u64> + Clone>> {
-    take_instruction(&mut record, |kind, rest| {
+    take_instruction(&mut record, |flags, rest| {
+        let kind = flags & KIND_MASK;
         Some(match kind {
             TRANSFER | SINGLE_TRANSFER => Action::Transfer {
                 output_count: match kind {
@@ -199,19 +188,14 @@ pub(crate) fn decode_record(
                 amounts: RecordAmounts(rest),
             },
             SWEEP => Action::Sweep,
-            MINT => Action::Mint {
+            ADMINISTRATION => Action::Administer(Administration {
                 sender: take_array(rest)?,
-                amount: take_varint(rest)?,
-            },
-            BURN => Action::Burn {
-                sender: take_array(rest)?,
-                amount: take_varint(rest)?,
-            },
-            SET_FROZEN => Action::SetFrozen {
-                sender: take_array(rest)?,
-                is_own_flag: *rest.split_off_first()? != 0,
-                is_frozen: *rest.split_off_first()? != 0,
-            },
+                fee_payer: match flags & HAS_FEE_PAYER {
+                    0 => None,
+                    _ => Some(take_array(rest)?),
+                },
+                operation: Operation::take_payload(*rest.split_off_first()?, rest)?,
+            }),
             _ => return None,
         })
     })

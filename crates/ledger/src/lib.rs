@@ -3,10 +3,12 @@
 //! [`Ledger`] is the [`kiroa_types::Runtime`] and [`Genesis`] the [`kiroa_types::GenesisSource`].
 //! `docs/ledger.md` specifies the formats.
 
+mod administration;
 mod envelope;
 mod execution;
 mod genesis;
 mod instruction;
+mod multisig;
 mod records;
 mod reference_verification;
 mod runtime;
@@ -19,8 +21,11 @@ pub use envelope::{Charge, Envelope, Validity};
 pub use genesis::{
     Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile, GenesisRecords,
 };
-pub use records::{Address, AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen};
-pub use runtime::Ledger;
+pub use multisig::{MAX_MEMBERS, Multisig, PartialTransaction, SigningError};
+pub use records::{
+    Address, AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen, resolve_authority,
+};
+pub use runtime::{Ledger, UnsupportedRules};
 pub use signing::{SIGNATURE_DOMAIN, SigningKey, list_signatures};
 pub use status::Status;
 pub use synthetic::SyntheticAccounts;

@@ -2,7 +2,7 @@
 
 use kiroa_types::{Hash, HashInput, Key, Value, hash_many};
 
-/// An Ed25519 public key.
+/// An Ed25519 public key, or the hash that names a [`Multisig`](crate::Multisig).
 pub type Address = [u8; 32];
 
 /// The value of a frozen flag that is set.
@@ -15,6 +15,12 @@ pub enum RecordId<'a> {
     Config,
     /// The nonce of an address.
     Nonce(&'a Address),
+    /// The nonce of a lane of an address. Lane 0 is [`Self::Nonce`].
+    LaneNonce(u16, &'a Address),
+    /// The [`ChainConfig`] with an asset's own minimum fee. That of asset 0 is [`Self::Config`].
+    AssetConfig(u32),
+    /// The address of the chain's authority; see [`resolve_authority`].
+    Authority,
     /// The balance of an address in an asset.
     Balance(u32, &'a Address),
     /// The frozen flag of an address for an asset.
@@ -28,8 +34,15 @@ impl RecordId<'_> {
     #[inline(always)]
     pub fn to_hash_input(self) -> HashInput {
         match self {
-            Self::Config => HashInput::from_parts(&[&[0]]),
-            Self::Nonce(address) => HashInput::from_parts(&[&[1], address]),
+            Self::Config | Self::AssetConfig(0) => HashInput::from_parts(&[&[0]]),
+            Self::AssetConfig(asset) => HashInput::from_parts(&[&[0], &asset.to_le_bytes()]),
+            Self::Authority => HashInput::from_parts(&[&[5]]),
+            Self::Nonce(address) | Self::LaneNonce(0, address) => {
+                HashInput::from_parts(&[&[1], address])
+            }
+            Self::LaneNonce(lane, address) => {
+                HashInput::from_parts(&[&[1], address, &lane.to_le_bytes()])
+            }
             Self::Balance(asset, address) => {
                 HashInput::from_parts(&[&[2], &asset.to_le_bytes(), address])
             }
@@ -58,7 +71,14 @@ pub fn decode_frozen(bytes: &[u8]) -> Option<bool> {
     (bytes.is_empty() || bytes == FROZEN_VALUE).then_some(!bytes.is_empty())
 }
 
-/// The value of the config record.
+/// Returns the authority under rules 2, from the values of [`RecordId::Authority`] and of the record
+/// of asset 0. A chain that began with rules 1 lacks the first until its authority is replaced.
+pub fn resolve_authority(authority: &[u8], first_asset: &[u8]) -> Option<Address> {
+    let read_issuer = || Some(AssetRecord::decode(first_asset)?.issuer);
+    authority.try_into().ok().or_else(read_issuer)
+}
+
+/// The value of the config record, and of an asset's config record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainConfig {
     /// The identifier that every transaction must carry.
@@ -68,6 +88,12 @@ pub struct ChainConfig {
 }
 
 impl ChainConfig {
+    /// Returns the config of an asset, from the values of its [`RecordId::AssetConfig`] and of
+    /// [`RecordId::Config`].
+    pub fn resolve(own: &[u8], default: &[u8]) -> Option<Self> {
+        Self::decode(own).or_else(|| Self::decode(default))
+    }
+
     /// Returns `None` if `bytes` has the wrong length.
     #[inline]
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use kiroa_ed25519::SignedMessage;
 
-use crate::{Address, Transaction, TransactionBody};
+use crate::{Address, Transaction, TransactionBody, multisig::Authorization};
 
 /// The bytes that precede the body in the signed message.
 pub const SIGNATURE_DOMAIN: &[u8] = b"\x0bkiroa/tx/v1";
@@ -52,8 +52,7 @@ impl TransactionBody<'_> {
     /// # Panics
     /// As [`TransactionBody::append_to`].
     pub fn sign(&self, keys: &[&SigningKey]) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.append_to(&mut bytes);
+        let mut bytes = self.encode();
         let body_length = bytes.len();
         for key in keys {
             let signature = key.sign_body(&bytes[..body_length]);
@@ -63,17 +62,38 @@ impl TransactionBody<'_> {
     }
 }
 
-/// Iterates over the one or two signatures of `transaction`.
-pub fn list_signatures<'a>(
+/// Appends the signatures that must be valid for `transaction`. It appends none if a k-of-n
+/// authorization is that of another account.
+#[inline]
+pub(crate) fn append_signatures<'a>(
     transaction: &Transaction<'a>,
-) -> impl Iterator<Item = SignedMessage<'a>> + use<'a> {
+    signatures: &mut Vec<SignedMessage<'a>>,
+) {
     let message = [SIGNATURE_DOMAIN, transaction.body_bytes];
-    std::iter::once(transaction.body.sender)
-        .chain(transaction.body.fee_payer)
-        .zip(transaction.signatures)
-        .map(move |(public_key, signature)| SignedMessage {
+    let (mut rest, mut signers) = (transaction.signature_bytes, transaction.body.iter_signers());
+    if !transaction.has_multisig() {
+        let pairs = signers.zip(rest.as_chunks().0);
+        return signatures.extend(pairs.map(|(public_key, signature)| SignedMessage {
             public_key,
             signature,
             message,
-        })
+        }));
+    }
+    let start = signatures.len();
+    let append_signer = |signer| {
+        Authorization::take(&mut rest)
+            .is_some_and(|it| it.append_signatures(signer, message, signatures))
+    };
+    if !signers.all(append_signer) {
+        signatures.truncate(start);
+    }
+}
+
+/// Iterates over the signatures of `transaction`, which is valid if it has any and all are valid.
+pub fn list_signatures<'a>(
+    transaction: &Transaction<'a>,
+) -> impl Iterator<Item = SignedMessage<'a>> + use<'a> {
+    let mut signatures = Vec::new();
+    append_signatures(transaction, &mut signatures);
+    signatures.into_iter()
 }

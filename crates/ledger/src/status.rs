@@ -1,6 +1,6 @@
 //! Transaction statuses.
 
-/// The outcome of a transaction. Statuses 1 to 8 change nothing; 9 to 11 consume the nonce and fee.
+/// The outcome of a transaction. Statuses 1 to 8 and 13 change nothing; 9 to 12 consume the nonce and fee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Status {
@@ -28,11 +28,15 @@ pub enum Status {
     Unauthorized = 10,
     /// The supply would exceed 2^64 - 1.
     SupplyOverflow = 11,
+    /// The asset to create exists.
+    AssetExists = 12,
+    /// The asset of a payment does not exist.
+    UnknownAsset = 13,
 }
 
 impl Status {
     /// Every status, indexed by its byte.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Success,
         Self::Malformed,
         Self::WrongChain,
@@ -45,6 +49,8 @@ impl Status {
         Self::InsufficientFunds,
         Self::Unauthorized,
         Self::SupplyOverflow,
+        Self::AssetExists,
+        Self::UnknownAsset,
     ];
 
     /// Decodes a status byte.
@@ -58,7 +64,7 @@ impl Status {
         use Status::*;
         matches!(
             Self::from_byte(byte),
-            Some(Success | InsufficientFunds | Unauthorized | SupplyOverflow)
+            Some(Success | InsufficientFunds | Unauthorized | SupplyOverflow | AssetExists)
         )
     }
 
@@ -77,6 +83,8 @@ impl Status {
             Self::InsufficientFunds => "insufficient_funds",
             Self::Unauthorized => "unauthorized",
             Self::SupplyOverflow => "supply_overflow",
+            Self::AssetExists => "asset_exists",
+            Self::UnknownAsset => "unknown_asset",
         }
     }
 }

@@ -3,10 +3,14 @@
 use kiroa_types::Hash;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U64};
 
-use crate::Address;
+use crate::{Address, multisig::Authorization};
 
 /// Maximum number of outputs of a transfer.
 pub const MAX_OUTPUTS: usize = 256;
+const FEE_PAYER_FLAG: u8 = 1;
+const LANE_FLAG: u8 = 2;
+/// The kinds above this one need rules 2.
+const LAST_VERSION_1_KIND: u8 = 4;
 
 /// One payment of a transfer or mint, in its wire layout.
 #[derive(
@@ -48,6 +52,16 @@ pub enum Operation<'a> {
     Burn(u64),
     /// Sets or clears the frozen flag of the address.
     SetFrozen(&'a Address, bool),
+    /// Rules 2: destroys an amount of the balance of a frozen address.
+    BurnFrozen(&'a Address, u64),
+    /// Rules 2: replaces the asset's issuer.
+    SetIssuer(&'a Address),
+    /// Rules 2: creates the asset, with this issuer and minimum fee.
+    CreateAsset(&'a Address, u64),
+    /// Rules 2: sets the asset's minimum fee.
+    SetMinFee(u64),
+    /// Rules 2: replaces the chain's authority. The new one must be the fee payer.
+    SetAuthority(&'a Address),
 }
 
 #[inline]
@@ -64,6 +78,16 @@ fn take_flag(rest: &mut &[u8]) -> Option<bool> {
 }
 
 #[inline]
+fn take_integer(rest: &mut &[u8]) -> Option<u64> {
+    take_array(rest).copied().map(u64::from_le_bytes)
+}
+
+#[inline]
+fn take_amount(rest: &mut &[u8]) -> Option<u64> {
+    take_integer(rest).filter(|&amount| amount > 0)
+}
+
+#[inline]
 fn take_outputs<'a>(rest: &mut &'a [u8], output_count: usize) -> Option<&'a [Output]> {
     let (outputs, tail) = <[Output]>::ref_from_prefix_with_elems(rest, output_count).ok()?;
     *rest = tail;
@@ -72,8 +96,30 @@ fn take_outputs<'a>(rest: &mut &'a [u8], output_count: usize) -> Option<&'a [Out
 }
 
 impl<'a> Operation<'a> {
+    /// Returns whether only an issuer or the authority may perform the operation.
+    #[inline]
+    pub fn is_administrative(&self) -> bool {
+        !matches!(self, Self::Transfer(_) | Self::Sweep(_))
+    }
+
+    pub(crate) fn is_open_to_issuer(&self) -> bool {
+        use Operation::*;
+        matches!(
+            self,
+            Mint(_) | Burn(_) | SetFrozen(..) | BurnFrozen(..) | SetIssuer(_)
+        )
+    }
+
+    pub(crate) fn is_open_to_authority(&self) -> bool {
+        use Operation::*;
+        matches!(
+            self,
+            SetIssuer(_) | CreateAsset(..) | SetMinFee(_) | SetAuthority(_)
+        )
+    }
+
     #[inline(always)]
-    fn take_payload(kind: u8, rest: &mut &'a [u8]) -> Option<Self> {
+    pub(crate) fn take_payload(kind: u8, rest: &mut &'a [u8]) -> Option<Self> {
         match kind {
             0 => {
                 let output_count = u16::from_le_bytes(*take_array(rest)?);
@@ -81,26 +127,34 @@ impl<'a> Operation<'a> {
             }
             1 => take_array(rest).map(Self::Sweep),
             2 => take_outputs(rest, 1)?.first().map(Self::Mint),
-            3 => {
-                let amount = u64::from_le_bytes(*take_array(rest)?);
-                (amount > 0).then_some(Self::Burn(amount))
-            }
+            3 => take_amount(rest).map(Self::Burn),
             4 => Some(Self::SetFrozen(take_array(rest)?, take_flag(rest)?)),
+            16 => Some(Self::BurnFrozen(take_array(rest)?, take_amount(rest)?)),
+            17 => take_array(rest).map(Self::SetIssuer),
+            18 => Some(Self::CreateAsset(take_array(rest)?, take_integer(rest)?)),
+            19 => take_integer(rest).map(Self::SetMinFee),
+            20 => take_array(rest).map(Self::SetAuthority),
             _ => None,
         }
     }
 
-    fn get_kind(&self) -> u8 {
+    #[inline]
+    pub(crate) fn get_kind(&self) -> u8 {
         match self {
             Self::Transfer(_) => 0,
             Self::Sweep(_) => 1,
             Self::Mint(_) => 2,
             Self::Burn(_) => 3,
             Self::SetFrozen(..) => 4,
+            Self::BurnFrozen(..) => 16,
+            Self::SetIssuer(_) => 17,
+            Self::CreateAsset(..) => 18,
+            Self::SetMinFee(_) => 19,
+            Self::SetAuthority(_) => 20,
         }
     }
 
-    fn append_payload(&self, bytes: &mut Vec<u8>) {
+    pub(crate) fn append_payload(&self, bytes: &mut Vec<u8>) {
         match *self {
             Self::Transfer(outputs) => {
                 let output_count =
@@ -108,9 +162,17 @@ impl<'a> Operation<'a> {
                 bytes.extend_from_slice(&output_count.to_le_bytes());
                 bytes.extend_from_slice(outputs.as_bytes());
             }
-            Self::Sweep(recipient) => bytes.extend_from_slice(recipient),
+            Self::Sweep(address) | Self::SetIssuer(address) | Self::SetAuthority(address) => {
+                bytes.extend_from_slice(address)
+            }
+            Self::BurnFrozen(address, amount) | Self::CreateAsset(address, amount) => {
+                bytes.extend_from_slice(address);
+                bytes.extend_from_slice(&amount.to_le_bytes());
+            }
             Self::Mint(output) => bytes.extend_from_slice(output.as_bytes()),
-            Self::Burn(amount) => bytes.extend_from_slice(&amount.to_le_bytes()),
+            Self::Burn(amount) | Self::SetMinFee(amount) => {
+                bytes.extend_from_slice(&amount.to_le_bytes())
+            }
             Self::SetFrozen(address, is_frozen) => {
                 bytes.extend_from_slice(address);
                 bytes.push(is_frozen.into());
@@ -126,7 +188,9 @@ pub struct TransactionBody<'a> {
     pub chain_id: u32,
     /// The asset of the operation and of the fee.
     pub asset: u32,
-    /// The sender's nonce before the transaction.
+    /// Selects one of the sender's independent nonces. Rules 1 have only lane 0.
+    pub lane: u16,
+    /// The lane's nonce before the transaction.
     pub nonce: u64,
     /// The last height at which the transaction is valid.
     pub expiry_height: u64,
@@ -146,7 +210,7 @@ impl<'a> TransactionBody<'a> {
     #[inline(always)]
     fn take_body(rest: &mut &'a [u8]) -> Option<Self> {
         let &[kind] = take_array(rest)?;
-        let has_fee_payer = take_flag(rest)?;
+        let &[flags] = take_array(rest).filter(|[flags]| *flags <= FEE_PAYER_FLAG | LANE_FLAG)?;
         Some(Self {
             chain_id: u32::from_le_bytes(*take_array(rest)?),
             asset: u32::from_le_bytes(*take_array(rest)?),
@@ -154,10 +218,14 @@ impl<'a> TransactionBody<'a> {
             expiry_height: u64::from_le_bytes(*take_array(rest)?),
             fee: u64::from_le_bytes(*take_array(rest)?),
             sender: take_array(rest)?,
-            fee_payer: if has_fee_payer {
+            fee_payer: if flags & FEE_PAYER_FLAG != 0 {
                 Some(take_array(rest)?)
             } else {
                 None
+            },
+            lane: match flags & LANE_FLAG {
+                0 => 0,
+                _ => Some(u16::from_le_bytes(*take_array(rest)?)).filter(|&lane| lane > 0)?,
             },
             memo: {
                 let &[memo_length] = take_array(rest)?;
@@ -167,9 +235,27 @@ impl<'a> TransactionBody<'a> {
         })
     }
 
-    /// Returns whether `bytes` are exactly one body.
-    pub(crate) fn is_valid(mut bytes: &'a [u8]) -> bool {
-        Self::take_body(&mut bytes).is_some() && bytes.is_empty()
+    /// Returns `None` unless `bytes` are exactly one body.
+    pub fn parse(mut bytes: &'a [u8]) -> Option<Self> {
+        Self::take_body(&mut bytes).filter(|_| bytes.is_empty())
+    }
+
+    /// Iterates over the sender, then the fee payer if there is one.
+    #[inline]
+    pub fn iter_signers(&self) -> impl Iterator<Item = &'a Address> + use<'a> {
+        std::iter::once(self.sender).chain(self.fee_payer)
+    }
+
+    #[inline(always)]
+    fn count_signers(&self) -> usize {
+        1 + usize::from(self.fee_payer.is_some())
+    }
+
+    /// Returns the bytes of [`Self::append_to`].
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.append_to(&mut bytes);
+        bytes
     }
 
     /// Appends the encoded body to `bytes`. Amounts and output counts are not validated.
@@ -177,7 +263,9 @@ impl<'a> TransactionBody<'a> {
     /// # Panics
     /// If the length of `memo` or of the outputs does not fit its field.
     pub fn append_to(&self, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(&[self.operation.get_kind(), self.fee_payer.is_some().into()]);
+        let flags = (FEE_PAYER_FLAG * u8::from(self.fee_payer.is_some()))
+            | (LANE_FLAG * u8::from(self.lane > 0));
+        bytes.extend_from_slice(&[self.operation.get_kind(), flags]);
         bytes.extend_from_slice(&self.chain_id.to_le_bytes());
         bytes.extend_from_slice(&self.asset.to_le_bytes());
         for field in [self.nonce, self.expiry_height, self.fee] {
@@ -185,6 +273,9 @@ impl<'a> TransactionBody<'a> {
         }
         bytes.extend_from_slice(self.sender);
         bytes.extend_from_slice(self.fee_payer.map_or(&[], |address| address));
+        if self.lane > 0 {
+            bytes.extend_from_slice(&self.lane.to_le_bytes());
+        }
         bytes.push(u8::try_from(self.memo.len()).expect("memo has at most 255 bytes"));
         bytes.extend_from_slice(self.memo);
         self.operation.append_payload(bytes);
@@ -198,22 +289,40 @@ pub struct Transaction<'a> {
     pub body: TransactionBody<'a>,
     /// The encoded body.
     pub body_bytes: &'a [u8],
-    /// The sender's signature, then the fee payer's if the body names one.
-    pub signatures: &'a [[u8; 64]],
+    /// What follows the body: the sender's signature, then the fee payer's if the body names one.
+    /// If either is a k-of-n account, it has their authorizations instead.
+    pub signature_bytes: &'a [u8],
 }
 
 impl<'a> Transaction<'a> {
-    /// Returns `None` if `bytes` are malformed.
+    /// Returns `None` if `bytes` are malformed under every rules version.
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let mut rest = bytes;
         let body = TransactionBody::take_body(&mut rest)?;
-        let signature_count = 1 + usize::from(body.fee_payer.is_some());
-        (rest.len() == signature_count * 64).then(|| Self {
+        let signer_count = body.count_signers();
+        // A list with a k-of-n authorization is always longer than the plain signatures.
+        let is_complete =
+            rest.len() == signer_count * 64 || Authorization::is_list_valid(rest, signer_count);
+        is_complete.then(|| Self {
             body,
             body_bytes: &bytes[..bytes.len() - rest.len()],
-            signatures: rest.as_chunks().0,
+            signature_bytes: rest,
         })
+    }
+
+    /// Returns whether the sender or the fee payer signs as a k-of-n account.
+    #[inline(always)]
+    pub fn has_multisig(&self) -> bool {
+        self.signature_bytes.len() != self.body.count_signers() * 64
+    }
+
+    /// Returns whether the transaction is malformed under rules 1.
+    #[inline(always)]
+    pub fn needs_version_2(&self) -> bool {
+        self.body.lane > 0
+            || self.body.operation.get_kind() > LAST_VERSION_1_KIND
+            || self.has_multisig()
     }
 
     /// Computes `transaction_id`.

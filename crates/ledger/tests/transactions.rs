@@ -6,6 +6,7 @@ use kiroa_types::{AccessMode, AccessSets, BlockContext, Runtime};
 fn create_body<'a>(keys: &[&'a SigningKey], operation: Operation<'a>) -> TransactionBody<'a> {
     TransactionBody {
         chain_id: 1,
+        lane: 0,
         asset: 2,
         nonce: 3,
         expiry_height: 4,

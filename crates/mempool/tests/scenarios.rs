@@ -50,6 +50,7 @@ impl Payment {
         let key = derive_key(self.sender);
         let body = TransactionBody {
             chain_id: 1,
+            lane: 0,
             asset: 0,
             nonce: self.nonce,
             expiry_height: self.expiry_height,

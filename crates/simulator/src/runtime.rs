@@ -29,9 +29,9 @@ fn verify_mock_signatures(bytes: &[u8]) -> bool {
     Transaction::parse(bytes).is_some_and(|transaction| {
         let expected = compute_mock_signature(transaction.body_bytes);
         transaction
-            .signatures
-            .iter()
-            .all(|actual| *actual == expected)
+            .signature_bytes
+            .chunks(64)
+            .all(|actual| actual == expected)
     })
 }
 

@@ -49,6 +49,8 @@ impl Workload {
         let file = GenesisFile {
             chain_id: CHAIN_ID,
             min_fee: profile.min_fee,
+            rules: None,
+            authority: None,
             assets: assets.collect(),
             balances: balances.collect(),
             synthetic: Some(SyntheticAccounts {
@@ -158,6 +160,7 @@ impl<'a> BlockBuilder<'a> {
             .then(|| derive_address(self.draw_account()));
         let body = TransactionBody {
             chain_id: CHAIN_ID,
+            lane: 0,
             asset,
             nonce: read_counter(self.parent, RecordId::Nonce(&sender))
                 + self.sent_counts[sender_index],

@@ -87,6 +87,7 @@ impl TestCluster {
         let directory = TempDir::new().unwrap();
         let spec = ClusterSpec {
             runtime: "test".to_owned(),
+            rules: Default::default(),
             topology: build_topology(1, 1, 1, 1).unwrap(),
             hosts: Hosts::default(),
             base_port: 1,

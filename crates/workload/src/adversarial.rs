@@ -3,13 +3,7 @@
 //! Whether a nonce is consumed depends on balances and frozen flags, so the generator executes each
 //! transaction on the records of the active accounts.
 
-use std::sync::Mutex;
-
-use foldhash::HashMap;
 use kiroa_ledger::{Genesis, Ledger, RecordId};
-use kiroa_types::{
-    AccessSets, BlockContext, Cells, GenesisSource, Key, Partitioning, Runtime, TransactionState,
-};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -18,6 +12,7 @@ use crate::{
     config::{ACCOUNT_BALANCE, CHAIN_ID},
     draft::{BlockDraft, Defect, DraftKind},
     encoding::Encoder,
+    tracked_state::TrackedState,
 };
 
 /// An asset that genesis does not declare.
@@ -28,8 +23,7 @@ pub(crate) struct Adversary {
     config: WorkloadConfig,
     /// The number of leading accounts that send.
     active_count: u64,
-    cell_indexes: HashMap<Key, u32>,
-    cells: Cells,
+    state: TrackedState,
 }
 
 impl Adversary {
@@ -37,46 +31,11 @@ impl Adversary {
         let active_count = config
             .signer_count
             .min((config.transaction_count as u64 / 8).max(6));
-        let mut file = genesis.file().clone();
-        if let Some(accounts) = &mut file.synthetic {
-            (accounts.account_count, accounts.signer_count) = (active_count, active_count);
-        }
-        let records = Mutex::new(Vec::new());
-        Genesis::new(file)
-            .expect("fewer accounts keep a genesis valid")
-            .emit_records(
-                Partitioning::new(1).expect("1 is a power of two"),
-                0,
-                &|batch| {
-                    records
-                        .lock()
-                        .expect("no holder panics")
-                        .extend_from_slice(batch)
-                },
-            );
-        let mut adversary = Self {
+        Self {
             config,
             active_count,
-            cell_indexes: HashMap::default(),
-            cells: Cells::default(),
-        };
-        for (key, value) in records.into_inner().expect("no holder panics") {
-            let index = adversary.find_cell(key);
-            adversary.cells.load_value(index as usize, value.as_bytes());
+            state: TrackedState::new(Ledger, genesis, active_count),
         }
-        adversary
-    }
-
-    fn find_cell(&mut self, key: Key) -> u32 {
-        let next_index = self.cell_indexes.len() as u32;
-        let index = *self.cell_indexes.entry(key).or_insert(next_index);
-        self.cells.extend_to_count(self.cell_indexes.len());
-        index
-    }
-
-    fn read_counter(&mut self, record: RecordId<'_>) -> u64 {
-        let index = self.find_cell(record.derive_key());
-        self.cells.resolve_counter(index as usize).unwrap_or(0)
     }
 
     pub(crate) fn fill_block(
@@ -91,25 +50,10 @@ impl Adversary {
             self.push_transaction(rng, encoder, block);
             let draft = &block.transactions[index];
             if draft.defect == Defect::None {
-                self.execute_transaction(&context, &encoder.encode_unsigned(block, draft));
+                self.state
+                    .execute_transaction(&context, &encoder.encode_unsigned(block, draft));
             }
         }
-    }
-
-    fn execute_transaction(&mut self, context: &BlockContext, transaction: &[u8]) {
-        let mut sets = AccessSets::default();
-        Ledger.declare_accesses(context, &[transaction], &mut sets);
-        let indexes: Vec<_> = sets
-            .accesses
-            .iter()
-            .map(|access| self.find_cell(access.key))
-            .collect();
-        TransactionState::new(&sets.accesses, &indexes, &mut self.cells).execute(
-            &Ledger,
-            context,
-            transaction,
-            true,
-        );
     }
 
     fn draw_recipient(&self, rng: &mut ChaCha8Rng, sender: u64, fee_recipient: u64) -> u64 {
@@ -151,7 +95,7 @@ impl Adversary {
             _ => rng.random_range(0..self.active_count),
         };
         let address = encoder.derive_addresses([sender].into_iter())[0];
-        let balance = self.read_counter(RecordId::Balance(asset, &address));
+        let balance = self.state.read_counter(RecordId::Balance(asset, &address));
         let output_count = if kind == DraftKind::Transfer && rng.random_ratio(1, 5) {
             rng.random_range(2..=6)
         } else {
@@ -165,7 +109,10 @@ impl Adversary {
                 )
             })
             .collect();
-        let (height, nonce) = (block.height, self.read_counter(RecordId::Nonce(&address)));
+        let (height, nonce) = (
+            block.height,
+            self.state.read_counter(RecordId::Nonce(&address)),
+        );
         let draft = block.push_transfer(sender, nonce, &outputs);
         (draft.kind, draft.asset) = (kind, asset);
         if rng.random_ratio(1, 4) {

@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use kiroa_ledger::{
-    Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile, SyntheticAccounts,
+    Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile, Ledger, SyntheticAccounts,
 };
 use kiroa_types::{
     BlockError, Hash,
@@ -290,9 +290,15 @@ impl WorkloadConfig {
     /// Account 0 issues asset 0, in which every account is funded. Account 1 issues asset 1, which
     /// only the adversarial workload uses.
     pub fn build_genesis(&self) -> Result<Genesis, WorkloadError> {
+        self.build_genesis_for(Ledger)
+    }
+
+    /// As [`Self::build_genesis`], for the rules of `ledger`. Account 1 is the authority of rules 2.
+    pub fn build_genesis_for(&self, ledger: Ledger) -> Result<Genesis, WorkloadError> {
         self.validate()?;
         let accounts = self.get_accounts();
         let issuers = accounts.derive_addresses(0..2);
+        let authority = (ledger == Ledger::VERSION_2).then(|| Hash(issuers[1]));
         let (assets, balances) = (0..)
             .zip(issuers)
             .zip([ISSUER_BALANCE, ACCOUNT_BALANCE])
@@ -313,6 +319,8 @@ impl WorkloadConfig {
         Ok(Genesis::new(GenesisFile {
             chain_id: CHAIN_ID,
             min_fee: MIN_FEE,
+            rules: authority.map(|_| 2),
+            authority,
             assets,
             balances,
             synthetic: Some(accounts),

@@ -85,6 +85,7 @@ impl Encoder {
     fn append_unsigned(&self, draft: &Draft, outputs: &[Output], bytes: &mut Vec<u8>) {
         let body = TransactionBody {
             chain_id: draft.chain_id,
+            lane: 0,
             asset: draft.asset,
             nonce: draft.nonce,
             expiry_height: draft.expiry_height,

@@ -4,12 +4,15 @@
 //! no executor: it tracks nonces itself.
 
 mod adversarial;
+mod adversarial_v2;
 mod config;
 mod draft;
 mod encoding;
 mod grinding;
+mod tracked_state;
 mod traffic;
 mod workload;
 
+pub use adversarial_v2::AdversaryV2;
 pub use config::{WorkloadConfig, WorkloadError, WorkloadKind};
 pub use workload::Workload;

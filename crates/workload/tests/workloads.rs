@@ -22,7 +22,10 @@ fn create_workload(kind: WorkloadKind, account_count: u64, transaction_count: us
 }
 
 /// Executes `block_count` blocks and returns them with the share of each status.
-fn execute_blocks(workload: &mut Workload, block_count: usize) -> (Vec<Block>, [f64; 12]) {
+fn execute_blocks(
+    workload: &mut Workload,
+    block_count: usize,
+) -> (Vec<Block>, [f64; Status::ALL.len()]) {
     let mut reference = Reference::new(Arc::new(Ledger), &**workload.genesis());
     let blocks = workload.generate_blocks(block_count).unwrap();
     let statuses: Vec<_> = blocks
@@ -331,7 +334,10 @@ fn adversarial_yields_every_status_and_keeps_succeeding() {
             create_workload(WorkloadKind::Adversarial, account_count, transaction_count);
         let (_, shares) = execute_blocks(&mut workload, 6000 / transaction_count);
         assert!(
-            shares.iter().all(|share| *share > 0.0) && shares[0] > 0.3,
+            shares[..=Status::SupplyOverflow as usize]
+                .iter()
+                .all(|share| *share > 0.0)
+                && shares[0] > 0.3,
             "{shares:?}"
         );
         assert!(shares[Status::InvalidNonce as usize] < 0.04, "{shares:?}");

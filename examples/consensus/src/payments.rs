@@ -29,6 +29,8 @@ pub(crate) fn build_genesis() -> Result<Genesis> {
     Ok(Genesis::new(GenesisFile {
         chain_id: CHAIN_ID,
         min_fee: FEE,
+        rules: None,
+        authority: None,
         assets: vec![GenesisAsset {
             id: ACCOUNTS.asset,
             issuer: Hash::ZERO,
@@ -61,6 +63,7 @@ impl PaymentSource {
             let outputs = [Output::new(self.get_address(index + nonce + 1), index + 1)];
             let body = TransactionBody {
                 chain_id: CHAIN_ID,
+                lane: 0,
                 asset: ACCOUNTS.asset,
                 nonce,
                 expiry_height: u64::MAX,

@@ -22,6 +22,7 @@ from kiroa._errors import (
 from kiroa._feed import BlockChanges
 from kiroa._gateway import (
     Account,
+    AssetStatus,
     ChainStatus,
     Gateway,
     GatewayError,
@@ -29,8 +30,10 @@ from kiroa._gateway import (
     TransactionReport,
 )
 from kiroa._keys import SigningKey
+from kiroa._multisig import Multisig
 from kiroa._proof import Leaf, Record, verify_records
 from kiroa._records import (
+    AUTHORITY_KEY,
     CONFIG_KEY,
     Asset,
     ChainConfig,
@@ -39,16 +42,22 @@ from kiroa._records import (
     decode_counter,
     derive_asset_key,
     derive_balance_key,
+    derive_config_key,
     derive_frozen_key,
     derive_nonce_key,
 )
 from kiroa._responses import BlockResult, ClusterStatus, Header, RecordSet, RulesDigest
 from kiroa._transaction import (
     Burn,
+    BurnFrozen,
+    CreateAsset,
     Mint,
     Operation,
     Output,
+    SetAuthority,
     SetFrozen,
+    SetIssuer,
+    SetMinFee,
     Status,
     Sweep,
     Transaction,
@@ -57,14 +66,17 @@ from kiroa._transaction import (
 )
 
 __all__ = [
+    "AUTHORITY_KEY",
     "CONFIG_KEY",
     "Account",
     "ApiError",
     "Asset",
+    "AssetStatus",
     "Block",
     "BlockChanges",
     "BlockResult",
     "Burn",
+    "BurnFrozen",
     "CallError",
     "ChainConfig",
     "ChainStatus",
@@ -73,6 +85,7 @@ __all__ = [
     "ClusterStatus",
     "ClusterTimeoutError",
     "ConfigurationError",
+    "CreateAsset",
     "Gateway",
     "GatewayError",
     "Header",
@@ -82,12 +95,16 @@ __all__ = [
     "KiroaError",
     "Leaf",
     "Mint",
+    "Multisig",
     "Operation",
     "Output",
     "Record",
     "RecordSet",
     "RulesDigest",
+    "SetAuthority",
     "SetFrozen",
+    "SetIssuer",
+    "SetMinFee",
     "SigningKey",
     "Status",
     "Sweep",
@@ -100,6 +117,7 @@ __all__ = [
     "decode_counter",
     "derive_asset_key",
     "derive_balance_key",
+    "derive_config_key",
     "derive_frozen_key",
     "derive_nonce_key",
     "encode_batch",

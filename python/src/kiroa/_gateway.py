@@ -48,12 +48,25 @@ class TransactionReport:
 
 
 @dataclass(frozen=True, slots=True)
+class AssetStatus:
+    """An asset's issuer, the sum of its balances and its minimum fee."""
+
+    issuer: bytes
+    supply: int
+    min_fee: int
+
+
+@dataclass(frozen=True, slots=True)
 class ChainStatus:
     """The chain's parameters, and the highest indexed height."""
 
     chain_id: int
     min_fee: int
+    """That of asset 0."""
     height: int
+    rules_version: int
+    authority: bytes | None
+    assets: dict[int, AssetStatus]
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,9 +142,19 @@ class Gateway:
         return answer
 
     def get_status(self) -> ChainStatus:
-        """Returns the chain id, the minimum fee and the indexed height."""
+        """Returns the chain id, the authority, the assets and the indexed height."""
         fields = self._send_request("status", {})
-        return ChainStatus(fields["chain_id"], fields["min_fee"], fields["height"])
+        return ChainStatus(
+            chain_id=fields["chain_id"],
+            min_fee=fields["min_fee"],
+            height=fields["height"],
+            rules_version=fields["rules_version"],
+            authority=fields["authority"] and bytes.fromhex(fields["authority"]),
+            assets={
+                it["id"]: AssetStatus(bytes.fromhex(it["issuer"]), it["supply"], it["min_fee"])
+                for it in fields["assets"]
+            },
+        )
 
     def _post_transactions(
         self, transactions: Iterable[bytes], wait: float, timeout: float
@@ -174,9 +197,9 @@ class Gateway:
         route = f"transactions/{transaction_id.hex()}"
         return _parse_report(self._send_request(route, {"wait_ms": int(wait * 1000)}))
 
-    def get_account(self, address: bytes, height: int | None = None) -> Account:
-        """Returns the account at `height`, or at the highest indexed one."""
-        fields = self._send_request(f"accounts/{address.hex()}", {"height": height})
+    def get_account(self, address: bytes, height: int | None = None, lane: int = 0) -> Account:
+        """Returns the account at `height`, or at the highest indexed one, with `lane`'s nonces."""
+        fields = self._send_request(f"accounts/{address.hex()}", {"height": height, "lane": lane})
         balances = fields["balances"]
         return Account(
             height=fields["height"],

@@ -8,6 +8,8 @@ from kiroa._errors import InvalidResponseError
 
 CONFIG_KEY = compute_digest(b"\0")
 """The key of the `ChainConfig`."""
+AUTHORITY_KEY = compute_digest(b"\5")
+"""The key of the authority of rules 2. While it is absent, that is the issuer of asset 0."""
 
 
 class ChainConfig(NamedTuple):
@@ -24,9 +26,15 @@ class Asset(NamedTuple):
     supply: int
 
 
-def derive_nonce_key(address: bytes) -> bytes:
-    """Returns the key of the nonce of `address`."""
-    return compute_digest(b"\1" + check_bytes32("address", address))
+def derive_config_key(asset: int) -> bytes:
+    """Returns the key of the `ChainConfig` of `asset`. If that is absent, `CONFIG_KEY` applies."""
+    return compute_digest(b"\0" + encode_integer("asset", asset, 4)) if asset else CONFIG_KEY
+
+
+def derive_nonce_key(address: bytes, lane: int = 0) -> bytes:
+    """Returns the key of the nonce of `address` in `lane`."""
+    suffix = encode_integer("lane", lane, 2) if lane else b""
+    return compute_digest(b"\1" + check_bytes32("address", address) + suffix)
 
 
 def _derive_account_key(prefix: bytes, address: bytes, asset: int) -> bytes:

@@ -1,7 +1,7 @@
 """Transactions: encoding, signing and decoding."""
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import lru_cache
@@ -9,16 +9,17 @@ from typing import ClassVar, NamedTuple, Self
 
 from kiroa._encoding import MAX_U64, check_bytes32, compute_digest, encode_integer
 from kiroa._keys import SigningKey
+from kiroa._multisig import Multisig, check_signature_layout, encode_signatures
 
 _MAX_OUTPUTS = 256
-_SIGNATURE_BYTES = 64
+_FEE_PAYER_FLAG, _LANE_FLAG = 1, 2
 # kind, flags, chain_id, asset, nonce, expiry_height, fee, sender
 _PREFIX = struct.Struct("<BBIIQQQ32s")
 _OUTPUT = struct.Struct("<32sQ")
 
 
 class Status(IntEnum):
-    """A transaction's outcome. 1 to 8 change nothing; 9 to 11 consume the nonce and the fee."""
+    """A transaction's outcome. Of the failures, only 9 to 12 consume the nonce and the fee."""
 
     SUCCESS = 0
     MALFORMED = 1
@@ -32,10 +33,12 @@ class Status(IntEnum):
     INSUFFICIENT_FUNDS = 9
     UNAUTHORIZED = 10
     SUPPLY_OVERFLOW = 11
+    ASSET_EXISTS = 12
+    UNKNOWN_ASSET = 13
 
     @classmethod
     def _missing_(cls, value: object) -> Self | None:
-        """Names the other status bytes, which a custom runtime can return, as in `CUSTOM_12`."""
+        """Names the other status bytes, which a custom runtime can return, as in `CUSTOM_99`."""
         if not isinstance(value, int) or value not in range(256):
             return None
         return cls._create_custom(value, f"CUSTOM_{value}")
@@ -128,22 +131,97 @@ class SetFrozen:
         return check_bytes32("address", self.address) + (b"\1" if self.is_frozen else b"\0")
 
 
-Operation = Transfer | Sweep | Mint | Burn | SetFrozen
+@dataclass(frozen=True, slots=True)
+class BurnFrozen:
+    """Rules 2: destroys an amount of the balance of a frozen `address`, as the issuer."""
+
+    KIND: ClassVar[int] = 16
+    address: bytes
+    amount: int
+
+    def encode_payload(self) -> bytes:
+        return check_bytes32("address", self.address) + Burn(self.amount).encode_payload()
 
 
-def _decode_operation(kind: int, payload: bytes) -> Operation:
-    match kind:
-        case Transfer.KIND:
-            return Transfer([Output(*fields) for fields in _OUTPUT.iter_unpack(payload[2:])])
-        case Sweep.KIND:
-            return Sweep(payload)
-        case Mint.KIND:
-            return Mint(*_OUTPUT.unpack(payload))
-        case Burn.KIND:
-            return Burn(*struct.unpack("<Q", payload))
-        case SetFrozen.KIND:
-            return SetFrozen(*struct.unpack("<32s?", payload))
-    raise ValueError(f"kind {kind} is unknown")
+@dataclass(frozen=True, slots=True)
+class SetIssuer:
+    """Rules 2: replaces the asset's issuer, as that issuer or the authority."""
+
+    KIND: ClassVar[int] = 17
+    issuer: bytes
+
+    def encode_payload(self) -> bytes:
+        return check_bytes32("issuer", self.issuer)
+
+
+@dataclass(frozen=True, slots=True)
+class CreateAsset:
+    """Rules 2: creates the asset with a supply of 0, as the authority."""
+
+    KIND: ClassVar[int] = 18
+    issuer: bytes
+    min_fee: int
+
+    def encode_payload(self) -> bytes:
+        return check_bytes32("issuer", self.issuer) + encode_integer("min_fee", self.min_fee, 8)
+
+
+@dataclass(frozen=True, slots=True)
+class SetMinFee:
+    """Rules 2: sets the asset's minimum fee, as the authority."""
+
+    KIND: ClassVar[int] = 19
+    min_fee: int
+
+    def encode_payload(self) -> bytes:
+        return encode_integer("min_fee", self.min_fee, 8)
+
+
+@dataclass(frozen=True, slots=True)
+class SetAuthority:
+    """Rules 2: replaces the authority, as the current one. The new one must be the fee payer."""
+
+    KIND: ClassVar[int] = 20
+    authority: bytes
+
+    def encode_payload(self) -> bytes:
+        return check_bytes32("authority", self.authority)
+
+
+Operation = (
+    Transfer
+    | Sweep
+    | Mint
+    | Burn
+    | SetFrozen
+    | BurnFrozen
+    | SetIssuer
+    | CreateAsset
+    | SetMinFee
+    | SetAuthority
+)
+_PAYLOAD_LAYOUTS: dict[int, tuple[type[Operation], str]] = {
+    Sweep.KIND: (Sweep, "<32s"),
+    Mint.KIND: (Mint, "<32sQ"),
+    Burn.KIND: (Burn, "<Q"),
+    SetFrozen.KIND: (SetFrozen, "<32s?"),
+    BurnFrozen.KIND: (BurnFrozen, "<32sQ"),
+    SetIssuer.KIND: (SetIssuer, "<32s"),
+    CreateAsset.KIND: (CreateAsset, "<32sQ"),
+    SetMinFee.KIND: (SetMinFee, "<Q"),
+    SetAuthority.KIND: (SetAuthority, "<32s"),
+}
+
+
+def _decode_operation(kind: int, rest: bytes) -> Operation:
+    """Decodes the payload at the start of `rest`."""
+    if kind == Transfer.KIND:
+        outputs = rest[2 : 2 + _OUTPUT.size * int.from_bytes(rest[:2], "little")]
+        return Transfer([Output(*fields) for fields in _OUTPUT.iter_unpack(outputs)])
+    if kind not in _PAYLOAD_LAYOUTS:
+        raise ValueError(f"kind {kind} is unknown")
+    operation_type, layout = _PAYLOAD_LAYOUTS[kind]
+    return operation_type(*struct.unpack_from(layout, rest))
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -159,12 +237,15 @@ class Transaction:
     expiry_height: int = MAX_U64
     fee_payer: bytes | None = None
     memo: bytes = b""
+    lane: int = 0
+    """Selects one of the sender's independent nonces. Rules 1 have only lane 0."""
 
     def encode_body(self) -> bytes:
         """Returns the signed bytes. Raises `ValueError` for a field outside its range."""
         fee_payer = b"" if self.fee_payer is None else check_bytes32("fee_payer", self.fee_payer)
+        flags = _FEE_PAYER_FLAG * bool(fee_payer) + _LANE_FLAG * bool(self.lane)
         parts = (
-            bytes((self.operation.KIND, bool(fee_payer))),
+            bytes((self.operation.KIND, flags)),
             encode_integer("chain_id", self.chain_id, 4),
             encode_integer("asset", self.asset, 4),
             encode_integer("nonce", self.nonce, 8),
@@ -172,6 +253,7 @@ class Transaction:
             encode_integer("fee", self.fee, 8),
             check_bytes32("sender", self.sender),
             fee_payer,
+            encode_integer("lane", self.lane, 2) if self.lane else b"",
             encode_integer("the length of memo", len(self.memo), 1),
             self.memo,
             self.operation.encode_payload(),
@@ -193,35 +275,49 @@ class Transaction:
         signed = body + sender_key.sign_body(body)
         return signed if fee_payer_key is None else signed + fee_payer_key.sign_body(body)
 
+    def assemble(
+        self, signatures: Mapping[bytes, bytes], accounts: Iterable[Multisig] = ()
+    ) -> bytes:
+        """Returns the encoded transaction from `signatures`: results of `sign_body`, by public key.
+
+        `accounts` must include each k-of-n signer. Raises `ValueError` if a signature is missing.
+        """
+        signers = [self.sender] if self.fee_payer is None else [self.sender, self.fee_payer]
+        return self.encode_body() + encode_signatures(signers, signatures, accounts)
+
     @classmethod
     def decode(cls, encoded: bytes) -> Self:
         """Decodes a signed transaction without checking its signatures.
 
-        Raises `ValueError` exactly if the ledger gives it `Status.MALFORMED`.
+        Raises `ValueError` exactly if rules 2 give it `Status.MALFORMED`.
         """
         try:
             kind, flags, chain_id, asset, nonce, expiry, fee, sender = _PREFIX.unpack_from(encoded)
-            body = encoded[: -_SIGNATURE_BYTES * (1 + bool(flags))]
-            memo_offset = _PREFIX.size + 32 * bool(flags) + 1
-            payload_offset = memo_offset + body[memo_offset - 1]
+            has_fee_payer = bool(flags & _FEE_PAYER_FLAG)
+            lane_offset = _PREFIX.size + 32 * has_fee_payer
+            memo_offset = lane_offset + 2 * bool(flags & _LANE_FLAG) + 1
+            payload_offset = memo_offset + encoded[memo_offset - 1]
             transaction = cls(
                 chain_id=chain_id,
                 sender=sender,
                 nonce=nonce,
                 fee=fee,
-                operation=_decode_operation(kind, body[payload_offset:]),
+                operation=_decode_operation(kind, encoded[payload_offset:]),
                 asset=asset,
                 expiry_height=expiry,
-                fee_payer=body[_PREFIX.size : memo_offset - 1] or None,
-                memo=body[memo_offset:payload_offset],
+                fee_payer=encoded[_PREFIX.size : lane_offset] or None,
+                memo=encoded[memo_offset:payload_offset],
+                lane=int.from_bytes(encoded[lane_offset : memo_offset - 1], "little"),
             )
+            body = transaction.encode_body()
+            check_signature_layout(encoded[len(body) :], 1 + has_fee_payer)
         except (IndexError, struct.error):
             raise ValueError(
                 f"{len(encoded)} bytes do not match the transaction's fields"
             ) from None
         # Every transaction has one encoding, so this applies the remaining range checks.
-        if transaction.encode_body() != body:
-            raise ValueError("flags, output_count or frozen is outside its range")
+        if not encoded.startswith(body):
+            raise ValueError("flags, lane, output_count or frozen is outside its range")
         return transaction
 
 
@@ -236,6 +332,7 @@ def sign_payment(
     asset: int = 0,
     expiry_height: int = MAX_U64,
     memo: bytes = b"",
+    lane: int = 0,
 ) -> bytes:
     """Returns a signed transfer of `amount` from the account of `key` to `recipient`."""
     transaction = Transaction(
@@ -247,5 +344,6 @@ def sign_payment(
         asset=asset,
         expiry_height=expiry_height,
         memo=memo,
+        lane=lane,
     )
     return transaction.sign(key)

@@ -9,13 +9,15 @@ use anyhow::{Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanBytes, HumanCount};
 use kiroa_harness::{OutputFile, run_blocking, run_interruptible, write_blocks};
-use kiroa_workload::{WorkloadConfig, WorkloadKind};
+use kiroa_ledger::Ledger;
+use kiroa_types::{BLOCK_FILE_MAGIC, Rules};
+use kiroa_workload::{AdversaryV2, WorkloadConfig, WorkloadKind};
 use serde_json::json;
 
 /// Write a genesis file and a file of signed blocks for a test network.
 ///
 /// The same arguments give the same bytes on every machine, and a longer block file starts with the
-/// blocks of a shorter one. The genesis depends only on --seed, --accounts and --signers, so it
+/// blocks of a shorter one. The genesis depends only on --seed, --accounts, --signers and --rules, so it
 /// serves every workload. Anyone who has it can sign for its accounts.
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("outputs").required(true).multiple(true))]
@@ -48,6 +50,10 @@ pub(crate) struct Arguments {
     /// Seed of the accounts and transactions.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// The rules of the chain: 1, 2 or 1,2@HEIGHT. With rules 2, the genesis selects them, and the
+    /// adversarial workload has their operations, lanes and k-of-n accounts.
+    #[arg(long, default_value = "1", value_name = "SCHEDULE", value_parser = crate::layout::parse_rules)]
+    rules: Rules,
     /// Replace files that exist.
     #[arg(long)]
     force: bool,
@@ -100,6 +106,28 @@ fn print_summary(
     Ok(())
 }
 
+/// Returns the number of bytes written.
+fn write_block_file(
+    config: WorkloadConfig,
+    ledger: Ledger,
+    block_count: u64,
+    output: &mut (impl Write + Send),
+) -> Result<u64> {
+    if config.kind != WorkloadKind::Adversarial || ledger == Ledger {
+        return write_blocks(config, block_count, output);
+    }
+    let mut adversary = AdversaryV2::new(config, ledger)?;
+    output.write_all(BLOCK_FILE_MAGIC)?;
+    let mut byte_count = BLOCK_FILE_MAGIC.len();
+    for _ in 0..block_count {
+        let block = adversary.generate_block()?;
+        output.write_all(block.as_bytes())?;
+        byte_count += block.as_bytes().len();
+    }
+    output.flush()?;
+    Ok(byte_count as u64)
+}
+
 fn write_outputs(arguments: Arguments) -> Result<()> {
     let mut config = WorkloadConfig::new(
         arguments.workload,
@@ -109,7 +137,8 @@ fn write_outputs(arguments: Arguments) -> Result<()> {
     );
     config.signer_count = arguments.signers.unwrap_or(config.signer_count);
     config.batch_count = arguments.batches;
-    let genesis = config.build_genesis()?;
+    let ledger = Ledger::from_rules(&arguments.rules)?;
+    let genesis = config.build_genesis_for(ledger)?;
     let is_piped = arguments.blocks.as_deref() == Some(Path::new("-"));
     ensure!(
         !is_piped || !io::stdout().is_terminal(),
@@ -135,8 +164,10 @@ fn write_outputs(arguments: Arguments) -> Result<()> {
         output.file.write_all(genesis.to_json().as_bytes())?;
     }
     let byte_count = match &mut block_file {
-        Some(output) => write_blocks(config, arguments.block_count, &mut output.file)?,
-        None if is_piped => write_blocks(config, arguments.block_count, &mut io::stdout())?,
+        Some(output) => write_block_file(config, ledger, arguments.block_count, &mut output.file)?,
+        None if is_piped => {
+            write_block_file(config, ledger, arguments.block_count, &mut io::stdout())?
+        }
         None => 0,
     };
     for output in [genesis_file, block_file].into_iter().flatten() {

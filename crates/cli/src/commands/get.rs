@@ -48,6 +48,9 @@ enum RecordName {
     Nonce {
         /// The address, in hex.
         address: Hash,
+        /// The lane, under rules 2.
+        #[arg(long, default_value_t = 0)]
+        lane: u16,
     },
     /// Whether an address is frozen.
     Frozen(AccountArguments),
@@ -57,7 +60,13 @@ enum RecordName {
         asset: u32,
     },
     /// The chain id and minimum fee.
-    Config,
+    Config {
+        /// Under rules 2, the asset whose own minimum fee to print. One without any has that of asset 0.
+        #[arg(long, default_value_t = 0)]
+        asset: u32,
+    },
+    /// The authority under rules 2. While it is absent, the issuer of asset 0 is the authority.
+    Authority,
     /// The bytes stored under a key.
     Key {
         /// The key, in hex.
@@ -78,10 +87,11 @@ impl RecordName {
     fn derive_key(&self) -> Key {
         let record = match self {
             Self::Balance(account) => RecordId::Balance(account.asset, &account.address.0),
-            Self::Nonce { address } => RecordId::Nonce(&address.0),
+            Self::Nonce { address, lane } => RecordId::LaneNonce(*lane, &address.0),
             Self::Frozen(account) => RecordId::Frozen(account.asset, &account.address.0),
             Self::Asset { asset } => RecordId::Asset(*asset),
-            Self::Config => RecordId::Config,
+            Self::Config { asset } => RecordId::AssetConfig(*asset),
+            Self::Authority => RecordId::Authority,
             Self::Key { key } => return *key,
         };
         record.derive_key()
@@ -93,12 +103,20 @@ impl RecordName {
             Self::Balance(_) => json!({"balance": decode_counter(bytes)?}),
             Self::Nonce { .. } => json!({"nonce": decode_counter(bytes)?}),
             Self::Frozen(_) => json!({"frozen": decode_frozen(bytes)?}),
-            Self::Asset { .. } | Self::Key { .. } if bytes.is_empty() => json!({}),
+            Self::Asset { .. }
+            | Self::Key { .. }
+            | Self::Authority
+            | Self::Config { asset: 1.. }
+                if bytes.is_empty() =>
+            {
+                json!({})
+            }
+            Self::Authority => json!({"authority": Hash(bytes.try_into().ok()?)}),
             Self::Asset { .. } => {
                 let asset = AssetRecord::decode(bytes)?;
                 json!({"issuer": Hash(asset.issuer), "supply": asset.supply})
             }
-            Self::Config => {
+            Self::Config { .. } => {
                 let config = ChainConfig::decode(bytes)?;
                 json!({"chain_id": config.chain_id, "min_fee": config.min_fee})
             }

@@ -11,7 +11,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use kiroa_config::{Cluster, ClusterSpec, FileContent};
 use kiroa_ledger::GenesisRecords;
-use kiroa_types::{GenesisSource, Hash, Header};
+use kiroa_types::{GenesisSource, Hash, Header, Runtime};
 
 use crate::layout::LayoutArguments;
 
@@ -117,6 +117,10 @@ pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut spec = arguments
         .layout
         .build_spec(Header::from_genesis_root(Hash::ZERO), genesis.get_digest())?;
+    if arguments.layout.rules.is_none() {
+        spec.rules = genesis.ledger().get_rules();
+    }
+    genesis.ledger().apply_schedule(&spec.rules)?;
     spec.genesis_file = Some(FileContent::File(genesis_file.into()));
     // The root can take minutes, so every other error comes first.
     spec.check_preconditions(&arguments.directory)?;

@@ -9,14 +9,14 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiroa_harness::read_text;
-use kiroa_ledger::SigningKey;
+use kiroa_ledger::{Address, Multisig, SigningKey};
 use kiroa_types::Hash;
 use serde::{Deserialize, Serialize};
 
 const KEY_FILE_VERSION: u32 = 1;
 const OWNER_ONLY_MODE: u32 = 0o600;
 
-/// Create an account's private key, or print the address of one.
+/// Create a private key or a k-of-n account, or print the address of one.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -30,7 +30,18 @@ enum Action {
         /// The file to create. An existing file is never replaced.
         file: PathBuf,
     },
-    /// Print the address of a key.
+    /// Describe a k-of-n account of rules 2 in a new file, which is not secret, and print its address.
+    Multisig {
+        /// The file to create. Spending needs it, or the same threshold and members.
+        file: PathBuf,
+        /// The number of members that must sign.
+        #[arg(long)]
+        threshold: u8,
+        /// The addresses of 1 to 16 private keys, in any order.
+        #[arg(required = true, value_name = "ADDRESS")]
+        members: Vec<Hash>,
+    },
+    /// Print the address of a key or of a k-of-n account.
     Address {
         /// The key file.
         file: PathBuf,
@@ -46,22 +57,94 @@ struct KeyFile {
     seed: Hash,
 }
 
+/// The JSON of a [`Multisig`].
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MultisigFile {
+    /// Detects damage to the other fields.
+    address: Hash,
+    threshold: u8,
+    members: Vec<Hash>,
+}
+
+impl MultisigFile {
+    pub(super) fn new(account: &Multisig) -> Self {
+        Self {
+            address: Hash(account.derive_address()),
+            threshold: account.threshold(),
+            members: account.members().iter().copied().map(Hash).collect(),
+        }
+    }
+
+    pub(super) fn to_multisig(&self) -> Result<Multisig> {
+        let account = Multisig::new(self.threshold, self.members.iter().map(|it| it.0).collect())?;
+        ensure!(
+            account.derive_address() == self.address.0,
+            "`threshold` and `members` are not those of address {}",
+            self.address
+        );
+        Ok(account)
+    }
+}
+
+/// An account that must sign a transaction.
+pub(super) enum Signer {
+    Key(Box<SigningKey>),
+    Multisig(Multisig),
+    /// The private key is elsewhere.
+    Address(Address),
+}
+
+impl Signer {
+    pub(super) fn get_address(&self) -> Address {
+        match self {
+            Self::Key(key) => *key.address(),
+            Self::Multisig(account) => account.derive_address(),
+            Self::Address(address) => *address,
+        }
+    }
+}
+
+/// Reads a key file or the file of a k-of-n account. A `path` that names no file may be an address.
+pub(super) fn load_signer(path: &Path) -> Result<Signer> {
+    if let Ok(Hash(address)) = path.to_string_lossy().parse()
+        && !path.exists()
+    {
+        return Ok(Signer::Address(address));
+    }
+    // A pipe can be read only once, and `load_key` reports every error.
+    let text = path.is_file().then(|| read_text(path).ok()).flatten();
+    match text.and_then(|text| serde_json::from_str::<MultisigFile>(&text).ok()) {
+        Some(file) => file
+            .to_multisig()
+            .map(Signer::Multisig)
+            .with_context(|| format!("cannot use {}", path.display())),
+        None => Ok(Signer::Key(load_key(path)?.into())),
+    }
+}
+
+fn create_file(path: &Path, content: &impl Serialize) -> Result<()> {
+    let mut options = OpenOptions::new();
+    options.write(true).create_new(true).mode(OWNER_ONLY_MODE);
+    let mut file = options.open(path)?;
+    writeln!(file, "{}", serde_json::to_string_pretty(content)?)?;
+    // Payments to the printed address are lost if a power failure loses the file.
+    file.sync_all()?;
+    Ok(File::open(path::absolute(path)?.with_file_name("."))?.sync_all()?)
+}
+
 fn create_key(path: &Path) -> Result<SigningKey> {
     let mut seed = Hash::ZERO;
     getrandom::fill(&mut seed.0)?;
     let key = SigningKey::from_seed(seed.0);
-    let content = serde_json::to_string_pretty(&KeyFile {
-        version: KEY_FILE_VERSION,
-        address: Hash(*key.address()),
-        seed,
-    })?;
-    let mut options = OpenOptions::new();
-    options.write(true).create_new(true).mode(OWNER_ONLY_MODE);
-    let mut file = options.open(path)?;
-    writeln!(file, "{content}")?;
-    // Payments to the printed address are lost if a power failure loses the key.
-    file.sync_all()?;
-    File::open(path::absolute(path)?.with_file_name("."))?.sync_all()?;
+    create_file(
+        path,
+        &KeyFile {
+            version: KEY_FILE_VERSION,
+            address: Hash(*key.address()),
+            seed,
+        },
+    )?;
     Ok(key)
 }
 
@@ -103,10 +186,21 @@ pub(super) fn load_key(path: &Path) -> Result<SigningKey> {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let key = match arguments.action {
-        Action::New { file } => create_key(&file)
-            .with_context(|| format!("cannot create the key file {}", file.display()))?,
-        Action::Address { file } => load_key(&file)?,
+    let address = match arguments.action {
+        Action::New { file } => *create_key(&file)
+            .with_context(|| format!("cannot create the key file {}", file.display()))?
+            .address(),
+        Action::Multisig {
+            file,
+            threshold,
+            members,
+        } => {
+            let account = Multisig::new(threshold, members.iter().map(|it| it.0).collect())?;
+            create_file(&file, &MultisigFile::new(&account))
+                .with_context(|| format!("cannot create {}", file.display()))?;
+            account.derive_address()
+        }
+        Action::Address { file } => load_signer(&file)?.get_address(),
     };
-    Ok(writeln!(io::stdout(), "{}", Hash(*key.address()))?)
+    Ok(writeln!(io::stdout(), "{}", Hash(address))?)
 }

@@ -1,5 +1,6 @@
 //! One module for each subcommand, each with `Arguments` and `run`.
 
+mod admin;
 mod agreement;
 mod backup;
 mod bench;
@@ -25,6 +26,8 @@ mod reference;
 mod replay;
 mod restore;
 mod sequencer;
+mod sign;
+mod signing;
 mod simulate;
 mod snapshot;
 mod status;
@@ -53,6 +56,8 @@ pub(crate) enum Command {
     Receipts(receipts::Arguments),
     Key(key::Arguments),
     Pay(pay::Arguments),
+    Admin(admin::Arguments),
+    Sign(sign::Arguments),
     Transaction(transaction::Arguments),
     Sequencer(sequencer::Arguments),
     Gateway(gateway::Arguments),
@@ -120,6 +125,8 @@ impl Command {
             Self::Get(arguments) => get::run(arguments),
             Self::Receipts(arguments) => receipts::run(arguments),
             Self::Key(arguments) => key::run(arguments),
+            Self::Admin(arguments) => admin::run(arguments),
+            Self::Sign(arguments) => sign::run(arguments),
             Self::Pay(arguments) => pay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Pack(arguments) => pack::run(arguments),

@@ -51,6 +51,7 @@ fn load_genesis(cluster: &Cluster, node: NodeId) -> anyhow::Result<Option<Arc<dy
         "{} has digest {digest}, but the cluster was created from a genesis with digest {expected}",
         path.display()
     );
+    genesis.ledger().apply_schedule(&cluster.config.rules)?;
     Ok(Some(Arc::new(genesis)))
 }
 
@@ -60,11 +61,13 @@ fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infa
         is_fault_control_enabled: arguments.enable_fault_control,
     };
     let cluster = Cluster::open(&arguments.directory).map_err(NodeError::Config)?;
+    let ledger = Ledger::from_rules(&cluster.config.rules)
+        .context("cannot use the `rules` of cluster.toml")?;
     let genesis = load_genesis(&cluster, arguments.name)?;
     Ok(run_node(
         &arguments.directory,
         arguments.name,
-        Arc::new(Ledger),
+        Arc::new(ledger),
         genesis,
         options,
     )?)

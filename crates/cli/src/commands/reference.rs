@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use kiroa_harness::{BlockLine, convert_to_ms, create_progress_bar};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::{AccessedKeys, Reference, compute_genesis_root_in_passes, hash_subtree};
-use kiroa_types::{Block, Hash, Header, Partitioning, Runtime, SubtreeRoot};
+use kiroa_types::{Block, Hash, Header, Partitioning, Rules, Runtime, SubtreeRoot};
 use serde::Serialize;
 
 use super::submit::open_blocks;
@@ -29,6 +29,12 @@ pub(crate) struct Arguments {
     /// The block file, a pipe, or `-` for standard input. It must start at height 1.
     #[arg(long, value_name = "FILE")]
     blocks: PathBuf,
+    /// The schedule of a chain that changes its rules, such as 1,2@1000 [default: that of the genesis].
+    #[arg(long, value_name = "SCHEDULE", value_parser = crate::layout::parse_rules)]
+    rules: Option<Rules>,
+    /// The runtime of `genesis` and `rules`.
+    #[arg(skip)]
+    ledger: Ledger,
     /// Print JSON lines.
     #[arg(long)]
     json: bool,
@@ -95,7 +101,8 @@ impl Arguments {
         latency: Duration,
     ) -> Result<()> {
         let block = BlockLine::from(header);
-        let rules = Ledger
+        let rules = self
+            .ledger
             .get_rules()
             .compute_digest(Ledger.name(), block.height);
         let line = OutputLine {
@@ -130,7 +137,7 @@ impl Arguments {
         let blocks = self.read_blocks()?;
         let progress = self.create_file_progress("loading genesis");
         progress.tick();
-        let mut reference = Reference::new(Arc::new(Ledger), genesis);
+        let mut reference = Reference::new(Arc::new(self.ledger), genesis);
         progress.set_message("executing blocks");
         progress.reset_eta();
         for block in blocks {
@@ -158,7 +165,7 @@ impl Arguments {
             self.blocks.display()
         );
         let progress = self.create_file_progress("collecting keys");
-        let (mut keys, mut last_height) = (AccessedKeys::new(Arc::new(Ledger)), 0);
+        let (mut keys, mut last_height) = (AccessedKeys::new(Arc::new(self.ledger)), 0);
         for block in blocks {
             let block = block?;
             keys.add_block(&block);
@@ -217,8 +224,12 @@ impl Arguments {
     }
 }
 
-pub(crate) fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(mut arguments: Arguments) -> Result<()> {
     let genesis = Genesis::load(&arguments.genesis)?;
+    arguments.ledger = match &arguments.rules {
+        Some(rules) => genesis.ledger().apply_schedule(rules)?,
+        None => genesis.ledger(),
+    };
     match arguments.final_only {
         true => arguments.execute_streaming(&genesis),
         false => arguments.execute_in_memory(&genesis),

@@ -13,7 +13,7 @@ use kiroa_types::Hash;
 use super::pack::read_transactions;
 
 /// At the largest size of a transaction, this many still fit one request.
-const REQUEST_TRANSACTION_COUNT: usize = 90;
+const REQUEST_TRANSACTION_COUNT: usize = 75;
 
 /// Submit or look up transactions through a gateway. Each result is a line of JSON
 #[derive(Debug, clap::Args)]

@@ -3,6 +3,7 @@
 mod faults;
 mod network;
 mod requests;
+mod rules_2;
 
 use std::time::Duration;
 

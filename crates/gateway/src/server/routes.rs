@@ -13,7 +13,7 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use kiroa_ledger::{Envelope, RecordId};
+use kiroa_ledger::{AssetRecord, ChainConfig, Envelope, RecordId, resolve_authority};
 use kiroa_types::Hash;
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
@@ -24,8 +24,8 @@ use super::{
     limits::{MAX_BODY_BYTES, MAX_WAIT, limit_request},
 };
 use crate::{
-    Account, Balance, ChainStatus, HistoryEntry, HistoryPage, PageQuery, TransactionReport,
-    index::{ListKey, Position, Receipt},
+    Account, Asset, Balance, ChainStatus, HistoryEntry, HistoryPage, PageQuery, TransactionReport,
+    index::{IndexError, ListKey, Position, Receipt},
     messages::{ErrorBody, Submission, SubmissionResults, decode_hex, name_status},
     parse_submission,
     states::read_config,
@@ -67,9 +67,11 @@ impl WaitQuery {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-struct HeightQuery {
+struct AccountQuery {
     /// Any indexed height; by default the highest.
     height: Option<u64>,
+    /// The lane of `nonce` and `pending_nonce`; by default 0.
+    lane: Option<u16>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -86,18 +88,46 @@ struct MemoQuery {
     cursor: Option<String>,
 }
 
-/// Get the chain id, the minimum fee and the indexed height.
+/// Get the chain id, the authority, the assets and the indexed height.
 #[utoipa::path(get, path = "/v1/status", responses(
     (status = OK, body = ChainStatus), (status = "default", body = ErrorBody)))]
 async fn get_status(State(gateway): State<Arc<Gateway>>) -> Answer<ChainStatus> {
-    let height = gateway.wait_for_chain(0).await?.version.height;
-    let config = gateway.run_blocking(move |it| Ok(read_config(&it.index, height)?));
-    let config = config.await?;
-    Ok(Json(ChainStatus {
-        chain_id: config.chain_id,
-        min_fee: config.min_fee,
-        height,
-    }))
+    let chain = gateway.wait_for_chain(0).await?;
+    let height = chain.version.height;
+    let rules_version = gateway.client.get_config().rules.get_version(height + 1);
+    let read_status = move |Gateway { index, .. }: &Gateway| {
+        let read_value = |id: RecordId<'_>| index.read_record(&id.derive_key(), height);
+        let config = read_config(index, height)?;
+        let read_asset = |&id| {
+            let record = AssetRecord::decode(read_value(RecordId::Asset(id))?.as_bytes());
+            let record = record.ok_or(IndexError::InvalidValue)?;
+            let own_config = ChainConfig::decode(read_value(RecordId::AssetConfig(id))?.as_bytes());
+            Ok(Asset {
+                id,
+                issuer: Hash(record.issuer),
+                supply: record.supply,
+                min_fee: own_config.unwrap_or(config).min_fee,
+            })
+        };
+        let (authority, first_asset) = (
+            read_value(RecordId::Authority)?,
+            read_value(RecordId::Asset(0))?,
+        );
+        let authority = resolve_authority(authority.as_bytes(), first_asset.as_bytes());
+        Ok(Json(ChainStatus {
+            chain_id: config.chain_id,
+            min_fee: config.min_fee,
+            height,
+            rules_version,
+            authority: authority.filter(|_| rules_version >= 2).map(Hash),
+            assets: chain
+                .asset_ids
+                .iter()
+                .map(read_asset)
+                .collect::<Result<_, HttpError>>()?,
+        }))
+    };
+    gateway.run_blocking(read_status).await
 }
 
 /// Submit signed transactions.
@@ -134,15 +164,16 @@ async fn get_transaction(
 
 /// Get an account's nonce and balances.
 #[utoipa::path(get, path = "/v1/accounts/{address}",
-    params(("address" = String, Path, description = "64 hex digits"), HeightQuery),
+    params(("address" = String, Path, description = "64 hex digits"), AccountQuery),
     responses((status = OK, body = Account), (status = "default", body = ErrorBody)))]
 async fn get_account(
     State(gateway): State<Arc<Gateway>>,
     address: HashPath,
-    query: Result<Query<HeightQuery>, QueryRejection>,
+    query: Result<Query<AccountQuery>, QueryRejection>,
 ) -> Answer<Account> {
-    let (address, requested_height) = (address?.0, query?.height);
-    let nonce_key = RecordId::Nonce(&address.0).derive_key();
+    let (address, query) = (address?.0, query?.0);
+    let requested_height = query.height;
+    let nonce_key = RecordId::LaneNonce(query.lane.unwrap_or(0), &address.0).derive_key();
     gateway.get_chain()?;
     let pending = match requested_height {
         Some(_) => None,

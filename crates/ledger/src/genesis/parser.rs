@@ -64,6 +64,8 @@ pub(super) fn describe_error(error: &serde_json::Error) -> String {
 enum Field {
     ChainId,
     MinFee,
+    Rules,
+    Authority,
     Assets,
     Balances,
     Synthetic,
@@ -89,10 +91,13 @@ impl<'de> Visitor<'de> for FileVisitor<'_, '_, '_> {
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<GenesisFile, M::Error> {
         let (mut chain_id, mut min_fee, mut assets) = (None, None, None);
         let (mut balances, mut synthetic) = (None, None);
+        let (mut rules, mut authority) = (None, None);
         while let Some(field) = map.next_key()? {
             match field {
                 Field::ChainId => set_field(&mut chain_id, "chain_id", map.next_value()?),
                 Field::MinFee => set_field(&mut min_fee, "min_fee", map.next_value()?),
+                Field::Rules => set_field(&mut rules, "rules", map.next_value()?),
+                Field::Authority => set_field(&mut authority, "authority", map.next_value()?),
                 Field::Assets => set_field(&mut assets, "assets", map.next_value()?),
                 Field::Synthetic => set_field(&mut synthetic, "synthetic", map.next_value()?),
                 Field::Balances => {
@@ -106,6 +111,8 @@ impl<'de> Visitor<'de> for FileVisitor<'_, '_, '_> {
         Ok(GenesisFile {
             chain_id,
             min_fee,
+            rules: rules.map(|Integer(version)| version),
+            authority,
             assets: assets.ok_or_else(|| Error::missing_field("assets"))?,
             balances: Vec::new(),
             synthetic: synthetic.flatten(),

@@ -12,14 +12,15 @@ use kiroa_types::{GenesisSource, Hash, Key, Partitioning, RecordSink, Value, has
 use rayon::prelude::*;
 
 use super::{BalanceTable, GenesisError, GenesisFile, parser::parse_file};
-use crate::{ChainConfig, RecordId, SyntheticAccounts};
+use crate::{ChainConfig, Ledger, RecordId, SyntheticAccounts};
 
 /// The number of synthetic accounts in one parallel task and in one call of the sink.
 const BATCH_SIZE: usize = 2048;
 
 /// The records of height 0.
 pub struct GenesisRecords {
-    /// The config and the assets.
+    ledger: Ledger,
+    /// The configs, the authority and the assets.
     chain_records: BTreeMap<Key, Value>,
     asset_ids: Vec<u32>,
     balances: BalanceTable,
@@ -58,13 +59,30 @@ impl GenesisRecords {
             min_fee: file.min_fee,
         };
         let assets = file.compute_assets(balances.get_totals())?.into_iter();
+        let ledger = file.select_ledger()?;
+        let asset_configs = file
+            .assets
+            .iter()
+            .filter(|_| ledger == Ledger::VERSION_2)
+            .map(|asset| {
+                (
+                    RecordId::AssetConfig(asset.id),
+                    encode_value(&config.encode()),
+                )
+            });
+        let authority = file
+            .authority
+            .map(|address| (RecordId::Authority, encode_value(&address.0)));
         let chain_records = assets
             .map(|(id, asset)| (RecordId::Asset(id), encode_value(&asset.encode())))
             .chain([(RecordId::Config, encode_value(&config.encode()))])
+            .chain(asset_configs)
+            .chain(authority)
             .map(|(id, value)| (id.derive_key(), value));
         let is_funded =
             |accounts: &SyntheticAccounts| accounts.amount > 0 && accounts.account_count > 0;
         let mut records = Self {
+            ledger,
             chain_records: chain_records.collect(),
             asset_ids: file.assets.iter().map(|asset| asset.id).collect(),
             balances,
@@ -84,6 +102,11 @@ impl GenesisRecords {
     /// digests imply equal states.
     pub fn get_digest(&self) -> Hash {
         self.digest
+    }
+
+    /// Returns the runtime with the rules that the file selects.
+    pub fn ledger(&self) -> Ledger {
+        self.ledger
     }
 
     /// Returns the ids of the assets, in the order of the file.

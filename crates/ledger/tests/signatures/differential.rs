@@ -26,6 +26,7 @@ static VALID_TRANSACTIONS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
         let signers = [&keys[index % 256], &keys[index * index % 251]];
         let body = TransactionBody {
             chain_id: 1,
+            lane: 0,
             asset: 0,
             nonce: index as u64,
             expiry_height: 1,

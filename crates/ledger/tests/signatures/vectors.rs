@@ -21,7 +21,9 @@ fn compare_verdicts(name: &str) -> (usize, usize) {
             let verdicts = Verifier::new(backend).verify_signatures(&signatures);
             let mut remaining = &verdicts[..];
             for (transaction, expected) in transactions.iter().zip(&expected) {
-                let own = remaining.split_off(..transaction.signatures.len()).unwrap();
+                let own = remaining
+                    .split_off(..transaction.body.iter_signers().count())
+                    .unwrap();
                 assert_eq!(!own.contains(&false), *expected, "{name}, {backend:?}");
             }
         }

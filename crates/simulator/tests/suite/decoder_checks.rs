@@ -13,9 +13,10 @@ use kiroa_types::{
     UpdateList, UpdateListBuilder, Value, ValueList, ValueListBuilder, encode_batch, split_batch,
 };
 
-static REFERENCE: LazyLock<Reference> = LazyLock::new(|| {
+/// With rules 1, and with rules 2.
+static REFERENCES: LazyLock<[Reference; 2]> = LazyLock::new(|| {
     let genesis = Genesis::parse(r#"{"chain_id": 77, "min_fee": 0, "assets": []}"#).unwrap();
-    Reference::new(Arc::new(Ledger), &genesis)
+    [Ledger, Ledger::VERSION_2].map(|ledger| Reference::new(Arc::new(ledger), &genesis))
 });
 
 /// A block has one encoding, its views agree, and the file reader accepts it exactly if the parser does.
@@ -54,7 +55,7 @@ pub fn check_transaction(bytes: &[u8]) -> bool {
     if let Some(transaction) = transaction {
         let mut encoded = Vec::new();
         transaction.body.append_to(&mut encoded);
-        encoded.extend(transaction.signatures.as_flattened());
+        encoded.extend(transaction.signature_bytes);
         assert_eq!(encoded, bytes);
     }
     let block = Block::from_batches(
@@ -65,9 +66,12 @@ pub fn check_transaction(bytes: &[u8]) -> bool {
         &[encode_batch(&[bytes])],
     )
     .unwrap();
-    let status = REFERENCE.clone().execute_block(&block).unwrap().statuses[0];
-    assert_ne!(status, STATUS_UNDECLARED_ACCESS);
-    assert_eq!(status == Status::Malformed as u8, transaction.is_none());
+    let parsed = [transaction.filter(|it| !it.needs_version_2()), transaction];
+    for (reference, parsed) in REFERENCES.iter().zip(parsed) {
+        let status = reference.clone().execute_block(&block).unwrap().statuses[0];
+        assert_ne!(status, STATUS_UNDECLARED_ACCESS);
+        assert_eq!(status == Status::Malformed as u8, parsed.is_none());
+    }
     transaction.is_some()
 }
 

@@ -45,6 +45,8 @@ impl ChainBuilder {
         let genesis = Genesis::new(GenesisFile {
             chain_id: 1,
             min_fee: 1,
+            rules: None,
+            authority: None,
             assets,
             balances: balances.collect(),
             synthetic: None,
@@ -67,6 +69,7 @@ impl ChainBuilder {
         let outputs = amount.map(|amount| [Output::new(*recipient, amount)]);
         let body = TransactionBody {
             chain_id: 1,
+            lane: 0,
             asset: 0,
             nonce: self.nonces[sender],
             expiry_height: u64::MAX,

@@ -174,8 +174,8 @@ impl Import<'_> {
             .get_rules()
             .filter(|_| spec.runtime == Ledger.name())
         {
-            let result = Ledger.get_rules().check_against(rules, summary.height);
-            result.context("import the snapshot with a program that has the chain's rules")?;
+            let result = spec.rules.check_against(rules, summary.height);
+            result.context("pass the chain's schedule as --rules, or import the snapshot with a program that has the chain's rules")?;
         }
         self.write_cluster(&snapshot, report_progress)?;
         if !self.clients.is_empty() {

@@ -155,6 +155,7 @@ mod tests {
     fn create_cluster() -> (TempDir, Cluster) {
         let spec = ClusterSpec {
             runtime: "test".to_owned(),
+            rules: Default::default(),
             topology: build_topology(1, 2, 1, 1).unwrap(),
             hosts: Hosts {
                 shared: ["a.example", "b.example"].map(Into::into).into(),

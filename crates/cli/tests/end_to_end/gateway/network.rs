@@ -58,6 +58,7 @@ impl Wallets {
         let outputs = [Output::new(*self.get_address(recipient), amount)];
         let body = TransactionBody {
             chain_id: 1,
+            lane: 0,
             asset: 0,
             nonce,
             expiry_height: u64::MAX,
@@ -79,6 +80,11 @@ impl Wallets {
     ) -> Vec<u8> {
         self.sign_with(sender, recipient, nonce, amount, |body| body)
     }
+}
+
+pub(super) fn create_genesis() -> serde_json::Value {
+    let assets = json!([{"id": 0, "issuer": Hash::ZERO}]);
+    json!({"chain_id": 1, "min_fee": 1, "assets": assets, "synthetic": ACCOUNTS})
 }
 
 pub(super) fn compute_id(transaction: &[u8]) -> Hash {
@@ -106,9 +112,11 @@ pub(super) struct Devnet {
 impl Devnet {
     /// Starts a new network, with further `flags`, and waits until it serves.
     pub(super) fn start(flags: &str) -> Self {
+        Self::start_with_genesis(&create_genesis(), flags)
+    }
+
+    pub(super) fn start_with_genesis(genesis: &serde_json::Value, flags: &str) -> Self {
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(8).unwrap());
-        let assets = json!([{"id": 0, "issuer": Hash::ZERO}]);
-        let genesis = json!({"chain_id": 1, "min_fee": 1, "assets": assets, "synthetic": ACCOUNTS});
         fs::write(directory.path().join("genesis.json"), genesis.to_string()).unwrap();
         let (address, base_port) = (
             format!("127.0.0.1:{}", ports.base_port),

@@ -1,0 +1,96 @@
+//! `kiroa sign`.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use kiroa_harness::read_text;
+use kiroa_ledger::{Operation, Output, TransactionBody};
+use kiroa_types::Hash;
+
+use super::{
+    key::load_key,
+    signing::{parse_partial, print_transaction},
+};
+
+/// Add a signature to partial transactions, such as those of a k-of-n account.
+///
+/// It describes each on standard error, and prints it again: in hex once it has all its signatures.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The signer's key file.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// A file with one partial transaction on each line, or `-` for standard input.
+    #[arg(default_value = "-")]
+    file: PathBuf,
+}
+
+fn describe_operation(operation: Operation<'_>) -> String {
+    let describe_output = |it: &Output| format!("{} to {}", it.amount(), Hash(it.recipient));
+    match operation {
+        Operation::Transfer(outputs) => format!(
+            "pay {}",
+            Vec::from_iter(outputs.iter().map(describe_output)).join(", ")
+        ),
+        Operation::Sweep(recipient) => format!("pay the whole balance to {}", Hash(*recipient)),
+        Operation::Mint(output) => format!("mint {}", describe_output(output)),
+        Operation::Burn(amount) => format!("burn {amount}"),
+        Operation::SetFrozen(address, true) => format!("freeze {}", Hash(*address)),
+        Operation::SetFrozen(address, false) => format!("unfreeze {}", Hash(*address)),
+        Operation::BurnFrozen(address, amount) => format!("burn {amount} of {}", Hash(*address)),
+        Operation::SetIssuer(issuer) => format!("set the issuer to {}", Hash(*issuer)),
+        Operation::CreateAsset(issuer, min_fee) => format!(
+            "create the asset with issuer {} and min_fee {min_fee}",
+            Hash(*issuer)
+        ),
+        Operation::SetMinFee(min_fee) => format!("set min_fee to {min_fee}"),
+        Operation::SetAuthority(address) => format!("set the authority to {}", Hash(*address)),
+    }
+}
+
+fn describe_body(body: &TransactionBody<'_>) -> String {
+    let TransactionBody {
+        chain_id,
+        asset,
+        lane,
+        nonce,
+        fee,
+        expiry_height,
+        ..
+    } = body;
+    format!(
+        "{} in asset {asset}; sender {}, lane {lane}, nonce {nonce}, fee {fee} paid by {}, chain {chain_id}, expiry_height {expiry_height}, memo \"{}\"",
+        describe_operation(body.operation),
+        Hash(*body.sender),
+        Hash(*body.fee_payer.unwrap_or(body.sender)),
+        body.memo.escape_ascii(),
+    )
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    let (key, text) = (load_key(&arguments.key)?, read_text(&arguments.file)?);
+    let (path, mut partials) = (arguments.file.display(), Vec::new());
+    for (line_number, line) in (1..)
+        .zip(text.lines())
+        .filter(|(_, it)| !it.trim().is_empty())
+    {
+        let sign_line = || -> Result<_> {
+            let mut partial = parse_partial(line)?;
+            partial.sign(&key)?;
+            Ok(partial)
+        };
+        partials.push(sign_line().with_context(|| format!("{path}, line {line_number}"))?);
+    }
+    ensure!(!partials.is_empty(), "{path} has no transaction");
+    partials.iter().try_for_each(|partial| {
+        writeln!(
+            io::stderr(),
+            "signed: {}",
+            describe_body(&partial.decode_body())
+        )?;
+        print_transaction(partial)
+    })
+}

@@ -1,0 +1,67 @@
+# Ledger rules 2
+
+## Problem
+
+A payments chain could not launch on rules 1. A leaked issuer key could not be replaced, no asset could be added, an
+issuer without a balance could never pay another fee, and 996 of 1,000 payouts from four workers failed on their nonce.
+The constraints were that rules 1 keep their results, that a plain transfer declares no more keys, and that a preloaded
+batch is declared before its height is known. The options below were weighed on paper; only the chosen ones were built.
+
+## Where the schedule is
+
+| option | verdict |
+|---|---|
+| in the state, set by a transaction | rules 1 have nobody who may send it, and the header hash needs the schedule without the state |
+| compiled in | one binary serves every chain |
+| `rules` in `cluster.toml` | chosen: the stored-rules fence already refuses a node with another schedule |
+
+`1,2@1` has the same digest as `2` but other records, so it is refused. A restore does not adopt a snapshot's schedule, because
+that ends at the snapshot's height, and a validator would silently lose a change that is still ahead.
+
+`Ledger` was a unit struct that programs use as a value. A constant of that name keeps them compiling.
+
+## The first authority of an upgraded chain
+
+An address in `cluster.toml` would not be under the header hash, so two validators could disagree unnoticed until the first
+administrative transaction. The issuer of asset 0 follows from the state. The cost is that a chain without that asset has no authority, and that one
+whose key for it has already leaked has a race.
+
+## A minimum fee for each asset, without another key
+
+| option | verdict |
+|---|---|
+| read the config and a fee record | a seventh key for every transfer |
+| a table in the config record | 64 bytes hold four assets |
+| write every asset's record at the change | a block has no writes outside its transactions, and the state cannot list its assets |
+| a new transaction format that reads the asset's record | the old format would evade the fee |
+| each asset has its own config, and asset 0 has the old one | chosen |
+
+**This misses the goal in one case.** On an upgraded chain, a transfer in an asset other than 0 reads both configs, since its own may
+be absent. That is 7 keys instead of 6, of which the extra one is shared by the whole block, and it takes the general path
+instead of the compiled one. The declaration does not depend on the height, because the asset's config is absent before the change.
+
+## An issuer that can always act
+
+A fee of 0 from the permitted sender skips the minimum and the frozen flags. Waiving the flags at any fee would let a frozen
+authority move its funds to a fee recipient. A free transaction of any other sender fails before it uses its nonce, so it adds no state.
+
+A first list of stuck states missed two. A thief can freeze the address that becomes the next issuer, so an issuer may now clear its own flag. A thief
+can also mint 2^64 - 1 to itself, after which nobody can mint, so `burn_frozen` exists. A mistyped authority would be final, so the
+new one signs as the fee payer, which needs no second transaction and no pending record.
+
+## k-of-n accounts
+
+A record of signers would allow rotation at one address, but every transfer would have to read it, or a flag in the body would
+have to say so, and signatures could no longer be judged without the state. The mempool relies on that. An address that is the hash of its policy
+needs no key. The authorization is outside the id, so any k members give the same id. The signature count is not
+charged: a transaction has at most 32, against 256 outputs.
+
+## Lanes
+
+Putting the lane in the nonce's high bits needed no new field. But before the change such a transaction would get `invalid_nonce`, which the
+mempool takes as a future nonce and would have put into every block. A flag makes it `malformed` instead.
+
+## Kinds
+
+The new kinds first continued from 5. The dense vector uses 5 as its unknown kind, with a payload that `burn_frozen` accepts. Its results
+did not change, but three tests that parse it without a height failed, as users' code would have. The new kinds start at 16.
