@@ -9,7 +9,7 @@ mod storage;
 use bytes::Bytes;
 pub use decoder_checks::{check_block, check_genesis, check_packed_lists, check_transaction};
 pub use differential::check_signatures;
-use kiroa_ledger::{Envelope, Transaction};
+use kiroa_ledger::{Envelope, ReceiptProof, Transaction};
 use kiroa_planner::{ChainPlanner, Program, plan_block};
 use kiroa_protocol::Frame;
 pub use storage::{check_data_directory, check_write_set};
@@ -67,4 +67,13 @@ pub fn check_submission(bytes: &[u8]) -> bool {
         assert!(envelope.derive_charge().fee_units > 0);
     }
     is_accepted
+}
+
+/// A proof has one encoding, and leads to no commitment that was chosen before it.
+pub fn check_receipt_proof(bytes: &[u8]) -> bool {
+    let check_proof = |proof: &ReceiptProof| {
+        assert_eq!(proof.encode(), bytes);
+        assert!(proof.verify(&kiroa_types::Hash::ZERO).is_err());
+    };
+    ReceiptProof::parse(bytes).inspect(check_proof).is_ok()
 }

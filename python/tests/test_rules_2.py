@@ -37,6 +37,9 @@ def test_decoder_accepts_exactly_the_well_formed_adversarial_transactions(tmp_pa
     for block, line in zip(kiroa.read_block_file(tmp_path / "blocks.bin"), lines, strict=True):
         transactions = split_batch(*block.batches)
         for encoded, status in zip(transactions, json.loads(line)["statuses"], strict=True):
+            if encoded == kiroa.encode_timestamp(int.from_bytes(encoded[1:9], "little")):
+                assert status == kiroa.Status.SUCCESS
+                continue
             if status == kiroa.Status.MALFORMED:
                 with pytest.raises(ValueError, match=r"bytes|range|members"):
                     kiroa.Transaction.decode(encoded)
@@ -77,6 +80,14 @@ def test_board_creates_an_asset_pays_in_a_lane_and_replaces_itself(tmp_path, res
     assert commit_operation(board, members[1:], payment, lane=9, fee=4) == "success"
     account = gateway.get_account(board.address, lane=9)
     assert (account.nonce, account.balances) == (1, {3: 86})
+    report = next(gateway.stream_history(issuer.address)).report
+    proof, block = gateway.get_proof(report.id), gateway.get_block(report.height)
+    expected = (report.id, 0, report.height, report.index, block.timestamp_ms, block.header_hash)
+    assert kiroa.verify_receipt(proof, block.commitment) == kiroa.ProvenReceipt(*expected)
+    for index, byte in enumerate(proof):
+        for changed in (proof[:index], proof[:index] + bytes([byte ^ 1]) + proof[index + 1 :]):
+            with pytest.raises(ValueError, match="the proof"):
+                kiroa.verify_receipt(changed, block.commitment)
     change, keys = kiroa.SetAuthority(issuer.address), [*members, issuer]
     assert commit_operation(board, members, change, nonce=1) == "unauthorized"
     assert commit_operation(board, keys, change, nonce=2, fee_payer=issuer.address) == "success"

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Account, ChainStatus, ErrorDetail, HistoryPage, PageQuery, TransactionReport, TransactionState,
+    Account, BlockCommitment, ChainStatus, ErrorDetail, HistoryPage, PageQuery, TransactionProof,
+    TransactionReport, TransactionState,
     messages::{ErrorBody, Submission, SubmissionResults},
 };
 
@@ -164,6 +165,24 @@ impl GatewayClient {
         let query = [("wait_ms", Some(wait.as_millis().to_string()))];
         let url = self.build_url(&format!("transactions/{id}"), &query);
         send_request(self.http.get(url)).await
+    }
+
+    /// Returns the proof of the committed `id`, for [`kiroa_ledger::ReceiptProof::parse`] once its hex is decoded.
+    pub async fn get_proof(&self, id: &Hash) -> Result<TransactionProof, GatewayClientError> {
+        send_request(
+            self.http
+                .get(self.build_url(&format!("transactions/{id}/proof"), &[])),
+        )
+        .await
+    }
+
+    /// Returns the timestamp, header hash and commitment of the block of `height`.
+    pub async fn get_block(&self, height: u64) -> Result<BlockCommitment, GatewayClientError> {
+        send_request(
+            self.http
+                .get(self.build_url(&format!("blocks/{height}"), &[])),
+        )
+        .await
     }
 
     /// Returns the account at `height`, or at the highest indexed one with its pending nonce.

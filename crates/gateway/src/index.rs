@@ -20,7 +20,7 @@ use self::layout::{
     FORMAT_VERSION, PROGRESS_KEY, Progress, Table, decode_value, encode_key, encode_list_key,
     encode_record_key, encode_value,
 };
-pub(crate) use self::layout::{Position, Receipt};
+pub(crate) use self::layout::{Position, Receipt, StoredResult};
 pub(crate) use self::recent::RecentBlock;
 use self::recent::RecentBlocks;
 use crate::ErrorDetail;
@@ -271,6 +271,17 @@ impl Index {
                 add_to_list(Table::Memos, Hash::digest(envelope.memo()));
             }
         }
+        let result = StoredResult {
+            header: changes.header,
+            file_offset,
+            byte_count: block.as_bytes().len() as u32,
+            statuses: changes.receipts.to_vec(),
+        };
+        let hash = Hash::digest(&height.to_le_bytes());
+        entries[find_stripe(&hash)].push(Entry::new(
+            &encode_key(Table::Results, &hash),
+            &encode_value(&result),
+        ));
         chain.version = changes.header.version;
         self.recent_blocks.lock().push_block(recent);
         BlockEntries {
@@ -300,6 +311,14 @@ impl Index {
         let bytes = entries.get(encode_key(Table::Transactions, id))?;
         let receipt: Option<Receipt> = bytes.map(|it| decode_value(&it)).transpose()?;
         Ok(receipt.filter(|receipt| receipt.position.height <= height))
+    }
+
+    /// Returns the result of the block of `height`, which must be indexed.
+    pub(crate) fn read_result(&self, height: u64) -> Result<StoredResult, IndexError> {
+        let hash = Hash::digest(&height.to_le_bytes());
+        let entries = &self.stripes[find_stripe(&hash)].entries;
+        let bytes = entries.get(encode_key(Table::Results, &hash))?;
+        decode_value(&bytes.ok_or(IndexError::InvalidValue)?)
     }
 
     /// Returns the value of the record `key` after the block of `height`.

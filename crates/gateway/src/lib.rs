@@ -12,7 +12,7 @@ mod states;
 
 pub use client::{GatewayClient, GatewayClientError};
 pub use messages::{
-    Account, Asset, Balance, ChainStatus, ErrorDetail, HistoryEntry, HistoryPage, PageQuery,
-    TransactionReport, TransactionState, parse_submission,
+    Account, Asset, Balance, BlockCommitment, ChainStatus, ErrorDetail, HistoryEntry, HistoryPage,
+    PageQuery, TransactionProof, TransactionReport, TransactionState, parse_submission,
 };
 pub use server::{GatewayError, GatewayOptions, RateLimits, describe_api, run_gateway};

@@ -157,6 +157,32 @@ pub struct ChainStatus {
     pub assets: Vec<Asset>,
 }
 
+/// A committed block, according to this gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockCommitment {
+    /// The block's height.
+    pub height: u64,
+    /// Its Unix time in milliseconds; 0 if it has none.
+    pub timestamp_ms: u64,
+    /// The number of its transactions, including its timestamp.
+    pub transaction_count: u32,
+    /// The hash of its header.
+    #[schema(value_type = String)]
+    pub header_hash: Hash,
+    /// The hash of these fields and of every receipt. A verifier takes it from consensus instead.
+    #[schema(value_type = String)]
+    pub commitment: Hash,
+}
+
+/// The proof that a block has executed a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionProof {
+    /// The proof, in hex.
+    pub proof: String,
+    /// The block whose commitment it leads to.
+    pub block: BlockCommitment,
+}
+
 /// An asset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Asset {

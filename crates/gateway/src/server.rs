@@ -2,6 +2,7 @@
 
 mod error;
 mod limits;
+mod proofs;
 mod routes;
 mod transactions;
 

@@ -16,6 +16,8 @@ const TRANSFER: u8 = 0;
 const SINGLE_TRANSFER: u8 = 1;
 const SWEEP: u8 = 2;
 const ADMINISTRATION: u8 = 3;
+/// A timestamp has no instruction.
+pub(crate) const TIMESTAMP_RECORD: [u8; 1] = [KIND_MASK];
 const IS_EXPIRED: u8 = 8;
 const IS_VERIFIED: u8 = 16;
 const HAS_FEE_PAYER: u8 = 32;

@@ -9,6 +9,7 @@ mod execution;
 mod genesis;
 mod instruction;
 mod multisig;
+mod receipts;
 mod records;
 mod reference_verification;
 mod runtime;
@@ -22,6 +23,10 @@ pub use genesis::{
     Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile, GenesisRecords,
 };
 pub use multisig::{MAX_MEMBERS, Multisig, PartialTransaction, SigningError};
+pub use receipts::{
+    BlockSummary, ProofError, ProvenReceipt, ReceiptProof, ReceiptTree, decode_timestamp,
+    encode_timestamp,
+};
 pub use records::{
     Address, AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen, resolve_authority,
 };

@@ -11,8 +11,11 @@ use kiroa_types::{
 use crate::{
     Operation, RecordId, Status, Transaction, TransactionBody,
     administration::declare_slots,
-    execution::{NONCE_SLOT, execute_instruction},
-    instruction::{Instruction, convert_body, decode_record, decode_single_transfer},
+    decode_timestamp,
+    execution::{NONCE_SLOT, execute_instruction, require},
+    instruction::{
+        Instruction, TIMESTAMP_RECORD, convert_body, decode_record, decode_single_transfer,
+    },
     reference_verification::verify_with_zebra,
     signing::append_signatures,
 };
@@ -93,6 +96,14 @@ impl Ledger {
     fn parse_at_height(self, bytes: &[u8], height: u64) -> Option<Transaction<'_>> {
         let transaction = Transaction::parse(bytes)?;
         (self.is_version_2(height) || !transaction.needs_version_2()).then_some(transaction)
+    }
+
+    /// Returns the status of `bytes` that have no body at `height`.
+    fn classify_unparsed(self, bytes: &[u8], height: u64) -> Status {
+        match self.is_version_2(height) && decode_timestamp(bytes).is_some() {
+            true => Status::Success,
+            false => Status::Malformed,
+        }
     }
 
     /// Returns `None` if `bytes` are malformed at every height. Declarations and verdicts use it,
@@ -313,7 +324,7 @@ impl Runtime for Ledger {
     ) -> u8 {
         let Some(Transaction { body, .. }) = self.parse_at_height(transaction, context.height)
         else {
-            return Status::Malformed as u8;
+            return self.classify_unparsed(transaction, context.height) as u8;
         };
         let instruction = convert_body(*self, &body, context.height, is_verified);
         encode_status(execute_instruction(instruction, state.as_slots()))
@@ -340,6 +351,8 @@ impl CompactRuntime for Ledger {
     ) {
         if let Some(Transaction { body, .. }) = self.parse_at_height(transaction, context.height) {
             convert_body(*self, &body, context.height, is_verified).append_record(record);
+        } else if self.classify_unparsed(transaction, context.height) == Status::Success {
+            record.extend(TIMESTAMP_RECORD);
         }
     }
 
@@ -391,7 +404,7 @@ fn execute_with_modes<const COUNT: usize>(
 #[inline(never)]
 fn execute_any_record(record: &[u8], state: &mut SlotState<'_>) -> u8 {
     let Some(instruction) = decode_record(record) else {
-        return Status::Malformed as u8;
+        return encode_status(require(record == TIMESTAMP_RECORD, Status::Malformed));
     };
     encode_status(execute_instruction(instruction, state))
 }

@@ -3,7 +3,7 @@
 use std::collections::BinaryHeap;
 
 use foldhash::HashMap;
-use kiroa_ledger::Envelope;
+use kiroa_ledger::{Envelope, encode_timestamp};
 use kiroa_types::{
     Block, BlockContext, Key, encode_batch,
     limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_SLICES},
@@ -14,7 +14,7 @@ use crate::{
     pool::{Entry, Queue},
 };
 
-/// Leaves room for the fields of the block and of its batches.
+/// Leaves room for the timestamp, and for the fields of the block and of its batches.
 const MAX_CONTENT_BYTES: usize = MAX_BLOCK_BYTES - (4 << 10);
 
 /// The size of a block. Values above the limits of the block format are reduced to them.
@@ -78,6 +78,17 @@ impl Mempool {
         ancestors: impl IntoIterator<Item = &'a Block>,
         limits: BlockLimits,
     ) -> Block {
+        self.build_block_at(context, None, ancestors, limits)
+    }
+
+    /// As [`Self::build_block`], but a block of rules 2 can begin with `timestamp_ms`, its Unix time.
+    pub fn build_block_at<'a>(
+        &self,
+        context: BlockContext,
+        timestamp_ms: Option<u64>,
+        ancestors: impl IntoIterator<Item = &'a Block>,
+        limits: BlockLimits,
+    ) -> Block {
         let nonces = self.predict_nonces(ancestors);
         let heads = self.queues.iter().filter_map(|(key, queue)| {
             let nonce = nonces.get(key).unwrap_or(&queue.committed_nonce);
@@ -87,7 +98,8 @@ impl Mempool {
         let mut heap = BinaryHeap::from_iter(heads.map(rank_entry));
         let max_count = limits.max_transaction_count.min(MAX_BLOCK_TRANSACTIONS);
         let mut free_bytes = limits.max_bytes.min(MAX_CONTENT_BYTES);
-        let mut transactions = Vec::new();
+        let timestamp = timestamp_ms.map(encode_timestamp);
+        let mut transactions = Vec::from_iter(timestamp.as_ref().map(|bytes| &bytes[..]));
         while transactions.len() < max_count
             && let Some((_, id)) = heap.pop()
         {

@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use kiroa_client::{BlockResult, Client, ClientError, Submission};
@@ -116,6 +116,15 @@ impl Sequencer {
         &self.mempool
     }
 
+    /// Returns the Unix time in milliseconds, unless the rules of `height` have no timestamps.
+    fn read_timestamp(&self, height: u64) -> Option<u64> {
+        let has_timestamps = self.client.get_config().rules.get_version(height) >= 2;
+        let elapsed = SystemTime::UNIX_EPOCH.elapsed().ok();
+        elapsed
+            .filter(|_| has_timestamps)
+            .map(|it| it.as_millis() as u64)
+    }
+
     /// Commits one block at a time until a failure.
     pub async fn run(mut self) -> Result<Infallible, SequencerError> {
         let mut ticks = interval(self.options.block_interval);
@@ -128,8 +137,12 @@ impl Sequencer {
                 fee_recipient: self.options.fee_recipient,
             };
             let limits = self.options.block_limits;
-            let block = self.mempool.build_block(context, [], limits);
-            if block.transaction_count() == 0 && committed_at.elapsed() < EMPTY_BLOCK_INTERVAL {
+            let timestamp_ms = self.read_timestamp(context.height);
+            let block = self
+                .mempool
+                .build_block_at(context, timestamp_ms, [], limits);
+            let is_empty = block.transaction_count() == usize::from(timestamp_ms.is_some());
+            if is_empty && committed_at.elapsed() < EMPTY_BLOCK_INTERVAL {
                 continue;
             }
             let (mut log, logged_block) = (self.log, block.clone());

@@ -118,6 +118,18 @@ impl MempoolService {
         pool.build_block(context, ancestors, limits)
     }
 
+    /// See [`Mempool::build_block_at`].
+    pub fn build_block_at<'a>(
+        &self,
+        context: BlockContext,
+        timestamp_ms: Option<u64>,
+        ancestors: impl IntoIterator<Item = &'a Block>,
+        limits: BlockLimits,
+    ) -> Block {
+        let pool = &self.state.lock().pool;
+        pool.build_block_at(context, timestamp_ms, ancestors, limits)
+    }
+
     /// Gives the batches of `block` to the shards, which verify them while the block is ordered.
     pub async fn preload_block(&self, block: Block) -> Submission {
         let shards = self.client.list_upload_shards();

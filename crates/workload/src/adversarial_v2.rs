@@ -2,7 +2,7 @@
 
 use kiroa_ledger::{
     Address, AssetRecord, Genesis, Ledger, Multisig, Operation, Output, PartialTransaction,
-    RecordId, SigningKey, TransactionBody, resolve_authority,
+    RecordId, SigningKey, TransactionBody, encode_timestamp, resolve_authority,
 };
 use kiroa_types::{Block, BlockContext, encode_batch};
 use rand::{
@@ -116,6 +116,9 @@ impl AdversaryV2 {
     }
 
     fn draw_transaction(&mut self, context: &BlockContext) -> Vec<u8> {
+        if self.rng.random_ratio(1, 100) {
+            return encode_timestamp(self.rng.random()).to_vec();
+        }
         let kind = self.rng.random_range(0..22u8).saturating_sub(12);
         let asset_count = Self::ASSET_COUNT - u32::from(kind == 7);
         let asset = self.rng.random_range(0..asset_count) * u32::from(self.rng.random_ratio(2, 3));

@@ -91,7 +91,10 @@ fn each_supply_equals_its_balances_and_the_compact_form_agrees() {
             }
         }
         assert_eq!(seen_statuses, BTreeSet::from_iter(0..status_count));
-        assert_eq!(successful_kinds, BTreeSet::from_iter((0..5).chain(16..21)));
+        assert_eq!(
+            successful_kinds,
+            BTreeSet::from_iter((0..5).chain(16..21).chain([255]))
+        );
     }
 }
 

@@ -23,6 +23,7 @@ from kiroa._feed import BlockChanges
 from kiroa._gateway import (
     Account,
     AssetStatus,
+    BlockCommitment,
     ChainStatus,
     Gateway,
     GatewayError,
@@ -32,6 +33,7 @@ from kiroa._gateway import (
 from kiroa._keys import SigningKey
 from kiroa._multisig import Multisig
 from kiroa._proof import Leaf, Record, verify_records
+from kiroa._receipts import ProvenReceipt, encode_timestamp, verify_receipt
 from kiroa._records import (
     AUTHORITY_KEY,
     CONFIG_KEY,
@@ -74,6 +76,7 @@ __all__ = [
     "AssetStatus",
     "Block",
     "BlockChanges",
+    "BlockCommitment",
     "BlockResult",
     "Burn",
     "BurnFrozen",
@@ -98,6 +101,7 @@ __all__ = [
     "Multisig",
     "Operation",
     "Output",
+    "ProvenReceipt",
     "Record",
     "RecordSet",
     "RulesDigest",
@@ -121,9 +125,11 @@ __all__ = [
     "derive_frozen_key",
     "derive_nonce_key",
     "encode_batch",
+    "encode_timestamp",
     "parse_address",
     "read_block_file",
     "sign_payment",
+    "verify_receipt",
     "verify_records",
     "write_block_file",
 ]

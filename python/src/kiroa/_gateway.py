@@ -70,6 +70,17 @@ class ChainStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class BlockCommitment:
+    """A committed block, according to the gateway. A verifier takes `commitment` from consensus."""
+
+    height: int
+    timestamp_ms: int
+    transaction_count: int
+    header_hash: bytes
+    commitment: bytes
+
+
+@dataclass(frozen=True, slots=True)
 class Account:
     """An account after the block of `height`."""
 
@@ -196,6 +207,22 @@ class Gateway:
         """Returns the state of an id, after waiting up to `wait` seconds while it is pending."""
         route = f"transactions/{transaction_id.hex()}"
         return _parse_report(self._send_request(route, {"wait_ms": int(wait * 1000)}))
+
+    def get_proof(self, transaction_id: bytes) -> bytes:
+        """Returns the proof of a committed transaction, for `verify_receipt`."""
+        fields = self._send_request(f"transactions/{transaction_id.hex()}/proof", {})
+        return bytes.fromhex(fields["proof"])
+
+    def get_block(self, height: int) -> BlockCommitment:
+        """Returns the timestamp, header hash and commitment of the block of `height`."""
+        fields = self._send_request(f"blocks/{height}", {})
+        return BlockCommitment(
+            height=fields["height"],
+            timestamp_ms=fields["timestamp_ms"],
+            transaction_count=fields["transaction_count"],
+            header_hash=bytes.fromhex(fields["header_hash"]),
+            commitment=bytes.fromhex(fields["commitment"]),
+        )
 
     def get_account(self, address: bytes, height: int | None = None, lane: int = 0) -> Account:
         """Returns the account at `height`, or at the highest indexed one, with `lane`'s nonces."""

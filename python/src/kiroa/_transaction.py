@@ -289,7 +289,7 @@ class Transaction:
     def decode(cls, encoded: bytes) -> Self:
         """Decodes a signed transaction without checking its signatures.
 
-        Raises `ValueError` exactly if rules 2 give it `Status.MALFORMED`.
+        Raises `ValueError` exactly for a timestamp, or if rules 2 give it `Status.MALFORMED`.
         """
         try:
             kind, flags, chain_id, asset, nonce, expiry, fee, sender = _PREFIX.unpack_from(encoded)

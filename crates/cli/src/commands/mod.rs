@@ -37,6 +37,7 @@ mod top;
 mod trace;
 mod transaction;
 mod up;
+mod verify;
 
 /// The subcommands. The documentation of each `Arguments` is its help text.
 #[derive(Debug, clap::Subcommand)]
@@ -59,6 +60,7 @@ pub(crate) enum Command {
     Admin(admin::Arguments),
     Sign(sign::Arguments),
     Transaction(transaction::Arguments),
+    Verify(verify::Arguments),
     Sequencer(sequencer::Arguments),
     Gateway(gateway::Arguments),
     Check(check::Arguments),
@@ -127,6 +129,7 @@ impl Command {
             Self::Key(arguments) => key::run(arguments),
             Self::Admin(arguments) => admin::run(arguments),
             Self::Sign(arguments) => sign::run(arguments),
+            Self::Verify(arguments) => verify::run(arguments),
             Self::Pay(arguments) => pay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Pack(arguments) => pack::run(arguments),

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kiroa_harness::{OutputFile, read_text};
-use kiroa_ledger::Transaction;
+use kiroa_ledger::{Transaction, encode_timestamp};
 use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockContext, Hash, encode_batch};
 
 /// Put signed transactions in one block, and write it as a block file for `kiroa submit`.
@@ -23,6 +23,9 @@ pub(crate) struct Arguments {
     /// The address that receives the block's fees, in hex.
     #[arg(long, value_name = "ADDRESS")]
     fee_recipient: Hash,
+    /// Under rules 2, the block's Unix time in milliseconds.
+    #[arg(long)]
+    timestamp_ms: Option<u64>,
     /// The block file to write.
     #[arg(long, value_name = "FILE")]
     blocks: PathBuf,
@@ -59,7 +62,11 @@ pub(super) fn read_transactions(
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let mut transactions = Vec::new();
+    let mut transactions = Vec::from_iter(
+        arguments
+            .timestamp_ms
+            .map(|it| encode_timestamp(it).to_vec()),
+    );
     for path in &arguments.transactions {
         let file_transactions =
             read_transactions(path, |bytes| Transaction::parse(bytes).is_some())?;

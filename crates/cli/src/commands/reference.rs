@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use kiroa_harness::{BlockLine, convert_to_ms, create_progress_bar};
-use kiroa_ledger::{Genesis, Ledger};
+use kiroa_ledger::{Genesis, Ledger, ReceiptTree};
 use kiroa_reference::{AccessedKeys, Reference, compute_genesis_root_in_passes, hash_subtree};
 use kiroa_types::{Block, Hash, Header, Partitioning, Rules, Runtime, SubtreeRoot};
 use serde::Serialize;
@@ -41,6 +41,9 @@ pub(crate) struct Arguments {
     /// Add each transaction's status to the JSON lines.
     #[arg(long, requires = "json")]
     statuses: bool,
+    /// Add each block's commitment, the root of its receipt proofs, to the JSON lines.
+    #[arg(long, requires = "json")]
+    commitments: bool,
     /// Also print the subtree root of each of this many partitions.
     #[arg(long, value_name = "COUNT", value_parser = parse_partitioning)]
     partitions: Option<Partitioning>,
@@ -71,6 +74,8 @@ struct OutputLine<'a> {
     #[serde(flatten)]
     block: BlockLine,
     header_hash: Hash,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    commitment: Option<Hash>,
     latency_ms: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     statuses: Option<&'a [u8]>,
@@ -95,6 +100,7 @@ impl Arguments {
 
     fn print_block(
         &self,
+        executed: &Block,
         header: &Header,
         statuses: &[u8],
         partition_roots: &[SubtreeRoot],
@@ -105,9 +111,13 @@ impl Arguments {
             .ledger
             .get_rules()
             .compute_digest(Ledger.name(), block.height);
+        let header_hash = header.compute_hash(&rules);
+        let compute_commitment =
+            || ReceiptTree::new(executed, statuses, header_hash).compute_commitment();
         let line = OutputLine {
             block,
-            header_hash: header.compute_hash(&rules),
+            header_hash,
+            commitment: self.commitments.then(compute_commitment),
             latency_ms: convert_to_ms(latency),
             statuses: self.statuses.then_some(statuses),
             partition_roots: self
@@ -147,8 +157,9 @@ impl Arguments {
             let roots = self.partitions.map_or(Vec::new(), |partitioning| {
                 reference.get_partition_roots(partitioning)
             });
-            progress
-                .suspend(|| self.print_block(&result.header, &result.statuses, &roots, latency))?;
+            progress.suspend(|| {
+                self.print_block(&block, &result.header, &result.statuses, &roots, latency)
+            })?;
             progress.inc(block.as_bytes().len() as u64);
         }
         // The process exit frees millions of tree nodes faster than their destructors do.
@@ -215,7 +226,7 @@ impl Arguments {
                     receipts_root: Hash::digest(&statuses),
                 };
                 progress.suspend(|| {
-                    self.print_block(&header, &statuses, &roots, started_at.elapsed())
+                    self.print_block(&block, &header, &statuses, &roots, started_at.elapsed())
                 })?;
             }
             progress.inc(1);

@@ -51,7 +51,7 @@ fn describe_operation(operation: Operation<'_>) -> String {
     }
 }
 
-fn describe_body(body: &TransactionBody<'_>) -> String {
+pub(super) fn describe_body(body: &TransactionBody<'_>) -> String {
     let TransactionBody {
         chain_id,
         asset,

@@ -15,7 +15,7 @@ use super::pack::read_transactions;
 /// At the largest size of a transaction, this many still fit one request.
 const REQUEST_TRANSACTION_COUNT: usize = 75;
 
-/// Submit or look up transactions through a gateway. Each result is a line of JSON
+/// Submit, look up or prove transactions through a gateway. Each state is a line of JSON
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     /// The gateway's URL
@@ -36,6 +36,11 @@ enum Action {
         /// Stop waiting for a transaction after this long
         #[arg(long, default_value = "60s", value_parser = kiroa_harness::parse_duration)]
         timeout: Duration,
+    },
+    /// Print the proof of a committed transaction in hex, for `kiroa verify`
+    Prove {
+        /// The transaction's id
+        id: Hash,
     },
     /// Print the state of a transaction
     Get {
@@ -58,6 +63,13 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (file, timeout) = match arguments.action {
         Action::Get { id } => {
             return print_report(&client.get_transaction(&id, Duration::ZERO).await?);
+        }
+        Action::Prove { id } => {
+            return Ok(writeln!(
+                io::stdout(),
+                "{}",
+                client.get_proof(&id).await?.proof
+            )?);
         }
         Action::Submit { file, timeout } => (file, timeout),
     };

@@ -1,12 +1,12 @@
 //! The keys and values of the index. Integers in keys are big-endian, so that they sort.
 
-use kiroa_types::{Hash, Key, StateVersion};
+use kiroa_types::{Hash, Header, Key, StateVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::IndexError;
 
 /// Changes with any stored layout.
-pub(super) const FORMAT_VERSION: u32 = 1;
+pub(super) const FORMAT_VERSION: u32 = 2;
 /// The key of a stripe's [`Progress`].
 pub(super) const PROGRESS_KEY: [u8; 1] = [0];
 
@@ -21,6 +21,8 @@ pub(super) enum Table {
     Parties = 3,
     /// `H(memo), height, index` to [`Receipt`].
     Memos = 4,
+    /// `H(height)` to [`StoredResult`].
+    Results = 5,
 }
 
 /// The last block that a stripe has in full.
@@ -46,6 +48,15 @@ pub(crate) struct Receipt {
     /// Where the block file has the transaction.
     pub(crate) file_offset: u64,
     pub(crate) byte_count: u32,
+}
+
+/// What the receipt tree of a block needs, beside the block file.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StoredResult {
+    pub(crate) header: Header,
+    pub(crate) file_offset: u64,
+    pub(crate) byte_count: u32,
+    pub(crate) statuses: Vec<u8>,
 }
 
 pub(super) fn encode_key(table: Table, hash: &Hash) -> Vec<u8> {

@@ -22,6 +22,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     Gateway, HttpError,
     limits::{MAX_BODY_BYTES, MAX_WAIT, limit_request},
+    proofs,
 };
 use crate::{
     Account, Asset, Balance, ChainStatus, HistoryEntry, HistoryPage, PageQuery, TransactionReport,
@@ -327,6 +328,8 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(get_status))
         .routes(routes!(submit_transactions, search_memo))
         .routes(routes!(get_transaction))
+        .routes(routes!(proofs::get_proof))
+        .routes(routes!(proofs::get_block))
         .routes(routes!(get_account))
         .routes(routes!(list_history))
 }

@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use kiroa_ledger::{Genesis, Ledger, Status, Transaction};
+use kiroa_ledger::{Genesis, Ledger, Status, Transaction, decode_timestamp};
 use kiroa_reference::Reference;
 use kiroa_types::{
     BLOCK_FILE_MAGIC, Block, BlockContext, BlockReader, KeyList, STATUS_UNDECLARED_ACCESS, Update,
@@ -67,10 +67,14 @@ pub fn check_transaction(bytes: &[u8]) -> bool {
     )
     .unwrap();
     let parsed = [transaction.filter(|it| !it.needs_version_2()), transaction];
-    for (reference, parsed) in REFERENCES.iter().zip(parsed) {
+    let are_timestamps = [false, decode_timestamp(bytes).is_some()];
+    for ((reference, parsed), is_timestamp) in REFERENCES.iter().zip(parsed).zip(are_timestamps) {
         let status = reference.clone().execute_block(&block).unwrap().statuses[0];
         assert_ne!(status, STATUS_UNDECLARED_ACCESS);
-        assert_eq!(status == Status::Malformed as u8, parsed.is_none());
+        assert_eq!(
+            status == Status::Malformed as u8,
+            parsed.is_none() && !is_timestamp
+        );
     }
     transaction.is_some()
 }

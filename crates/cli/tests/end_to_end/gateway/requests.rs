@@ -101,7 +101,7 @@ async fn bad_requests_get_errors_that_name_the_cause() {
     let (_, description) = send_request(&devnet, "GET /v1/openapi.json", "").await;
     let page = include_str!("../../../../../docs/gateway.md");
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 5);
+    assert_eq!(paths.len(), 7);
     for (path, operations) in paths {
         for method in operations.as_object().unwrap().keys() {
             let route = format!("`{} {path}`", method.to_uppercase());

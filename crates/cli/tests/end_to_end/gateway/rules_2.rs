@@ -1,6 +1,6 @@
 //! Rules 2 on a devnet: administration, k-of-n accounts, lanes and the change of an existing chain.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::SystemTime};
 
 use futures::future::join_all;
 use kiroa_gateway::TransactionState::*;
@@ -9,9 +9,10 @@ use kiroa_types::Hash;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::network::{BALANCE, Devnet, Wallets, create_genesis, get_error_code};
+use super::network::{BALANCE, Devnet, Wallets, compute_id, create_genesis, get_error_code};
 use crate::fixture::{
-    Fixture, TIMEOUT, Vector, assert_refused, create_command, parse_lines, run_successfully,
+    Fixture, TIMEOUT, Vector, assert_refused, create_command, encode_block_file, parse_lines,
+    run_successfully,
 };
 
 /// Runs commands in a directory of key files.
@@ -284,7 +285,7 @@ async fn existing_chain_changes_to_rules_2_at_its_scheduled_height() {
     // The stop may have interrupted the write of a block, which the reference would report.
     fs::write(
         devnet.get_path("complete.bin"),
-        crate::fixture::encode_block_file(&devnet.read_blocks()),
+        encode_block_file(&devnet.read_blocks()),
     )
     .unwrap();
     let mut command = create_command(&format!(
@@ -323,5 +324,85 @@ fn cluster_agrees_with_the_reference_on_adversarial_blocks_of_rules_2() {
             fixture.get_status()["header_hash"],
             fixture.vector.expected[20]["header_hash"]
         );
+    }
+}
+
+#[tokio::test]
+async fn one_payment_is_proven_offline_in_under_1_kb_against_an_independent_commitment() {
+    let read_clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (start_ms, wallets) = (read_clock(), Wallets::new(2));
+    let mut devnet = Devnet::start_with_genesis(&create_genesis_2(&Hash::ZERO.to_string()), "");
+    // The last one fails. None can commit before the first has arrived, so they share one block.
+    let payments = Vec::from_iter(
+        (0..=1000).map(|nonce| wallets.sign_payment(0, 1, nonce, 1 + nonce / 1000 * BALANCE)),
+    );
+    let error = devnet
+        .client
+        .get_proof(&compute_id(&payments[0]))
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("not_committed"), "{error}");
+    for payment in &payments[1..] {
+        assert_eq!(devnet.submit_one(payment).await.state, Pending);
+    }
+    let height = devnet.commit_one(&payments[0]).await.height.unwrap();
+    let files = KeyDirectory(TempDir::new().unwrap());
+    let write_file =
+        |name: &str, content: &[u8]| fs::write(files.0.path().join(name), content).unwrap();
+    for (name, payment) in [("paid", &payments[500]), ("failed", &payments[1000])] {
+        let proof = files.run_command(&format!(
+            "transaction prove {} --gateway http://{}",
+            compute_id(payment),
+            devnet.address
+        ));
+        assert!(proof.len() / 2 < 1000);
+        write_file(&format!("{name}.proof"), proof.as_bytes());
+        write_file(name, hex::encode(payment).as_bytes());
+    }
+    let block = devnet.client.get_block(height).await.unwrap();
+    assert!(
+        (start_ms..=read_clock()).contains(&block.timestamp_ms) && block.transaction_count == 1002,
+        "{block:?}"
+    );
+    devnet.stop();
+    write_file("blocks.bin", &encode_block_file(&devnet.read_blocks()));
+    fs::copy(
+        devnet.get_path("genesis.json"),
+        files.0.path().join("genesis.json"),
+    )
+    .unwrap();
+    let lines = files
+        .run_command("reference --json --commitments --genesis genesis.json --blocks blocks.bin");
+    let line = &parse_lines(lines.as_bytes())[height as usize - 1];
+    assert_eq!(line["commitment"], json!(block.commitment));
+    let verify = format!("verify --trusted-commitment {}", block.commitment);
+    let output = files.run_command(&format!("{verify} paid.proof --transaction paid"));
+    let receipt = &parse_lines(output.as_bytes())[0];
+    assert_eq!(
+        (&receipt["header_hash"], &receipt["timestamp_ms"]),
+        (&line["header_hash"], &json!(block.timestamp_ms))
+    );
+    assert!(
+        receipt["transaction"]
+            .as_str()
+            .unwrap()
+            .starts_with("pay 1 to ")
+    );
+    for (arguments, expected) in [
+        (
+            format!("{verify} paid.proof --transaction failed"),
+            "the proof is of",
+        ),
+        (format!("{verify} failed.proof"), "failed with status 9"),
+        (format!("{verify} paid"), "not a receipt proof"),
+        (
+            format!(
+                "verify paid.proof --trusted-commitment {}",
+                block.header_hash
+            ),
+            "does not lead to",
+        ),
+    ] {
+        assert_refused(&mut files.create_command(&arguments), expected);
     }
 }

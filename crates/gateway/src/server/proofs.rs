@@ -1,0 +1,115 @@
+//! The routes of commitments and receipt proofs.
+
+use std::{fs::File, io, net::SocketAddr, os::unix::fs::FileExt, sync::Arc};
+
+use axum::{
+    Json,
+    extract::{ConnectInfo, Path, State, rejection::PathRejection},
+    http::StatusCode,
+};
+use kiroa_ledger::ReceiptTree;
+use kiroa_types::{Block, Hash};
+
+use super::{Gateway, HttpError};
+use crate::{BlockCommitment, TransactionProof, index::IndexError, messages::ErrorBody};
+
+/// A request hashes a whole block, which costs about as much as this many submitted transactions.
+const TREE_COST: usize = 1000;
+
+/// Builds the tree of the indexed block of `height` from the block file.
+async fn build_tree(
+    gateway: &Arc<Gateway>,
+    peer: SocketAddr,
+    height: u64,
+) -> Result<ReceiptTree, HttpError> {
+    gateway.limiter.admit_transactions(peer.ip(), TREE_COST)?;
+    // The header hash covers the schedule, which the gateway's own cluster.toml may lack.
+    let runtime = gateway.client.get_runtime().await;
+    let runtime = runtime.map_err(|cause| {
+        HttpError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "cluster_unavailable",
+            cause,
+        )
+    })?;
+    let rules = runtime.rules.compute_digest(&runtime.name, height);
+    let read_tree = move |gateway: &Gateway| {
+        let result = gateway.index.read_result(height)?;
+        let mut bytes = vec![0; result.byte_count as usize];
+        File::open(&gateway.block_path)?.read_exact_at(&mut bytes, result.file_offset)?;
+        let block = Block::parse(bytes.into())
+            .ok()
+            .filter(|it| it.compute_hash() == result.header.block_hash);
+        let block = block.ok_or_else(|| io::Error::other("the block file is damaged"))?;
+        Ok(ReceiptTree::new(
+            &block,
+            &result.statuses,
+            result.header.compute_hash(&rules),
+        ))
+    };
+    gateway.run_blocking(read_tree).await
+}
+
+fn describe_tree(tree: &ReceiptTree) -> BlockCommitment {
+    let summary = tree.summary();
+    BlockCommitment {
+        height: summary.height,
+        timestamp_ms: summary.timestamp_ms,
+        transaction_count: summary.transaction_count,
+        header_hash: summary.header_hash,
+        commitment: tree.compute_commitment(),
+    }
+}
+
+/// Get a block's timestamp, header hash and commitment.
+#[utoipa::path(get, path = "/v1/blocks/{height}",
+    params(("height" = u64, Path, description = "An indexed height above 0")),
+    responses((status = OK, body = BlockCommitment), (status = "default", body = ErrorBody)))]
+pub(super) async fn get_block(
+    State(gateway): State<Arc<Gateway>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    height: Result<Path<u64>, PathRejection>,
+) -> Result<Json<BlockCommitment>, HttpError> {
+    let (height, indexed_height) = (height?.0, gateway.wait_for_chain(0).await?.version.height);
+    if !(1..=indexed_height).contains(&height) {
+        let message =
+            format!("height is {height}, expected 1 to the indexed height {indexed_height}");
+        return Err(HttpError::new(
+            StatusCode::NOT_FOUND,
+            "not_indexed",
+            message,
+        ));
+    }
+    Ok(Json(describe_tree(
+        &build_tree(&gateway, peer, height).await?,
+    )))
+}
+
+/// Get the proof of a committed transaction.
+#[utoipa::path(get, path = "/v1/transactions/{id}/proof",
+    params(("id" = String, Path, description = "64 hex digits")),
+    responses((status = OK, body = TransactionProof), (status = "default", body = ErrorBody)))]
+pub(super) async fn get_proof(
+    State(gateway): State<Arc<Gateway>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    id: Result<Path<Hash>, PathRejection>,
+) -> Result<Json<TransactionProof>, HttpError> {
+    let (id, indexed_height) = (id?.0, gateway.wait_for_chain(0).await?.version.height);
+    let receipt = gateway.run_blocking(move |it| Ok(it.index.find_receipt(&id, indexed_height)?));
+    let Some(receipt) = receipt.await? else {
+        let message = format!("{id} has not committed up to height {indexed_height}");
+        return Err(HttpError::new(
+            StatusCode::NOT_FOUND,
+            "not_committed",
+            message,
+        ));
+    };
+    let tree = build_tree(&gateway, peer, receipt.position.height).await?;
+    let proof = tree
+        .create_proof(receipt.position.index)
+        .ok_or(IndexError::InvalidValue)?;
+    Ok(Json(TransactionProof {
+        proof: hex::encode(proof.encode()),
+        block: describe_tree(&tree),
+    }))
+}
