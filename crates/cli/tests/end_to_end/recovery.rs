@@ -103,6 +103,17 @@ impl Fixture {
         });
     }
 
+    /// Waits until the restarted `node` can replace another voter. If the leader has demoted it
+    /// meanwhile, commits need the other voters until its promotion has finished.
+    fn wait_for_promotion(&mut self, node: NodeId) {
+        self.wait_for_admission(node);
+        wait_until("the replica is a voter", || {
+            let status = self.poll_status();
+            let mut replicas = status["replicas"].as_array().into_iter().flatten();
+            replicas.any(|it| it["node"] == node.to_string() && it["standing"] == "voting")
+        });
+    }
+
     /// Waits until the data directory of `node` holds the header of the committed `height`.
     fn wait_for_logged_header(&self, node: NodeId, height: usize) {
         let header = ["block_hash", "state_root", "receipts_root"]
@@ -170,13 +181,7 @@ impl Fixture {
 
     /// Asserts that `node` rejoins, and then replaces another replica in the majority (P3).
     fn assert_replica_rejoins(&mut self, node: NodeId, other: NodeId) {
-        self.wait_for_admission(node);
-        // After a demotion, `other` is needed until `node` has been promoted again.
-        wait_until("the replica is a voter", || {
-            let status = self.poll_status();
-            let mut replicas = status["replicas"].as_array().into_iter().flatten();
-            replicas.any(|it| it["node"] == node.to_string() && it["standing"] == "voting")
-        });
+        self.wait_for_promotion(node);
         self.supervisor.kill_node(other).unwrap();
         self.submit_prefix(self.vector.blocks.len());
         self.supervisor.check_running().unwrap();

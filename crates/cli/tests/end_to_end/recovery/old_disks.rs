@@ -33,7 +33,7 @@ fn restart_with_old_disks(select_witness: fn(&Fixture) -> NodeId) -> (Fixture, N
     fixture.wait_for_first_commit_records();
     let copy = fixture.stop_and_read_files(RESTORED);
     fixture.supervisor.start_node(RESTORED).unwrap();
-    fixture.wait_for_admission(RESTORED);
+    fixture.wait_for_promotion(RESTORED);
     fixture.supervisor.kill_node(LAGGING).unwrap();
     fixture.submit_prefix(8);
     let witness = select_witness(&fixture);

@@ -34,8 +34,8 @@ fn paged_replicas_commit_prove_restart_and_fill_an_empty_disk() {
         .start_nodes([first, second, third])
         .unwrap();
     fixture.submit_prefix(20);
-    fixture.wait_for_admission(second);
-    fixture.wait_for_admission(third);
+    fixture.wait_for_promotion(second);
+    fixture.wait_for_promotion(third);
     fixture.restart_with_files(first, &Files::new());
     fixture.assert_replica_rejoins(first, second);
 }

@@ -91,7 +91,7 @@ fn foreign_disk_is_refused_unchanged_and_the_emptied_directory_rejoins() {
     let mut fixture = start_at_height(6, "");
     let peer_files = fixture.stop_and_read_files(PEERS[1]);
     fixture.supervisor.start_node(PEERS[1]).unwrap();
-    fixture.wait_for_admission(PEERS[1]);
+    fixture.wait_for_promotion(PEERS[1]);
     let other_cluster_files = start_at_height(3, "").stop_and_read_files(NODE);
     for (files, cause) in [
         (

@@ -15,7 +15,7 @@ fn recover_and_export_respect_the_height_that_only_a_lagging_replica_knows() {
     fixture.submit_prefix(3);
     let copy = fixture.stop_and_read_files(restored);
     fixture.supervisor.start_node(restored).unwrap();
-    fixture.wait_for_admission(restored);
+    fixture.wait_for_promotion(restored);
     fixture.supervisor.kill_node(lagging).unwrap();
     fixture.submit_prefix(8);
     // The shard's queue still has the outputs for the lagging replica.
@@ -63,7 +63,7 @@ fn coordinator_that_outlives_a_recovery_waits_for_a_given_up_height() {
     fixture.submit_prefix(3);
     let copy = fixture.stop_and_read_files(replicas[0]);
     fixture.supervisor.start_node(replicas[0]).unwrap();
-    fixture.wait_for_admission(replicas[0]);
+    fixture.wait_for_promotion(replicas[0]);
     fixture.supervisor.kill_node(replicas[1]).unwrap();
     fixture.submit_prefix(8);
     wait_for_result(fixture.open_client(), 8);
