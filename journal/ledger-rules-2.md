@@ -65,3 +65,27 @@ mempool takes as a future nonce and would have put into every block. A flag make
 
 The new kinds first continued from 5. The dense vector uses 5 as its unknown kind, with a payload that `burn_frozen` accepts. Its results
 did not change, but three tests that parse it without a height failed, as users' code would have. The new kinds start at 16.
+
+## Exchanges
+
+Only the sender uses a nonce. One nonce for each payer would let any of them cancel, but the mempool's queues and the gateway's `rejected` both rest on one nonce for
+each transaction. Each balance must cover its legs before any credit. That needs no undo, and makes the result independent of the order of the legs.
+
+## Holds
+
+A hold's key comes from its payer, lane and nonce. An id that the payer chooses could be used again, so that a late capture would take a newer hold. The
+transaction's id with the payer and the asset would exceed one hash block. A block has no writes outside its transactions, so an expired hold needs a void.
+Holds brought back the stuck issuer: a thief could hold the largest supply for ever. So the issuer may void any hold, without a fee.
+
+## Cost on the hot path
+
+`measure_transfers`, an example of `kiroa-ledger`, gives the shortest of 300 times for 1,000 uniform transfers. These are three alternating runs of release
+builds, in ns for each transfer. The machine was overloaded, and no cluster benchmark was run.
+
+| build | declare | encode the record | execute the record |
+|---|---|---|---|
+| before rules 2 | 115.5, 115.5, 116.7 | 22.1, 22.0, 22.0 | 20.1, 20.1, 20.0 |
+| rules 1 now | 119.5, 120.3, 120.2 | 27.5, 27.6, 27.6 | 20.1, 20.3, 20.1 |
+| rules 2 | 140.8, 119.1, 118.9 | 25.7, 25.7, 25.7 | 20.3, 20.3, 19.9 |
+
+Execution, the only serial step, is unchanged. The two parallel steps together cost 6 to 10 ns more, beside several microseconds for the signature.

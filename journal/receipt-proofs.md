@@ -14,8 +14,8 @@ each id and status, and a timestamp, both under the header hash, with a proof un
 | a state record for each block's root | a state proof of about 830 bytes plus the path exceeds 1 KB, and the root comes a block late |
 | a commitment above the header hash, computed by whoever has the block and its result | chosen |
 
-`cargo run --example measure_receipt_tree -- blocks.bin` took 10.5 to 12.6 ms for 20,000 transfers on one thread, and 22 ms for the first block. That was the
-dev profile on an overloaded machine, so it is only an upper bound. 5% of a block at base load is under 3 ms. Spread over
+`cargo run --release -p kiroa-ledger --example measure_receipt_tree -- blocks.bin` took 4.4 to 6.8 ms for 20,000 transfers on one thread. The
+machine was overloaded, so these are upper bounds. 5% of a block at base load is under 3 ms. Spread over
 the shards the hashing might fit; that was not measured, and the size of the change to stored formats decided against it.
 
 ## How this departs from the goal

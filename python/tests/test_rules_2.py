@@ -47,7 +47,7 @@ def test_decoder_accepts_exactly_the_well_formed_adversarial_transactions(tmp_pa
             transaction = kiroa.Transaction.decode(encoded)
             assert encoded.startswith(transaction.encode_body())
             kinds.add(transaction.operation.KIND)
-    assert kinds == {*range(5), *range(16, 21)}
+    assert kinds == {*range(5), *range(16, 25)}
 
 
 def test_board_creates_an_asset_pays_in_a_lane_and_replaces_itself(tmp_path, resources):
@@ -91,6 +91,13 @@ def test_board_creates_an_asset_pays_in_a_lane_and_replaces_itself(tmp_path, res
     change, keys = kiroa.SetAuthority(issuer.address), [*members, issuer]
     assert commit_operation(board, members, change, nonce=1) == "unauthorized"
     assert commit_operation(board, keys, change, nonce=2, fee_payer=issuer.address) == "success"
+    legs = [
+        kiroa.Leg(issuer.address, board.address, 3, 2),
+        kiroa.Leg(board.address, bytes(32), 3, 1),
+    ]
+    assert commit_operation(issuer, keys, kiroa.Exchange(legs), nonce=1, fee=8) == "success"
+    hold = kiroa.Hold(issuer.address, 30, expiry_height=2**40)
+    assert commit_operation(board, members, hold, lane=2, fee=4) == "success"
     status = gateway.get_status()
     assert (status.rules_version, status.authority) == (2, issuer.address)
     assert status.assets == {3: kiroa.AssetStatus(issuer.address, supply=100, min_fee=4)}
@@ -99,7 +106,13 @@ def test_board_creates_an_asset_pays_in_a_lane_and_replaces_itself(tmp_path, res
             kiroa.AUTHORITY_KEY,
             kiroa.derive_config_key(3),
             kiroa.derive_nonce_key(board.address, 9),
+            kiroa.derive_hold_key(board.address, 2, 0, asset=3),
         ]
-        authority, config, nonce = (record.value for record in client.get_records(keys).records)
+        authority, config, nonce, held = (
+            record.value for record in client.get_records(keys).records
+        )
     assert (authority, kiroa.decode_config(config)) == (issuer.address, (7, 4))
     assert kiroa.decode_counter(nonce) == 1
+    assert kiroa.decode_hold(held) == (issuer.address, 30, 2**40)
+    assert commit_operation(issuer, [issuer], kiroa.Void(board.address, 2, 0), nonce=2) == "success"
+    assert gateway.get_account(board.address).balances == {3: 86 + 2 - 1 - 4}

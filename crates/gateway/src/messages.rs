@@ -191,7 +191,7 @@ pub struct Asset {
     /// The address that may mint, burn and freeze.
     #[schema(value_type = String)]
     pub issuer: Hash,
-    /// The sum of all balances.
+    /// The sum of all balances and holds.
     pub supply: u64,
     /// The minimum fee of a transaction, or of each output of a transfer.
     pub min_fee: u64,

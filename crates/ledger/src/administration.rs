@@ -45,7 +45,7 @@ pub(crate) fn declare_slots(
             declare(RecordId::Balance(asset, address), Write);
         }
         CreateAsset(..) | SetMinFee(_) => declare(RecordId::AssetConfig(asset), Write),
-        Transfer(_) | Sweep(_) | Burn(_) | SetIssuer(_) | SetAuthority(_) => {}
+        _ => {}
     }
 }
 
@@ -127,7 +127,7 @@ impl Administration<'_> {
                 require(self.fee_payer == Some(address), Status::Unauthorized)?;
                 state.write_value(first_slot + AUTHORITY_OFFSET, address);
             }
-            Operation::Transfer(_) | Operation::Sweep(_) => return Err(Status::Unauthorized),
+            _ => return Err(Status::Unauthorized),
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use kiroa_types::{Hash, Key};
 
-use crate::{Address, Operation, RecordId, Transaction, TransactionBody};
+use crate::{Address, Leg, Operation, Output, RecordId, Transaction, TransactionBody};
 
 /// The fields that decide whether an id can still execute. They all follow from the body, so they
 /// hold for every copy of the id, whatever its signatures.
@@ -70,21 +70,29 @@ impl<'a> Envelope<'a> {
     /// Derives what the payer needs.
     pub fn derive_charge(&self) -> Charge {
         let body = &self.0.body;
-        let (fee_units, debit) = match body.operation {
-            Operation::Transfer(outputs) => {
-                let amounts = outputs.iter().map(|output| output.amount());
-                (outputs.len() as u64, amounts.fold(0, u64::saturating_add))
-            }
-            Operation::Sweep(_) => (1, u64::MAX),
-            Operation::Burn(amount) => (1, amount),
-            _ => (1, 0),
-        };
         let payer = self.get_payer();
+        let debit = match body.operation {
+            Operation::Exchange(legs) => {
+                let own_legs = legs
+                    .iter()
+                    .filter(|leg| leg.payer == *payer && leg.asset() == body.asset);
+                own_legs.map(Leg::amount).fold(0, u64::saturating_add)
+            }
+            _ if payer != body.sender => 0,
+            Operation::Transfer(outputs) => outputs
+                .iter()
+                .map(Output::amount)
+                .fold(0, u64::saturating_add),
+            Operation::Sweep(_) => u64::MAX,
+            Operation::Burn(amount) => amount,
+            Operation::Hold(output, _) => output.amount(),
+            _ => 0,
+        };
         Charge {
             balance_key: RecordId::Balance(body.asset, payer).derive_key(),
             fee: body.fee,
-            fee_units,
-            debit: if payer == body.sender { debit } else { 0 },
+            fee_units: body.operation.count_fee_units(),
+            debit,
         }
     }
 
@@ -92,8 +100,10 @@ impl<'a> Envelope<'a> {
     pub fn derive_frozen_keys(&self) -> Vec<Key> {
         let body = &self.0.body;
         // An issuer or the authority may act without a fee even while it is frozen.
-        let may_be_exempt = body.fee == 0 && body.operation.is_administrative();
-        body.iter_signers()
+        let may_be_exempt = body.fee == 0 && body.operation.may_be_exempt();
+        [body.sender]
+            .into_iter()
+            .chain(body.fee_payer)
             .filter(|_| !may_be_exempt)
             .map(|address| RecordId::Frozen(body.asset, address).derive_key())
             .collect()
@@ -119,7 +129,12 @@ impl<'a> Envelope<'a> {
         match body.operation {
             _ if status != 0 => {}
             Operation::Transfer(outputs) => outputs.iter().for_each(|it| visit(&it.recipient)),
-            Operation::Mint(output) => visit(&output.recipient),
+            Operation::Mint(output) | Operation::Hold(output, _) => visit(&output.recipient),
+            Operation::Exchange(legs) => legs
+                .iter()
+                .flat_map(|it| [&it.payer, &it.recipient])
+                .for_each(visit),
+            Operation::Capture(id, _) | Operation::Void(id) => visit(&id.payer),
             Operation::Sweep(address)
             | Operation::SetFrozen(address, _)
             | Operation::BurnFrozen(address, _)

@@ -72,6 +72,7 @@ pub(crate) fn execute_instruction(
     require(!instruction.is_expired, Status::Expired)?;
     let fee_units = match instruction.action {
         Action::Transfer { output_count, .. } => output_count.into(),
+        Action::Settle(action) => action.operation.count_fee_units().into(),
         _ => 1,
     };
     // No balance, minimum fee or frozen flag can then keep an issuer or the authority from acting.
@@ -80,6 +81,9 @@ pub(crate) fn execute_instruction(
             instruction.is_version_2
                 && instruction.fee == 0
                 && action.is_permitted(first_slot, state)
+        }
+        Action::Settle(action) => {
+            instruction.fee == 0 && action.is_void_by_issuer(first_slot, state)
         }
         _ => false,
     };
@@ -133,6 +137,7 @@ fn apply_action(
                 state.add_credit(slot, amount);
             }
         }
+        Action::Settle(action) => action.apply(first_slot, state)?,
         Action::Sweep => {
             let balance = read_counter(state, SENDER_BALANCE_SLOT);
             state.write_value(SENDER_BALANCE_SLOT, &[]);

@@ -8,7 +8,8 @@ use std::iter::{Once, once};
 use kiroa_types::{append_varint, take_varint};
 
 use crate::{
-    Operation, Output, TransactionBody, administration::Administration, transaction::take_array,
+    Operation, Output, TransactionBody, administration::Administration, settlement::Settlement,
+    transaction::take_array,
 };
 
 const KIND_MASK: u8 = 7;
@@ -16,6 +17,7 @@ const TRANSFER: u8 = 0;
 const SINGLE_TRANSFER: u8 = 1;
 const SWEEP: u8 = 2;
 const ADMINISTRATION: u8 = 3;
+const SETTLEMENT: u8 = 4;
 /// A timestamp has no instruction.
 pub(crate) const TIMESTAMP_RECORD: [u8; 1] = [KIND_MASK];
 const IS_EXPIRED: u8 = 8;
@@ -29,6 +31,7 @@ pub(crate) enum Action<'a, Amounts> {
     Transfer { output_count: u16, amounts: Amounts },
     Sweep,
     Administer(Administration<'a>),
+    Settle(Settlement<'a>),
 }
 
 /// The input of the rules, from a transaction or from its record.
@@ -68,6 +71,11 @@ pub(crate) fn convert_body<'a>(
                 amounts: outputs.iter().map(Output::amount),
             },
             Operation::Sweep(_) => Action::Sweep,
+            operation if !operation.is_administrative() => Action::Settle(Settlement {
+                sender: body.sender,
+                height,
+                operation,
+            }),
             operation => Action::Administer(Administration {
                 sender: body.sender,
                 fee_payer: body.fee_payer,
@@ -88,6 +96,7 @@ impl<Amounts: Iterator<Item = u64>> Instruction<'_, Amounts> {
             Action::Transfer { .. } => TRANSFER,
             Action::Sweep => SWEEP,
             Action::Administer(_) => ADMINISTRATION,
+            Action::Settle(_) => SETTLEMENT,
         };
         record.push(
             kind | (IS_EXPIRED * u8::from(self.is_expired))
@@ -110,6 +119,16 @@ impl<Amounts: Iterator<Item = u64>> Instruction<'_, Amounts> {
                 amounts.for_each(|amount| append_varint(record, amount));
             }
             Action::Sweep => {}
+            Action::Settle(Settlement {
+                sender,
+                height,
+                operation,
+            }) => {
+                record.extend_from_slice(sender);
+                append_varint(record, height);
+                record.push(operation.get_kind());
+                operation.append_payload(record);
+            }
             Action::Administer(Administration {
                 sender,
                 fee_payer,
@@ -190,6 +209,11 @@ pub(crate) fn decode_record(
                 amounts: RecordAmounts(rest),
             },
             SWEEP => Action::Sweep,
+            SETTLEMENT => Action::Settle(Settlement {
+                sender: take_array(rest)?,
+                height: take_varint(rest)?,
+                operation: Operation::take_payload(*rest.split_off_first()?, rest)?,
+            }),
             ADMINISTRATION => Action::Administer(Administration {
                 sender: take_array(rest)?,
                 fee_payer: match flags & HAS_FEE_PAYER {

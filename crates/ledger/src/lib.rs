@@ -13,6 +13,7 @@ mod receipts;
 mod records;
 mod reference_verification;
 mod runtime;
+mod settlement;
 mod signing;
 mod status;
 mod synthetic;
@@ -28,10 +29,13 @@ pub use receipts::{
     encode_timestamp,
 };
 pub use records::{
-    Address, AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen, resolve_authority,
+    Address, AssetRecord, ChainConfig, HoldRecord, RecordId, decode_counter, decode_frozen,
+    resolve_authority,
 };
 pub use runtime::{Ledger, UnsupportedRules};
 pub use signing::{SIGNATURE_DOMAIN, SigningKey, list_signatures};
 pub use status::Status;
 pub use synthetic::SyntheticAccounts;
-pub use transaction::{MAX_OUTPUTS, Operation, Output, Transaction, TransactionBody};
+pub use transaction::{
+    HoldId, Leg, MAX_LEGS, MAX_OUTPUTS, Operation, Output, Transaction, TransactionBody,
+};

@@ -41,7 +41,7 @@ pub enum SigningError {
     #[error("the transaction's body is malformed")]
     MalformedBody,
     /// The key has no role in the transaction.
-    #[error("{0} is not the sender, the fee payer or a member of either")]
+    #[error("{0} is not the sender, a payer or a member of either")]
     NotASigner(Hash),
     /// The signature does not verify.
     #[error("the signature of {0} is invalid for this body")]

@@ -1,6 +1,9 @@
 //! Keys and values of the state records.
 
 use kiroa_types::{Hash, HashInput, Key, Value, hash_many};
+use zerocopy::IntoBytes;
+
+use crate::HoldId;
 
 /// An Ed25519 public key, or the hash that names a [`Multisig`](crate::Multisig).
 pub type Address = [u8; 32];
@@ -27,6 +30,8 @@ pub enum RecordId<'a> {
     Frozen(u32, &'a Address),
     /// The [`AssetRecord`] of an asset.
     Asset(u32),
+    /// The [`HoldRecord`] of a hold in an asset.
+    Hold(u32, &'a HoldId),
 }
 
 impl RecordId<'_> {
@@ -36,6 +41,9 @@ impl RecordId<'_> {
         match self {
             Self::Config | Self::AssetConfig(0) => HashInput::from_parts(&[&[0]]),
             Self::AssetConfig(asset) => HashInput::from_parts(&[&[0], &asset.to_le_bytes()]),
+            Self::Hold(asset, id) => {
+                HashInput::from_parts(&[&[6], &asset.to_le_bytes(), id.as_bytes()])
+            }
             Self::Authority => HashInput::from_parts(&[&[5]]),
             Self::Nonce(address) | Self::LaneNonce(0, address) => {
                 HashInput::from_parts(&[&[1], address])
@@ -118,7 +126,7 @@ impl ChainConfig {
 pub struct AssetRecord {
     /// The only address that may mint, burn and freeze.
     pub issuer: Address,
-    /// The sum of all balances in the asset.
+    /// The sum of all balances and holds in the asset.
     pub supply: u64,
 }
 
@@ -137,6 +145,39 @@ impl AssetRecord {
         let mut bytes = [0; 40];
         bytes[..32].copy_from_slice(&self.issuer);
         bytes[32..].copy_from_slice(&self.supply.to_le_bytes());
+        bytes
+    }
+}
+
+/// The value of a hold record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldRecord {
+    /// The only address that may capture it.
+    pub recipient: Address,
+    /// The reserved amount, which is in no balance.
+    pub amount: u64,
+    /// The last height at which it can be captured.
+    pub expiry_height: u64,
+}
+
+impl HoldRecord {
+    /// Returns `None` if the hold is absent or `bytes` has the wrong length.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&recipient, rest) = bytes.split_first_chunk()?;
+        let (&amount, expiry_height) = rest.split_first_chunk()?;
+        Some(Self {
+            recipient,
+            amount: u64::from_le_bytes(amount),
+            expiry_height: u64::from_le_bytes(expiry_height.try_into().ok()?),
+        })
+    }
+
+    /// Returns the stored value.
+    pub fn encode(&self) -> [u8; 48] {
+        let mut bytes = [0; 48];
+        bytes[..32].copy_from_slice(&self.recipient);
+        bytes[32..40].copy_from_slice(&self.amount.to_le_bytes());
+        bytes[40..].copy_from_slice(&self.expiry_height.to_le_bytes());
         bytes
     }
 }

@@ -9,14 +9,13 @@ use kiroa_types::{
 };
 
 use crate::{
-    Operation, RecordId, Status, Transaction, TransactionBody,
-    administration::declare_slots,
-    decode_timestamp,
+    Operation, RecordId, Status, Transaction, TransactionBody, administration, decode_timestamp,
     execution::{NONCE_SLOT, execute_instruction, require},
     instruction::{
         Instruction, TIMESTAMP_RECORD, convert_body, decode_record, decode_single_transfer,
     },
     reference_verification::verify_with_zebra,
+    settlement,
     signing::append_signatures,
 };
 
@@ -190,9 +189,12 @@ impl AccessWriter<'_> {
             Operation::Sweep(recipient) => {
                 self.push_record(RecordId::Balance(asset, recipient), Credit)
             }
-            operation => declare_slots(operation, asset, |record, mode| {
-                self.push_record(record, mode)
-            }),
+            operation if operation.is_administrative() => {
+                administration::declare_slots(operation, asset, |record, mode| {
+                    self.push_record(record, mode)
+                })
+            }
+            _ => settlement::declare_slots(body, |record, mode| self.push_record(record, mode)),
         }
     }
 }

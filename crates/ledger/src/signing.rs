@@ -46,8 +46,8 @@ impl fmt::Debug for SigningKey {
 }
 
 impl TransactionBody<'_> {
-    /// Returns the encoded transaction. `keys` holds the sender's key, then the fee payer's if the
-    /// body names one.
+    /// Returns the encoded transaction. `keys` holds the key of each of [`Self::iter_signers`], in that
+    /// order. A k-of-n signer needs a [`PartialTransaction`](crate::PartialTransaction) instead.
     ///
     /// # Panics
     /// As [`TransactionBody::append_to`].

@@ -1,6 +1,6 @@
 //! Transaction statuses.
 
-/// The outcome of a transaction. Statuses 1 to 8 and 13 change nothing; 9 to 12 consume the nonce and fee.
+/// The outcome of a transaction. Statuses 1 to 8 and 13 change nothing; the other failures consume the nonce and fee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Status {
@@ -32,11 +32,17 @@ pub enum Status {
     AssetExists = 12,
     /// The asset of a payment does not exist.
     UnknownAsset = 13,
+    /// The payer of a leg or of a hold is frozen.
+    PayerFrozen = 14,
+    /// The hold does not exist, or no longer.
+    UnknownHold = 15,
+    /// The block height is above the hold's expiry height.
+    HoldExpired = 16,
 }
 
 impl Status {
     /// Every status, indexed by its byte.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 17] = [
         Self::Success,
         Self::Malformed,
         Self::WrongChain,
@@ -51,6 +57,9 @@ impl Status {
         Self::SupplyOverflow,
         Self::AssetExists,
         Self::UnknownAsset,
+        Self::PayerFrozen,
+        Self::UnknownHold,
+        Self::HoldExpired,
     ];
 
     /// Decodes a status byte.
@@ -64,7 +73,16 @@ impl Status {
         use Status::*;
         matches!(
             Self::from_byte(byte),
-            Some(Success | InsufficientFunds | Unauthorized | SupplyOverflow | AssetExists)
+            Some(
+                Success
+                    | InsufficientFunds
+                    | Unauthorized
+                    | SupplyOverflow
+                    | AssetExists
+                    | PayerFrozen
+                    | UnknownHold
+                    | HoldExpired
+            )
         )
     }
 
@@ -85,6 +103,9 @@ impl Status {
             Self::SupplyOverflow => "supply_overflow",
             Self::AssetExists => "asset_exists",
             Self::UnknownAsset => "unknown_asset",
+            Self::PayerFrozen => "payer_frozen",
+            Self::UnknownHold => "unknown_hold",
+            Self::HoldExpired => "hold_expired",
         }
     }
 }

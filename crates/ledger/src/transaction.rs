@@ -1,12 +1,19 @@
 //! Transaction encoding and allocation-free parsing.
 
+use std::fmt;
+
 use kiroa_types::Hash;
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U64};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{U16, U32, U64},
+};
 
 use crate::{Address, multisig::Authorization};
 
 /// Maximum number of outputs of a transfer.
 pub const MAX_OUTPUTS: usize = 256;
+/// Maximum number of legs of an exchange.
+pub const MAX_LEGS: usize = 16;
 const FEE_PAYER_FLAG: u8 = 1;
 const LANE_FLAG: u8 = 2;
 /// The kinds above this one need rules 2.
@@ -39,6 +46,77 @@ impl Output {
     }
 }
 
+/// One payment of an exchange, in its wire layout.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+)]
+#[repr(C)]
+pub struct Leg {
+    /// The debited address, which must sign.
+    pub payer: Address,
+    /// The credited address.
+    pub recipient: Address,
+    asset: U32,
+    amount: U64,
+}
+
+impl Leg {
+    /// Describes a payment of `amount` of `asset` from `payer` to `recipient`.
+    pub fn new(payer: Address, recipient: Address, asset: u32, amount: u64) -> Self {
+        Self {
+            payer,
+            recipient,
+            asset: asset.into(),
+            amount: amount.into(),
+        }
+    }
+
+    /// Returns the asset.
+    pub fn asset(&self) -> u32 {
+        self.asset.get()
+    }
+
+    /// Returns the amount.
+    pub fn amount(&self) -> u64 {
+        self.amount.get()
+    }
+}
+
+/// Names a hold by the transaction that created it, in its wire layout. It displays as `PAYER:LANE:NONCE`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+)]
+#[repr(C)]
+pub struct HoldId {
+    /// The sender of that transaction.
+    pub payer: Address,
+    lane: U16,
+    nonce: U64,
+}
+
+impl HoldId {
+    /// Names the hold that `payer` created with `nonce` of `lane`.
+    pub fn new(payer: Address, lane: u16, nonce: u64) -> Self {
+        Self {
+            payer,
+            lane: lane.into(),
+            nonce: nonce.into(),
+        }
+    }
+}
+
+impl fmt::Display for HoldId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{}:{}:{}",
+            Hash(self.payer),
+            self.lane,
+            self.nonce
+        )
+    }
+}
+
 /// The kind and payload of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation<'a> {
@@ -62,6 +140,14 @@ pub enum Operation<'a> {
     SetMinFee(u64),
     /// Rules 2: replaces the chain's authority. The new one must be the fee payer.
     SetAuthority(&'a Address),
+    /// Rules 2: moves 1 to [`MAX_LEGS`] legs, all or none.
+    Exchange(&'a [Leg]),
+    /// Rules 2: reserves an amount for a recipient, up to this height.
+    Hold(&'a Output, u64),
+    /// Rules 2: takes this amount of a hold, and returns the rest to its payer.
+    Capture(&'a HoldId, u64),
+    /// Rules 2: returns a hold to its payer.
+    Void(&'a HoldId),
 }
 
 #[inline]
@@ -95,11 +181,36 @@ fn take_outputs<'a>(rest: &mut &'a [u8], output_count: usize) -> Option<&'a [Out
         .then_some(outputs)
 }
 
+fn take_legs<'a>(rest: &mut &'a [u8]) -> Option<&'a [Leg]> {
+    let leg_count = usize::from(*rest.split_off_first()?);
+    let (legs, tail) = <[Leg]>::ref_from_prefix_with_elems(rest, leg_count).ok()?;
+    *rest = tail;
+    ((1..=MAX_LEGS).contains(&leg_count) && legs.iter().all(|leg| leg.amount() > 0)).then_some(legs)
+}
+
+fn take_hold_id<'a>(rest: &mut &'a [u8]) -> Option<&'a HoldId> {
+    HoldId::ref_from_bytes(rest.split_off(..size_of::<HoldId>())?).ok()
+}
+
 impl<'a> Operation<'a> {
+    /// Returns the multiple of the minimum fee that the operation costs.
+    pub fn count_fee_units(&self) -> u64 {
+        match self {
+            Self::Transfer(outputs) => outputs.len() as u64,
+            Self::Exchange(legs) => legs.len() as u64,
+            _ => 1,
+        }
+    }
+
+    /// Returns whether rules 2 let an issuer or the authority send the operation without a fee.
+    pub fn may_be_exempt(&self) -> bool {
+        self.is_administrative() || matches!(self, Self::Void(_))
+    }
+
     /// Returns whether only an issuer or the authority may perform the operation.
     #[inline]
     pub fn is_administrative(&self) -> bool {
-        !matches!(self, Self::Transfer(_) | Self::Sweep(_))
+        self.is_open_to_issuer() || self.is_open_to_authority()
     }
 
     pub(crate) fn is_open_to_issuer(&self) -> bool {
@@ -134,6 +245,13 @@ impl<'a> Operation<'a> {
             18 => Some(Self::CreateAsset(take_array(rest)?, take_integer(rest)?)),
             19 => take_integer(rest).map(Self::SetMinFee),
             20 => take_array(rest).map(Self::SetAuthority),
+            21 => take_legs(rest).map(Self::Exchange),
+            22 => Some(Self::Hold(
+                take_outputs(rest, 1)?.first()?,
+                take_integer(rest)?,
+            )),
+            23 => Some(Self::Capture(take_hold_id(rest)?, take_amount(rest)?)),
+            24 => take_hold_id(rest).map(Self::Void),
             _ => None,
         }
     }
@@ -151,6 +269,10 @@ impl<'a> Operation<'a> {
             Self::CreateAsset(..) => 18,
             Self::SetMinFee(_) => 19,
             Self::SetAuthority(_) => 20,
+            Self::Exchange(_) => 21,
+            Self::Hold(..) => 22,
+            Self::Capture(..) => 23,
+            Self::Void(_) => 24,
         }
     }
 
@@ -169,6 +291,19 @@ impl<'a> Operation<'a> {
                 bytes.extend_from_slice(address);
                 bytes.extend_from_slice(&amount.to_le_bytes());
             }
+            Self::Exchange(legs) => {
+                bytes.push(u8::try_from(legs.len()).expect("legs has at most 255 entries"));
+                bytes.extend_from_slice(legs.as_bytes());
+            }
+            Self::Hold(output, expiry_height) => {
+                bytes.extend_from_slice(output.as_bytes());
+                bytes.extend_from_slice(&expiry_height.to_le_bytes());
+            }
+            Self::Capture(id, amount) => {
+                bytes.extend_from_slice(id.as_bytes());
+                bytes.extend_from_slice(&amount.to_le_bytes());
+            }
+            Self::Void(id) => bytes.extend_from_slice(id.as_bytes()),
             Self::Mint(output) => bytes.extend_from_slice(output.as_bytes()),
             Self::Burn(amount) | Self::SetMinFee(amount) => {
                 bytes.extend_from_slice(&amount.to_le_bytes())
@@ -240,15 +375,32 @@ impl<'a> TransactionBody<'a> {
         Self::take_body(&mut bytes).filter(|_| bytes.is_empty())
     }
 
-    /// Iterates over the sender, then the fee payer if there is one.
+    /// Iterates over the sender, then any fee payer, then each other payer of an exchange once.
     #[inline]
     pub fn iter_signers(&self) -> impl Iterator<Item = &'a Address> + use<'a> {
-        std::iter::once(self.sender).chain(self.fee_payer)
+        let (sender, fee_payer) = (self.sender, self.fee_payer);
+        let legs = match self.operation {
+            Operation::Exchange(legs) => legs,
+            _ => &[],
+        };
+        let cosigners = legs
+            .iter()
+            .enumerate()
+            .filter_map(move |(index, Leg { payer, .. })| {
+                let is_listed = payer == sender
+                    || Some(payer) == fee_payer
+                    || legs[..index].iter().any(|it| it.payer == *payer);
+                (!is_listed).then_some(payer)
+            });
+        std::iter::once(sender).chain(fee_payer).chain(cosigners)
     }
 
     #[inline(always)]
     fn count_signers(&self) -> usize {
-        1 + usize::from(self.fee_payer.is_some())
+        match self.operation {
+            Operation::Exchange(_) => self.iter_signers().count(),
+            _ => 1 + usize::from(self.fee_payer.is_some()),
+        }
     }
 
     /// Returns the bytes of [`Self::append_to`].
@@ -289,8 +441,8 @@ pub struct Transaction<'a> {
     pub body: TransactionBody<'a>,
     /// The encoded body.
     pub body_bytes: &'a [u8],
-    /// What follows the body: the sender's signature, then the fee payer's if the body names one.
-    /// If either is a k-of-n account, it has their authorizations instead.
+    /// What follows the body: the signature of each of [`TransactionBody::iter_signers`].
+    /// If any is a k-of-n account, it has their authorizations instead.
     pub signature_bytes: &'a [u8],
 }
 
@@ -311,7 +463,7 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    /// Returns whether the sender or the fee payer signs as a k-of-n account.
+    /// Returns whether any signer is a k-of-n account.
     #[inline(always)]
     pub fn has_multisig(&self) -> bool {
         self.signature_bytes.len() != self.body.count_signers() * 64

@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
-/// A transaction has over 32 bytes for each key that it adds to a check, so this also bounds the
-/// keys. It is below the size limit of a request.
-const MAX_CHECK_BYTES: usize = MAX_CHECK_KEYS * 28;
+/// A transaction has over 21 bytes for each key of its own, so this also bounds the keys of a
+/// check. It is below the size limit of a request.
+const MAX_CHECK_BYTES: usize = MAX_CHECK_KEYS * 21;
 /// Keeps this service within the cluster's limit on the unanswered queries of one client.
 const MAX_CONCURRENT_CHECKS: usize = 32;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);

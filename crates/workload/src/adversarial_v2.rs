@@ -1,8 +1,8 @@
 //! A dense mix of every kind and status of rules 2, with lanes and k-of-n accounts.
 
 use kiroa_ledger::{
-    Address, AssetRecord, Genesis, Ledger, Multisig, Operation, Output, PartialTransaction,
-    RecordId, SigningKey, TransactionBody, encode_timestamp, resolve_authority,
+    Address, AssetRecord, Genesis, HoldId, HoldRecord, Ledger, Leg, Multisig, Operation, Output,
+    PartialTransaction, RecordId, SigningKey, TransactionBody, encode_timestamp, resolve_authority,
 };
 use kiroa_types::{Block, BlockContext, encode_batch};
 use rand::{
@@ -23,6 +23,8 @@ pub struct AdversaryV2 {
     keys: Vec<SigningKey>,
     multisigs: Vec<Multisig>,
     addresses: Vec<Address>,
+    /// The asset and id of each hold that a transaction has tried to create.
+    holds: Vec<(u32, HoldId)>,
     state: TrackedState,
     rng: ChaCha8Rng,
     height: u64,
@@ -54,6 +56,7 @@ impl AdversaryV2 {
             keys,
             multisigs,
             addresses,
+            holds: Vec::new(),
             height: 0,
         })
     }
@@ -66,6 +69,11 @@ impl AdversaryV2 {
     /// Returns every address that the blocks name.
     pub fn addresses(&self) -> &[Address] {
         &self.addresses
+    }
+
+    /// Returns the asset and id of every hold that may exist.
+    pub fn holds(&self) -> &[(u32, HoldId)] {
+        &self.holds
     }
 
     /// Generates the next block. It fails only if the transactions exceed the block size limit.
@@ -98,6 +106,12 @@ impl AdversaryV2 {
         }
     }
 
+    fn draw_leg(&mut self) -> Leg {
+        let (payer, asset) = (self.draw_address(), self.rng.random_ratio(1, 4).into());
+        let balance = self.state.read_counter(RecordId::Balance(asset, &payer));
+        Leg::new(payer, self.draw_address(), asset, self.draw_amount(balance))
+    }
+
     /// Usually draws the address that may send an operation of `kind` on `asset`.
     fn draw_sender(&mut self, kind: u8, asset: u32) -> Address {
         let state = &mut self.state;
@@ -107,9 +121,9 @@ impl AdversaryV2 {
         let authority = resolve_authority(authority.as_bytes(), first_asset.as_bytes());
         let administrator = match kind {
             _ if self.rng.random_ratio(1, 6) => None,
-            0 | 1 => None,
+            0 | 1 | 10 | 11 => None,
             6 if self.rng.random() => authority,
-            2..=6 => issuer.map(|asset| asset.issuer),
+            2..=6 | 12 | 13 => issuer.map(|asset| asset.issuer),
             _ => authority,
         };
         administrator.unwrap_or_else(|| self.draw_address())
@@ -119,12 +133,29 @@ impl AdversaryV2 {
         if self.rng.random_ratio(1, 100) {
             return encode_timestamp(self.rng.random()).to_vec();
         }
-        let kind = self.rng.random_range(0..22u8).saturating_sub(12);
+        let kind = self.rng.random_range(0..26u8).saturating_sub(12);
         let asset_count = Self::ASSET_COUNT - u32::from(kind == 7);
         let asset = self.rng.random_range(0..asset_count) * u32::from(self.rng.random_ratio(2, 3));
-        let (sender, target) = (self.draw_sender(kind, asset), self.draw_address());
+        let recent_holds = &self.holds[self.holds.len().saturating_sub(8)..];
+        let recent_hold = recent_holds.choose(&mut self.rng).filter(|_| kind >= 12);
+        let (asset, hold_id) = recent_hold
+            .copied()
+            .unwrap_or((asset, HoldId::new(self.addresses[0], 0, 0)));
+        let hold = HoldRecord::decode(
+            self.state
+                .read_value(RecordId::Hold(asset, &hold_id))
+                .as_bytes(),
+        )
+        .filter(|_| kind >= 12);
+        let sender = match hold {
+            Some(hold) if self.rng.random_ratio(2, 3) => hold.recipient,
+            _ => self.draw_sender(kind, asset),
+        };
+        let target = self.draw_address();
         let debited = if kind == 5 { &target } else { &sender };
         let balance = self.state.read_counter(RecordId::Balance(asset, debited));
+        let balance = hold.map_or(balance, |hold| hold.amount);
+        let legs = [(); 3].map(|()| self.draw_leg());
         let outputs =
             [target, self.draw_address()].map(|it| Output::new(it, self.draw_amount(balance)));
         let (other_payer, rng) = (self.draw_address(), &mut self.rng);
@@ -134,12 +165,16 @@ impl AdversaryV2 {
             1 => Operation::Sweep(&target),
             2 => Operation::Mint(&outputs[0]),
             3 => Operation::Burn(amount),
-            4 => Operation::SetFrozen(&target, rng.random_ratio(1, 4)),
+            4 => Operation::SetFrozen(&target, rng.random()),
             5 => Operation::BurnFrozen(&target, amount),
             6 => Operation::SetIssuer(&target),
             7 => Operation::CreateAsset(&target, min_fee),
             8 => Operation::SetMinFee(min_fee),
-            _ => Operation::SetAuthority(&target),
+            9 => Operation::SetAuthority(&target),
+            10 => Operation::Exchange(&legs[..rng.random_range(1..=3)]),
+            11 => Operation::Hold(&outputs[0], context.height + rng.random_range(0..5) - 1),
+            12 => Operation::Capture(&hold_id, amount),
+            _ => Operation::Void(&hold_id),
         };
         let lane = [0, 0, 1, u16::MAX][rng.random_range(0..4)];
         let mut body = TransactionBody {
@@ -148,7 +183,7 @@ impl AdversaryV2 {
             lane,
             nonce: self.state.read_counter(RecordId::LaneNonce(lane, &sender)),
             expiry_height: context.height,
-            fee: if kind > 1 && rng.random() {
+            fee: if operation.may_be_exempt() && rng.random() {
                 0
             } else {
                 rng.random_range(0..8)
@@ -168,6 +203,10 @@ impl AdversaryV2 {
             2 => body.nonce += 1,
             3 => body.nonce = body.nonce.wrapping_sub(1),
             _ => {}
+        }
+        if kind == 11 {
+            self.holds
+                .push((asset, HoldId::new(sender, lane, body.nonce)));
         }
         let mut bytes = self.sign_body(&body);
         match defect {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kiroa_ledger::{AssetRecord, Ledger, RecordId, Status, Transaction};
+use kiroa_ledger::{AssetRecord, HoldRecord, Ledger, RecordId, Status, Transaction};
 use kiroa_reference::Reference;
 use kiroa_types::{AccessSets, Block, Cells, CompactRuntime, Runtime, SlotState};
 use kiroa_workload::{AdversaryV2, Workload, WorkloadConfig, WorkloadKind};
@@ -58,8 +58,8 @@ fn assert_compact_form(
 }
 
 #[test]
-fn each_supply_equals_its_balances_and_the_compact_form_agrees() {
-    for (ledger, status_count) in [(parse_ledger("2"), 14), (parse_ledger("1,2@4"), 13)] {
+fn each_supply_equals_its_balances_and_holds_and_the_compact_form_agrees() {
+    for ledger in ["2", "1,2@4"].map(parse_ledger) {
         let (mut seen_statuses, mut successful_kinds) = (BTreeSet::new(), BTreeSet::new());
         for seed in 0..4 {
             let mut adversary = AdversaryV2::new(create_config(seed), ledger).unwrap();
@@ -81,6 +81,14 @@ fn each_supply_equals_its_balances_and_the_compact_form_agrees() {
                         .map(read_balance)
                         .map(u128::from)
                         .sum();
+                    let ids = adversary.holds().iter().filter(|(it, _)| *it == asset);
+                    let keys = BTreeSet::from_iter(
+                        ids.map(|(_, id)| RecordId::Hold(asset, id).derive_key()),
+                    );
+                    let holds = keys
+                        .iter()
+                        .filter_map(|key| HoldRecord::decode(reference.get_value(key).as_bytes()));
+                    let total = total + holds.map(|hold| u128::from(hold.amount)).sum::<u128>();
                     let record = AssetRecord::decode(read_value(RecordId::Asset(asset)).as_bytes());
                     assert_eq!(total, record.map_or(0, |it| it.supply).into());
                 }
@@ -90,10 +98,16 @@ fn each_supply_equals_its_balances_and_the_compact_form_agrees() {
                 }
             }
         }
-        assert_eq!(seen_statuses, BTreeSet::from_iter(0..status_count));
+        let is_possible =
+            |status: &Status| ledger == Ledger::VERSION_2 || *status != Status::UnknownAsset;
+        let expected = Status::ALL
+            .into_iter()
+            .filter(is_possible)
+            .map(|it| it as u8);
+        assert_eq!(seen_statuses, expected.collect());
         assert_eq!(
             successful_kinds,
-            BTreeSet::from_iter((0..5).chain(16..21).chain([255]))
+            BTreeSet::from_iter((0..5).chain(16..25).chain([255]))
         );
     }
 }

@@ -26,6 +26,14 @@ class Asset(NamedTuple):
     supply: int
 
 
+class HoldRecord(NamedTuple):
+    """An amount that `recipient` can capture up to `expiry_height`."""
+
+    recipient: bytes
+    amount: int
+    expiry_height: int
+
+
 def derive_config_key(asset: int) -> bytes:
     """Returns the key of the `ChainConfig` of `asset`. If that is absent, `CONFIG_KEY` applies."""
     return compute_digest(b"\0" + encode_integer("asset", asset, 4)) if asset else CONFIG_KEY
@@ -57,6 +65,18 @@ def derive_asset_key(asset: int) -> bytes:
     return compute_digest(b"\4" + encode_integer("asset", asset, 4))
 
 
+def encode_hold_id(payer: bytes, lane: int, nonce: int) -> bytes:
+    """Returns the bytes that name a hold."""
+    counters = encode_integer("lane", lane, 2) + encode_integer("nonce", nonce, 8)
+    return check_bytes32("payer", payer) + counters
+
+
+def derive_hold_key(payer: bytes, lane: int, nonce: int, asset: int = 0) -> bytes:
+    """Returns the key of the `HoldRecord` that `payer` created with `lane` and `nonce`."""
+    hold_id = encode_hold_id(payer, lane, nonce)
+    return compute_digest(b"\6" + encode_integer("asset", asset, 4) + hold_id)
+
+
 def _unpack_value(name: str, layout: str, value: bytes) -> tuple[Any, ...]:
     try:
         return struct.unpack(layout, value)
@@ -77,3 +97,8 @@ def decode_config(value: bytes) -> ChainConfig:
 def decode_asset(value: bytes) -> Asset | None:
     """Decodes an asset record. Returns `None` if it is absent."""
     return Asset(*_unpack_value("an asset", "<32sQ", value)) if value else None
+
+
+def decode_hold(value: bytes) -> HoldRecord | None:
+    """Decodes a hold record. Returns `None` if it is absent."""
+    return HoldRecord(*_unpack_value("a hold", "<32sQQ", value)) if value else None

@@ -10,16 +10,19 @@ from typing import ClassVar, NamedTuple, Self
 from kiroa._encoding import MAX_U64, check_bytes32, compute_digest, encode_integer
 from kiroa._keys import SigningKey
 from kiroa._multisig import Multisig, check_signature_layout, encode_signatures
+from kiroa._records import encode_hold_id
 
 _MAX_OUTPUTS = 256
 _FEE_PAYER_FLAG, _LANE_FLAG = 1, 2
 # kind, flags, chain_id, asset, nonce, expiry_height, fee, sender
 _PREFIX = struct.Struct("<BBIIQQQ32s")
+_MAX_LEGS = 16
+_LEG = struct.Struct("<32s32sIQ")
 _OUTPUT = struct.Struct("<32sQ")
 
 
 class Status(IntEnum):
-    """A transaction's outcome. Of the failures, only 9 to 12 consume the nonce and the fee."""
+    """A transaction's outcome. 1 to 8 and 13 change nothing; the others use the nonce."""
 
     SUCCESS = 0
     MALFORMED = 1
@@ -35,6 +38,9 @@ class Status(IntEnum):
     SUPPLY_OVERFLOW = 11
     ASSET_EXISTS = 12
     UNKNOWN_ASSET = 13
+    PAYER_FROZEN = 14
+    UNKNOWN_HOLD = 15
+    HOLD_EXPIRED = 16
 
     @classmethod
     def _missing_(cls, value: object) -> Self | None:
@@ -188,6 +194,77 @@ class SetAuthority:
         return check_bytes32("authority", self.authority)
 
 
+class Leg(NamedTuple):
+    """One payment of an exchange. Its payer must sign."""
+
+    payer: bytes
+    recipient: bytes
+    asset: int
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Exchange:
+    """Rules 2: moves 1 to 16 legs, all or none. The minimum fee applies to each leg."""
+
+    KIND: ClassVar[int] = 21
+    legs: Sequence[Leg]
+
+    def encode_payload(self) -> bytes:
+        if not 1 <= len(self.legs) <= _MAX_LEGS:
+            raise ValueError(f"legs must have 1 to {_MAX_LEGS} entries, not {len(self.legs)}")
+        parts = [bytes((len(self.legs),))]
+        for payer, recipient, asset, amount in self.legs:
+            parts += [check_bytes32("payer", payer), check_bytes32("recipient", recipient)]
+            parts += [
+                encode_integer("asset", asset, 4),
+                encode_integer("amount", amount, 8, minimum=1),
+            ]
+        return b"".join(parts)
+
+
+@dataclass(frozen=True, slots=True)
+class Hold:
+    """Rules 2: reserves `amount` for `recipient`, who can capture it up to `expiry_height`."""
+
+    KIND: ClassVar[int] = 22
+    recipient: bytes
+    amount: int
+    expiry_height: int
+
+    def encode_payload(self) -> bytes:
+        expiry_height = encode_integer("expiry_height", self.expiry_height, 8)
+        return _encode_output(self.recipient, self.amount) + expiry_height
+
+
+@dataclass(frozen=True, slots=True)
+class Capture:
+    """Rules 2: takes `amount` of the hold that `payer` sent with `lane` and `nonce`."""
+
+    KIND: ClassVar[int] = 23
+    payer: bytes
+    lane: int
+    nonce: int
+    amount: int
+
+    def encode_payload(self) -> bytes:
+        hold_id = encode_hold_id(self.payer, self.lane, self.nonce)
+        return hold_id + encode_integer("amount", self.amount, 8, minimum=1)
+
+
+@dataclass(frozen=True, slots=True)
+class Void:
+    """Rules 2: returns the hold that `payer` sent with `lane` and `nonce`."""
+
+    KIND: ClassVar[int] = 24
+    payer: bytes
+    lane: int
+    nonce: int
+
+    def encode_payload(self) -> bytes:
+        return encode_hold_id(self.payer, self.lane, self.nonce)
+
+
 Operation = (
     Transfer
     | Sweep
@@ -199,6 +276,10 @@ Operation = (
     | CreateAsset
     | SetMinFee
     | SetAuthority
+    | Exchange
+    | Hold
+    | Capture
+    | Void
 )
 _PAYLOAD_LAYOUTS: dict[int, tuple[type[Operation], str]] = {
     Sweep.KIND: (Sweep, "<32s"),
@@ -210,6 +291,9 @@ _PAYLOAD_LAYOUTS: dict[int, tuple[type[Operation], str]] = {
     CreateAsset.KIND: (CreateAsset, "<32sQ"),
     SetMinFee.KIND: (SetMinFee, "<Q"),
     SetAuthority.KIND: (SetAuthority, "<32s"),
+    Hold.KIND: (Hold, "<32sQQ"),
+    Capture.KIND: (Capture, "<32sHQQ"),
+    Void.KIND: (Void, "<32sHQ"),
 }
 
 
@@ -218,6 +302,9 @@ def _decode_operation(kind: int, rest: bytes) -> Operation:
     if kind == Transfer.KIND:
         outputs = rest[2 : 2 + _OUTPUT.size * int.from_bytes(rest[:2], "little")]
         return Transfer([Output(*fields) for fields in _OUTPUT.iter_unpack(outputs)])
+    if kind == Exchange.KIND:
+        legs = rest[1 : 1 + _LEG.size * rest[0]]
+        return Exchange([Leg(*fields) for fields in _LEG.iter_unpack(legs)])
     if kind not in _PAYLOAD_LAYOUTS:
         raise ValueError(f"kind {kind} is unknown")
     operation_type, layout = _PAYLOAD_LAYOUTS[kind]
@@ -264,6 +351,12 @@ class Transaction:
         """Returns `transaction_id`."""
         return compute_digest(self.encode_body())
 
+    def list_signers(self) -> list[bytes]:
+        """Lists the sender, then any fee payer, then each other payer of an exchange once."""
+        signers = [self.sender] if self.fee_payer is None else [self.sender, self.fee_payer]
+        legs = self.operation.legs if isinstance(self.operation, Exchange) else ()
+        return [*signers, *dict.fromkeys(payer for payer, *_ in legs if payer not in signers)]
+
     def sign(self, sender_key: SigningKey, fee_payer_key: SigningKey | None = None) -> bytes:
         """Returns the encoded transaction with its signatures."""
         body = self.encode_body()
@@ -272,6 +365,8 @@ class Transaction:
         if (fee_payer_key and fee_payer_key.address) != self.fee_payer:
             expected = self.fee_payer and f"the key of fee_payer {self.fee_payer.hex()}"
             raise ValueError(f"fee_payer_key must be {expected}")
+        if len(self.list_signers()) > 1 + (fee_payer_key is not None):
+            raise ValueError("the other payers of the exchange must sign too; use `assemble`")
         signed = body + sender_key.sign_body(body)
         return signed if fee_payer_key is None else signed + fee_payer_key.sign_body(body)
 
@@ -282,8 +377,7 @@ class Transaction:
 
         `accounts` must include each k-of-n signer. Raises `ValueError` if a signature is missing.
         """
-        signers = [self.sender] if self.fee_payer is None else [self.sender, self.fee_payer]
-        return self.encode_body() + encode_signatures(signers, signatures, accounts)
+        return self.encode_body() + encode_signatures(self.list_signers(), signatures, accounts)
 
     @classmethod
     def decode(cls, encoded: bytes) -> Self:
@@ -310,7 +404,7 @@ class Transaction:
                 lane=int.from_bytes(encoded[lane_offset : memo_offset - 1], "little"),
             )
             body = transaction.encode_body()
-            check_signature_layout(encoded[len(body) :], 1 + has_fee_payer)
+            check_signature_layout(encoded[len(body) :], len(transaction.list_signers()))
         except (IndexError, struct.error):
             raise ValueError(
                 f"{len(encoded)} bytes do not match the transaction's fields"

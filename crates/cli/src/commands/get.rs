@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kiroa_client::{Client, ClientOptions};
-use kiroa_ledger::{AssetRecord, ChainConfig, RecordId, decode_counter, decode_frozen};
+use kiroa_ledger::{
+    AssetRecord, ChainConfig, HoldId, HoldRecord, RecordId, decode_counter, decode_frozen,
+};
 use kiroa_types::{Hash, Key};
 use serde_json::{Value, json};
 
@@ -67,6 +69,15 @@ enum RecordName {
     },
     /// The authority under rules 2. While it is absent, the issuer of asset 0 is the authority.
     Authority,
+    /// The recipient, amount and expiry height of a hold.
+    Hold {
+        /// PAYER:LANE:NONCE
+        #[arg(value_parser = super::hold::parse_hold_id)]
+        hold: HoldId,
+        /// The asset's id.
+        #[arg(long, default_value_t = 0)]
+        asset: u32,
+    },
     /// The bytes stored under a key.
     Key {
         /// The key, in hex.
@@ -92,6 +103,7 @@ impl RecordName {
             Self::Asset { asset } => RecordId::Asset(*asset),
             Self::Config { asset } => RecordId::AssetConfig(*asset),
             Self::Authority => RecordId::Authority,
+            Self::Hold { hold, asset } => RecordId::Hold(*asset, hold),
             Self::Key { key } => return *key,
         };
         record.derive_key()
@@ -106,6 +118,7 @@ impl RecordName {
             Self::Asset { .. }
             | Self::Key { .. }
             | Self::Authority
+            | Self::Hold { .. }
             | Self::Config { asset: 1.. }
                 if bytes.is_empty() =>
             {
@@ -115,6 +128,14 @@ impl RecordName {
             Self::Asset { .. } => {
                 let asset = AssetRecord::decode(bytes)?;
                 json!({"issuer": Hash(asset.issuer), "supply": asset.supply})
+            }
+            Self::Hold { .. } => {
+                let HoldRecord {
+                    recipient,
+                    amount,
+                    expiry_height: expiry,
+                } = HoldRecord::decode(bytes)?;
+                json!({"recipient": Hash(recipient), "amount": amount, "expiry": expiry})
             }
             Self::Config { .. } => {
                 let config = ChainConfig::decode(bytes)?;

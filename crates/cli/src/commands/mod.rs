@@ -10,10 +10,12 @@ mod cluster;
 mod credentials;
 mod demo;
 mod devnet;
+mod exchange;
 mod feed;
 mod gateway;
 mod generate;
 mod get;
+mod hold;
 mod init;
 mod join;
 mod key;
@@ -57,6 +59,8 @@ pub(crate) enum Command {
     Receipts(receipts::Arguments),
     Key(key::Arguments),
     Pay(pay::Arguments),
+    Exchange(exchange::Arguments),
+    Hold(hold::Arguments),
     Admin(admin::Arguments),
     Sign(sign::Arguments),
     Transaction(transaction::Arguments),
@@ -130,6 +134,8 @@ impl Command {
             Self::Admin(arguments) => admin::run(arguments),
             Self::Sign(arguments) => sign::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
+            Self::Exchange(arguments) => exchange::run(arguments),
+            Self::Hold(arguments) => hold::run(arguments),
             Self::Pay(arguments) => pay::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Pack(arguments) => pack::run(arguments),

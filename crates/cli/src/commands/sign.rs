@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kiroa_harness::read_text;
-use kiroa_ledger::{Operation, Output, TransactionBody};
+use kiroa_ledger::{Leg, Operation, Output, TransactionBody};
 use kiroa_types::Hash;
 
 use super::{
@@ -37,6 +37,26 @@ fn describe_operation(operation: Operation<'_>) -> String {
         ),
         Operation::Sweep(recipient) => format!("pay the whole balance to {}", Hash(*recipient)),
         Operation::Mint(output) => format!("mint {}", describe_output(output)),
+        Operation::Exchange(legs) => {
+            let describe_leg = |it: &Leg| {
+                format!(
+                    "{} of asset {} from {} to {}",
+                    it.amount(),
+                    it.asset(),
+                    Hash(it.payer),
+                    Hash(it.recipient)
+                )
+            };
+            format!(
+                "exchange {}, with the fee",
+                Vec::from_iter(legs.iter().map(describe_leg)).join(", ")
+            )
+        }
+        Operation::Hold(output, height) => {
+            format!("hold {} up to height {height}", describe_output(output))
+        }
+        Operation::Capture(id, amount) => format!("capture {amount} of the hold {id}"),
+        Operation::Void(id) => format!("void the hold {id}"),
         Operation::Burn(amount) => format!("burn {amount}"),
         Operation::SetFrozen(address, true) => format!("freeze {}", Hash(*address)),
         Operation::SetFrozen(address, false) => format!("unfreeze {}", Hash(*address)),

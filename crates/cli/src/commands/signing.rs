@@ -1,4 +1,4 @@
-//! The flags and files with which `kiroa pay`, `kiroa admin` and `kiroa sign` sign transactions.
+//! The flags and files with which `kiroa pay` and similar commands sign transactions.
 
 use std::{
     collections::BTreeMap,
@@ -79,8 +79,9 @@ struct PartialFile {
 }
 
 pub(super) fn parse_partial(line: &str) -> Result<PartialTransaction> {
-    let file: PartialFile = serde_json::from_str(line)
-        .context("expected a partial transaction of `kiroa pay` or `kiroa admin`")?;
+    let file: PartialFile = serde_json::from_str(line).context(
+        "expected a partial transaction, the JSON that `kiroa pay` and similar commands print",
+    )?;
     let accounts = file.accounts.iter().map(MultisigFile::to_multisig);
     let body_bytes = hex::decode(file.body).context("`body` is not hex")?;
     let mut partial = PartialTransaction::new(body_bytes, accounts.collect::<Result<_>>()?)?;
@@ -169,8 +170,17 @@ impl BodyArguments {
     }
 
     /// Prints the transaction of `operation`, with the signatures of the given key files.
+    pub(super) fn sign_operation(&self, operation: Operation<'_>) -> Result<()> {
+        print_transaction(&self.create_partial(operation, &[])?)
+    }
+
+    /// Signs `operation` with the key files among the sender, the fee payer and `cosigners`.
     #[tokio::main(flavor = "current_thread")]
-    pub(super) async fn sign_operation(&self, operation: Operation<'_>) -> Result<()> {
+    pub(super) async fn create_partial(
+        &self,
+        operation: Operation<'_>,
+        cosigners: &[PathBuf],
+    ) -> Result<PartialTransaction> {
         let memo = self.memo.as_deref().unwrap_or_default();
         ensure!(
             memo.len() <= u8::MAX.into(),
@@ -192,11 +202,10 @@ impl BodyArguments {
         }) = self.query_defaults(&sender_address).await?
         {
             chain_id = Some(config.chain_id);
-            let (min_fee, may_be_free) = (
-                config.min_fee,
-                rules_version >= 2 && operation.is_administrative(),
-            );
-            let fee = *fee.get_or_insert(if may_be_free { 0 } else { min_fee });
+            let min_fee = config.min_fee.saturating_mul(operation.count_fee_units());
+            let may_be_free = rules_version >= 2 && operation.may_be_exempt();
+            let is_free = may_be_free && operation.is_administrative();
+            let fee = *fee.get_or_insert(if is_free { 0 } else { min_fee });
             ensure!(
                 fee >= min_fee || (may_be_free && fee == 0),
                 "--fee {fee} is below the chain's minimum fee {min_fee}"
@@ -220,7 +229,8 @@ impl BodyArguments {
             operation,
         };
         let (mut keys, mut accounts) = (Vec::new(), Vec::new());
-        for signer in [sender].into_iter().chain(fee_payer) {
+        let cosigners: Result<Vec<_>> = cosigners.iter().map(|path| load_signer(path)).collect();
+        for signer in [sender].into_iter().chain(fee_payer).chain(cosigners?) {
             match signer {
                 Signer::Key(key) => keys.push(key),
                 Signer::Multisig(account) => accounts.push(account),
@@ -229,6 +239,6 @@ impl BodyArguments {
         }
         let mut partial = PartialTransaction::new(body.encode(), accounts)?;
         keys.iter().try_for_each(|key| partial.sign(key))?;
-        print_transaction(&partial)
+        Ok(partial)
     }
 }

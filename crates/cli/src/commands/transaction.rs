@@ -12,8 +12,9 @@ use kiroa_types::Hash;
 
 use super::pack::read_transactions;
 
-/// At the largest size of a transaction, this many still fit one request.
-const REQUEST_TRANSACTION_COUNT: usize = 75;
+const REQUEST_TRANSACTION_COUNT: usize = 90;
+/// In hex, this many bytes still fit one request.
+const REQUEST_BYTES: usize = 1_000_000;
 
 /// Submit, look up or prove transactions through a gateway. Each state is a line of JSON
 #[derive(Debug, clap::Args)]
@@ -77,7 +78,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (count, mut failure_count) = (transactions.len(), 0);
     // A failed `kiroa pay` at the start of a pipe leaves no input.
     ensure!(count > 0, "{} has no transaction", file.display());
-    for transactions in transactions.chunks(REQUEST_TRANSACTION_COUNT) {
+    let max_length = transactions.iter().map(Vec::len).fold(1, usize::max);
+    let chunk_length = (REQUEST_BYTES / max_length).clamp(1, REQUEST_TRANSACTION_COUNT);
+    for transactions in transactions.chunks(chunk_length) {
         for report in client.commit_transactions(transactions, timeout).await? {
             failure_count += usize::from(report.status != Some(0));
             print_report(&report)?;

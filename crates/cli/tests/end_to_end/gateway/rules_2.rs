@@ -406,3 +406,110 @@ async fn one_payment_is_proven_offline_in_under_1_kb_against_an_independent_comm
         assert_refused(&mut files.create_command(&arguments), expected);
     }
 }
+
+/// Starts a devnet on which each of `holders` has 100 of its own asset, and 10 of asset 0 for fees.
+fn start_market(holders: &[&str]) -> Devnet {
+    let mut genesis = create_genesis_2(&Hash::ZERO.to_string());
+    let describe_asset = |id| json!({"id": id, "issuer": Hash::ZERO});
+    genesis["assets"] = (0..=holders.len()).map(describe_asset).collect();
+    let balances = (1..).zip(holders).flat_map(|(asset, address)| {
+        [(asset, 100), (0, 10)]
+            .map(|(asset, amount)| json!({"address": address, "asset": asset, "amount": amount}))
+    });
+    genesis["balances"] = balances.collect();
+    Devnet::start_with_genesis(&genesis, "")
+}
+
+async fn read_balances(devnet: &Devnet, address: &str) -> Vec<u64> {
+    let account = devnet
+        .client
+        .get_account(&address.parse::<Hash>().unwrap().0, None)
+        .await;
+    account
+        .unwrap()
+        .balances
+        .iter()
+        .map(|it| it.amount)
+        .collect()
+}
+
+#[tokio::test]
+async fn exchange_with_a_k_of_n_account_moves_both_assets_or_neither() {
+    let keys = KeyDirectory(TempDir::new().unwrap());
+    let [trader, a, b] =
+        ["trader", "a", "b"].map(|name| keys.run_command(&format!("key new {name}")));
+    let fund = keys.run_command(&format!("key multisig fund --threshold 2 {a} {b}"));
+    let devnet = start_market(&[&trader, &fund]);
+    for (price, expected) in [(101, "insufficient_funds"), (70, "success")] {
+        let legs = format!("--leg {trader}:{fund}:1:30 --leg {fund}:{trader}:2:{price}");
+        let arguments = format!("exchange --key trader --account fund {legs}");
+        assert_eq!(
+            keys.submit_command(&devnet, &arguments, &["a", "b"]),
+            expected
+        );
+    }
+    assert_eq!(read_balances(&devnet, &trader).await, [6, 70, 70]);
+    assert_eq!(read_balances(&devnet, &fund).await, [10, 30, 30]);
+    assert_eq!(
+        devnet
+            .read_history(&fund.parse::<Hash>().unwrap().0, 10)
+            .await
+            .len(),
+        1
+    );
+}
+
+#[tokio::test]
+async fn hold_is_captured_once_by_its_recipient_or_returns_to_its_payer() {
+    let keys = KeyDirectory(TempDir::new().unwrap());
+    let [customer, shop] =
+        ["customer", "shop"].map(|name| keys.run_command(&format!("key new {name}")));
+    let devnet = start_market(&[&customer, &shop]);
+    let expect_result = |key: &str, operation: &str, expected: &str| {
+        let fee_payer = if key == "shop" {
+            "--fee-payer customer"
+        } else {
+            ""
+        };
+        let arguments = format!("hold --key {key} {fee_payer} --asset 1 {operation}");
+        assert_eq!(
+            keys.submit_command(&devnet, &arguments, &[]),
+            expected,
+            "{arguments}"
+        );
+    };
+    for (amount, expected) in [(50, "success"), (20, "success"), (50, "insufficient_funds")] {
+        expect_result(
+            "customer",
+            &format!("create {shop} {amount} {}", u64::MAX),
+            expected,
+        );
+    }
+    let directory = devnet.get_path("");
+    let record = keys.run_command(&format!(
+        "get --dir {} --timeout 120s --json hold {customer}:0:1 --asset 1",
+        directory.display()
+    ));
+    assert_eq!(parse_lines(record.as_bytes())[0]["record"]["amount"], 20);
+    expect_result("customer", &format!("void {customer}:0:0"), "unauthorized");
+    expect_result(
+        "customer",
+        &format!("capture {customer}:0:0 1"),
+        "unauthorized",
+    );
+    expect_result(
+        "shop",
+        &format!("capture {customer}:0:0 51"),
+        "insufficient_funds",
+    );
+    expect_result("shop", &format!("capture {customer}:0:0 35"), "success");
+    expect_result(
+        "shop",
+        &format!("capture {customer}:0:0 15"),
+        "unknown_hold",
+    );
+    expect_result("shop", &format!("void {customer}:0:1"), "success");
+    // The customer has paid nine fees.
+    assert_eq!(read_balances(&devnet, &customer).await[1], 100 - 35 - 9);
+    assert_eq!(read_balances(&devnet, &shop).await[1], 35);
+}
