@@ -25,7 +25,7 @@
 #   CACHE             generated blocks, 3.5 GB for each 1,000      /var/tmp/kiroa/cache
 #   EXPECTED          holds WORKLOAD.jsonl from `kiroa reference`  none: `bench` runs the reference
 #   ACCOUNTS          keys, unless LAYOUT has a genesis.json       50000000
-#   INITIAL_DISK      data directories that `start` copies         none: the genesis
+#   INITIAL_DISK      data directories that `start` hard-links     none: the genesis
 set -euo pipefail
 kiroa=${KIROA:-target/release/kiroa}
 work_directory=${WORK_DIRECTORY:-/var/tmp/kiroa/work}
@@ -86,9 +86,11 @@ change_disk() {
   restart_nodes
 }
 
+# Segment files never change, so a link saves the time and the space of a copy.
 restore_disk() {
   rm -r state-*
-  cp -a "$1"/. .
+  cp -al "$1"/. .
+  find . -type f ! -name 'segment-*' -exec cp -a --remove-destination "$1/{}" {} ';'
   sync --file-system .
 }
 
@@ -120,7 +122,7 @@ start_nodes() {
 connect_client() {
   copy_bundle "$1/bundles/client"
   cp "$1/genesis.json" "$work_directory/bundle"
-  "$kiroa" status --dir "$work_directory/bundle" --wait 300s >/dev/null
+  "$kiroa" status --dir "$work_directory/bundle" --wait 1h >/dev/null
 }
 
 start_feeder() {

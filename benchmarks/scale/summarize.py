@@ -55,6 +55,21 @@ def print_totals(report: Any) -> None:
     )
 
 
+def print_cold_keys(report: Any) -> None:
+    """Prints the reads of one copy of the state. A transfer has about four keys."""
+    counters, setup = report["counters"], report["setup"]
+    transaction_count = report["block_count"] * setup["workload"]["transaction_count"]
+    copy_count = transaction_count * setup["replicas"]
+    if read_count := counters.get("bucket_reads", 0):
+        print(
+            f"a transaction: {read_count / copy_count:.2f} cold keys,",
+            f"{counters['bucket_read_bytes'] / copy_count:.0f} bytes read,",
+            f"{counters['log_bytes'] / copy_count:.0f} logged,",
+            f"{counters['merged_bytes'] / copy_count:.0f} merged;",
+            f"peak memory {report['roles']['state']['peak_bytes_per_key']:.1f} bytes a key",
+        )
+
+
 def print_roles(report: Any) -> None:
     for name, role in report["roles"].items():
         nodes = [node for node in report.get("nodes", []) if node["node"].startswith(name)]
@@ -138,6 +153,7 @@ def main() -> None:
         print_faults(report, arguments.faults, arguments.slowest)
         return
     print_totals(report)
+    print_cold_keys(report)
     print_roles(report)
     print_last_nodes(report)
     print_slowest_blocks(report["blocks"][report["warmup_block_count"] :], arguments.slowest)

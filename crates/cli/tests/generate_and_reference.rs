@@ -60,6 +60,32 @@ fn final_only_prints_the_same_lines_for_chosen_heights() {
 }
 
 #[test]
+fn final_only_executes_each_block_file_on_the_genesis() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| run_kiroa(directory.path(), arguments);
+    run(GENERATE).unwrap();
+    let first_lines = parse_lines(&run(REFERENCE).unwrap());
+    fs::rename(
+        directory.path().join("b.bin"),
+        directory.path().join("c.bin"),
+    )
+    .unwrap();
+    run(&format!("{GENERATE} --batches 3 --force")).unwrap();
+    let second_lines = parse_lines(&run(REFERENCE).unwrap());
+    let both = format!("{REFERENCE} --blocks c.bin");
+    assert!(run(&both).unwrap_err().contains("only with --final-only"));
+    let lines = parse_lines(&run(&format!("{both} --final-only --heights 0")).unwrap());
+    let genesis = kiroa_ledger::Genesis::load(directory.path().join("g.json")).unwrap();
+    let genesis_root = kiroa_reference::compute_genesis_root(&genesis);
+    assert_eq!(lines[0]["state_root"], genesis_root.to_string());
+    assert_ne!(first_lines[4], second_lines[4]);
+    assert_eq!(
+        lines[1..],
+        [second_lines[4].clone(), first_lines[4].clone()]
+    );
+}
+
+#[test]
 fn generate_replaces_files_only_with_force() {
     let directory = tempfile::tempdir().unwrap();
     let block_path = directory.path().join("b.bin");

@@ -18,6 +18,6 @@ pub use execution::{DeclaredBlock, HeightError};
 pub use in_memory::{BlockResult, Reference};
 pub use root::{hash_children, hash_subtree};
 pub use streaming::{
-    AccessedKeys, StreamingError, StreamingReference, compute_genesis_root,
-    compute_genesis_root_in_passes,
+    AccessedKeys, DEFAULT_PASS_RECORD_COUNT, StateChanges, StateRoots, StreamingError,
+    StreamingReference, compute_genesis_root, compute_genesis_root_in_passes, compute_state_roots,
 };

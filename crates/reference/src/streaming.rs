@@ -13,11 +13,14 @@ use crate::{
     HeightError,
     bins::{Bins, choose_bin_depth, find_bin, merge_updates},
     execution::{DeclaredBlock, check_height, sort_updates},
-    root::{Record, fold_subtrees, hash_subtree, summarize_records},
+    root::{
+        Record, append_record, fold_subtrees, hash_children, hash_records, hash_subtree, is_leaf,
+        iter_records, split_records, summarize_records,
+    },
 };
 
-/// The number of records that one pass holds: about 3 GB of balances.
-const PASS_RECORD_COUNT: u64 = 1 << 26;
+/// The number of records that one pass holds by default: about 3 GB of balances.
+pub const DEFAULT_PASS_RECORD_COUNT: u64 = 1 << 26;
 
 fn create_partitioning(partition_count: u64) -> Partitioning {
     let partition_count = partition_count
@@ -27,15 +30,69 @@ fn create_partitioning(partition_count: u64) -> Partitioning {
         .expect("the count is a power of two within the limit")
 }
 
-/// Computes the subtree roots of `genesis` with sorted `updates` applied, in passes of about
-/// `pass_record_count` records. `report_progress` receives the completed and total pass counts.
-fn compute_subtree_roots(
+/// The records by which a state may differ from its genesis. The default is the genesis itself.
+#[derive(Clone, Debug, Default)]
+pub struct StateChanges {
+    /// In key order; an empty value is an absent key.
+    packed_records: Vec<u8>,
+}
+
+/// Returns, for each list of sorted `updates`, the hash of the sorted `records` with that list
+/// applied. All share their first `depth` bits. A subtree without updates is hashed once for all.
+fn hash_variants(records: &[Record<'_>], updates: &[&[Record<'_>]], depth: usize) -> Vec<Hash> {
+    if updates.iter().all(|list| list.is_empty()) {
+        return vec![hash_records(records, depth); updates.len()];
+    }
+    if records.len() <= 1 {
+        let hash_merged = |list| hash_records(&merge_updates(records.iter().copied(), list), depth);
+        return updates.iter().copied().map(hash_merged).collect();
+    }
+    let (left_records, right_records) = split_records(records, depth);
+    let (left_updates, right_updates): (Vec<_>, Vec<_>) = updates
+        .iter()
+        .map(|list| split_records(list, depth))
+        .unzip();
+    let left_hashes = hash_variants(left_records, &left_updates, depth + 1);
+    let right_hashes = hash_variants(right_records, &right_updates, depth + 1);
+    let pairs = left_hashes.into_iter().zip(right_hashes);
+    Vec::from_iter(pairs.map(|(left, right)| hash_children(left, right)))
+}
+
+/// As [`hash_variants`], with the key of a subtree's only record.
+fn summarize_variants(
+    records: &[Record<'_>],
+    updates: &[&[Record<'_>]],
+    depth: usize,
+) -> Vec<SubtreeRoot> {
+    let summarize_variant = |(hash, list): (Hash, &&[Record<'_>])| {
+        if hash != Hash::ZERO && !is_leaf(&hash) {
+            return SubtreeRoot::Internal(hash);
+        }
+        summarize_records(&merge_updates(records.iter().copied(), list), depth)
+    };
+    let hashes = hash_variants(records, updates, depth).into_iter();
+    hashes.zip(updates).map(summarize_variant).collect()
+}
+
+/// The roots of one state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StateRoots {
+    /// The root of the whole state.
+    pub state_root: Hash,
+    /// The subtree root of each partition.
+    pub partition_roots: Vec<SubtreeRoot>,
+}
+
+/// Computes the roots of each of `states` in one scan of `genesis`. Each pass of the scan derives
+/// the whole genesis and holds `pass_record_count` records, at about 50 bytes each.
+/// `report_progress` receives the completed and total pass counts.
+pub fn compute_state_roots(
     genesis: &dyn GenesisSource,
-    updates: &[Record<'_>],
+    states: &[StateChanges],
     partitioning: Partitioning,
     pass_record_count: u64,
     report_progress: &dyn Fn(u64, u64),
-) -> Vec<SubtreeRoot> {
+) -> Vec<StateRoots> {
     let passes = create_partitioning(
         genesis
             .estimate_record_count()
@@ -44,44 +101,51 @@ fn compute_subtree_roots(
     let depth = choose_bin_depth(genesis)
         .max(passes.prefix_bits())
         .max(partitioning.prefix_bits());
+    let packed_updates = states.iter().map(|state| &state.packed_records);
+    let updates = Vec::from_iter(packed_updates.map(|bytes| Vec::from_iter(iter_records(bytes))));
     let mut bin_roots = Vec::new();
     for pass in 0..passes.partition_count() {
         let first_bin = bin_roots.len();
-        let find_start =
-            |bin| updates.partition_point(|(key, _)| find_bin(key, depth) < first_bin + bin);
-        bin_roots.extend(
-            Bins::collect(genesis, passes, pass, depth).map_sorted(|bin, records| {
-                let merged = merge_updates(
-                    records.iter().copied(),
-                    &updates[find_start(bin)..find_start(bin + 1)],
-                );
-                summarize_records(&merged, depth as usize)
-            }),
-        );
+        let summarize_bin = |bin: usize, records: &[Record<'_>]| {
+            let bin_updates = updates.iter().map(|list| {
+                let find_start =
+                    |bin| list.partition_point(|(key, _)| find_bin(key, depth) < first_bin + bin);
+                &list[find_start(bin)..find_start(bin + 1)]
+            });
+            summarize_variants(records, &Vec::from_iter(bin_updates), depth as usize)
+        };
+        bin_roots.extend(Bins::collect(genesis, passes, pass, depth).map_sorted(summarize_bin));
         report_progress(u64::from(pass) + 1, passes.partition_count().into());
     }
-    bin_roots
-        .chunks(bin_roots.len() >> partitioning.prefix_bits())
-        .map(fold_subtrees)
-        .collect()
+    let fold_bins = |index: usize| {
+        let subtrees = Vec::from_iter(bin_roots.iter().map(|roots| roots[index]));
+        let partitions = subtrees.chunks(subtrees.len() >> partitioning.prefix_bits());
+        let partition_roots = Vec::from_iter(partitions.map(fold_subtrees));
+        StateRoots {
+            state_root: hash_subtree(&fold_subtrees(&partition_roots)),
+            partition_roots,
+        }
+    };
+    (0..states.len()).map(fold_bins).collect()
 }
 
-/// Computes the state root of height 0, holding about 2^26 records at a time.
+/// Computes the state root of height 0, holding about [`DEFAULT_PASS_RECORD_COUNT`] records at a time.
 pub fn compute_genesis_root(genesis: &dyn GenesisSource) -> Hash {
-    compute_genesis_root_in_passes(genesis, PASS_RECORD_COUNT)
+    compute_genesis_root_in_passes(genesis, DEFAULT_PASS_RECORD_COUNT)
 }
 
 /// As [`compute_genesis_root`], but holds only about `pass_record_count` records if that is fewer.
 pub fn compute_genesis_root_in_passes(genesis: &dyn GenesisSource, pass_record_count: u64) -> Hash {
-    hash_subtree(
-        &compute_subtree_roots(
-            genesis,
-            &[],
-            create_partitioning(1),
-            pass_record_count.min(PASS_RECORD_COUNT),
-            &|_, _| (),
-        )[0],
-    )
+    let (states, partitioning) = ([StateChanges::default()], create_partitioning(1));
+    let pass_record_count = pass_record_count.min(DEFAULT_PASS_RECORD_COUNT);
+    compute_state_roots(
+        genesis,
+        &states,
+        partitioning,
+        pass_record_count,
+        &|_, _| (),
+    )[0]
+    .state_root
 }
 
 /// The keys that a sequence of blocks accesses: the first step of streaming execution.
@@ -106,7 +170,7 @@ impl AccessedKeys {
     }
 
     /// Reads the keys' values in one pass over `genesis`.
-    pub fn load_values(self, genesis: &dyn GenesisSource) -> StreamingReference<'_> {
+    pub fn load_values(self, genesis: &dyn GenesisSource) -> StreamingReference {
         let found_records = Mutex::new(Vec::new());
         genesis.emit_records(create_partitioning(1), 0, &|records| {
             let matches: Vec<_> = records
@@ -124,10 +188,8 @@ impl AccessedKeys {
         values.extend(found_records.into_inner());
         StreamingReference {
             runtime: self.runtime,
-            genesis,
             values,
             height: 0,
-            pass_record_count: PASS_RECORD_COUNT,
         }
     }
 }
@@ -148,22 +210,14 @@ pub enum StreamingError {
     },
 }
 
-/// An executor that holds only the accessed keys. Each root costs a scan of the whole genesis.
-pub struct StreamingReference<'a> {
+/// An executor that holds only the accessed keys. Its roots come from [`compute_state_roots`].
+pub struct StreamingReference {
     runtime: Arc<dyn Runtime>,
-    genesis: &'a dyn GenesisSource,
     values: HashMap<Key, Value>,
     height: u64,
-    pass_record_count: u64,
 }
 
-impl StreamingReference<'_> {
-    /// Sets the number of records that a root computation holds at a time, at about 50 bytes each.
-    /// Every pass derives the whole genesis, so a larger value is faster.
-    pub fn set_pass_record_count(&mut self, pass_record_count: u64) {
-        self.pass_record_count = pass_record_count;
-    }
-
+impl StreamingReference {
     /// Executes the next block and returns its statuses. An error changes nothing.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<u8>, StreamingError> {
         check_height(self.height, block)?;
@@ -186,21 +240,12 @@ impl StreamingReference<'_> {
         Ok(statuses)
     }
 
-    /// Computes the current state root and the subtree root of each partition. `report_progress`
-    /// receives the completed and total numbers of passes.
-    pub fn compute_roots(
-        &self,
-        partitioning: Partitioning,
-        report_progress: &dyn Fn(u64, u64),
-    ) -> (Hash, Vec<SubtreeRoot>) {
-        let updates = sort_updates(self.values.iter());
-        let roots = compute_subtree_roots(
-            self.genesis,
-            &updates,
-            partitioning,
-            self.pass_record_count,
-            report_progress,
-        );
-        (hash_subtree(&fold_subtrees(&roots)), roots)
+    /// Returns the current state.
+    pub fn list_changes(&self) -> StateChanges {
+        let mut packed_records = Vec::new();
+        for record in sort_updates(self.values.iter()) {
+            append_record(&mut packed_records, record);
+        }
+        StateChanges { packed_records }
     }
 }

@@ -3,7 +3,10 @@
 use std::{fs, path::Path, sync::Arc};
 
 use kiroa_ledger::{Genesis, Ledger};
-use kiroa_reference::{AccessedKeys, HeightError, Reference, StreamingError, compute_genesis_root};
+use kiroa_reference::{
+    AccessedKeys, HeightError, Reference, StateChanges, StreamingError, compute_genesis_root,
+    compute_state_roots,
+};
 use kiroa_types::{Block, BlockReader, Partitioning};
 use serde_json::{Value, json};
 
@@ -59,18 +62,36 @@ fn streaming_roots_match_for_every_pass_and_partition_count() {
         let mut keys = AccessedKeys::new(Arc::new(Ledger));
         blocks.iter().for_each(|block| keys.add_block(block));
         let mut streaming = keys.load_values(&genesis);
-        for (index, (block, expected)) in blocks.iter().zip(&expected[1..]).enumerate() {
+        let (mut states, mut references) = (vec![StateChanges::default()], vec![reference.clone()]);
+        for (block, expected) in blocks.iter().zip(&expected[1..]) {
             reference.execute_block(block).unwrap();
             assert_eq!(
                 json!(streaming.execute_block(block).unwrap()),
                 expected["statuses"]
             );
-            streaming.set_pass_record_count([1, 5, 1000][index % 3]);
-            for partition_count in [1, 4, 256] {
-                let partitioning = Partitioning::new(partition_count).unwrap();
-                let (root, partition_roots) = streaming.compute_roots(partitioning, &|_, _| ());
-                assert_eq!(json!(root), expected["state_root"]);
-                assert_eq!(partition_roots, reference.get_partition_roots(partitioning));
+            states.push(streaming.list_changes());
+            references.push(reference.clone());
+        }
+        for partition_count in [1, 4, 256] {
+            let partitioning = Partitioning::new(partition_count).unwrap();
+            for pass_record_count in [1, 5, 1000] {
+                let all_roots = compute_state_roots(
+                    &genesis,
+                    &states,
+                    partitioning,
+                    pass_record_count,
+                    &|_, _| (),
+                );
+                assert_eq!(all_roots.len(), expected.len());
+                for ((roots, expected), reference) in
+                    all_roots.iter().zip(&expected).zip(&references)
+                {
+                    assert_eq!(json!(roots.state_root), expected["state_root"]);
+                    assert_eq!(
+                        roots.partition_roots,
+                        reference.get_partition_roots(partitioning)
+                    );
+                }
             }
         }
     }

@@ -2,16 +2,19 @@
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use kiroa_harness::{BlockLine, convert_to_ms, create_progress_bar};
 use kiroa_ledger::{Genesis, Ledger, ReceiptTree};
-use kiroa_reference::{AccessedKeys, Reference, compute_genesis_root_in_passes, hash_subtree};
+use kiroa_reference::{
+    AccessedKeys, DEFAULT_PASS_RECORD_COUNT, Reference, StateChanges, compute_state_roots,
+    hash_subtree,
+};
 use kiroa_types::{Block, Hash, Header, Partitioning, Rules, Runtime, SubtreeRoot};
 use serde::Serialize;
 
@@ -26,9 +29,11 @@ pub(crate) struct Arguments {
     /// The genesis file.
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// The block file, a pipe, or `-` for standard input. It must start at height 1.
-    #[arg(long, value_name = "FILE")]
-    blocks: PathBuf,
+    /// The block file, a pipe, or `-` for standard input. It must start at height 1. With
+    /// --final-only it can be repeated: each file is executed on the genesis, and one scan of the
+    /// state serves them all.
+    #[arg(long, value_name = "FILE", required = true)]
+    blocks: Vec<PathBuf>,
     /// The schedule of a chain that changes its rules, such as 1,2@1000 [default: that of the genesis].
     #[arg(long, value_name = "SCHEDULE", value_parser = crate::layout::parse_rules)]
     rules: Option<Rules>,
@@ -51,7 +56,8 @@ pub(crate) struct Arguments {
     /// may have billions of keys. The block file is read twice and cannot be a pipe.
     #[arg(long)]
     final_only: bool,
-    /// With --final-only, also print these heights. Each costs another scan of the state.
+    /// With --final-only, also print these heights; 0 is the genesis. Each takes about 70 bytes of
+    /// memory for every accessed key.
     #[arg(
         long,
         value_name = "HEIGHT,...",
@@ -60,9 +66,9 @@ pub(crate) struct Arguments {
     )]
     heights: Vec<u64>,
     /// With --final-only, hold this many keys in each pass of a scan, at about 60 bytes each. More
-    /// is faster [default: 67108864].
-    #[arg(long, value_name = "COUNT", requires = "final_only")]
-    pass_keys: Option<u64>,
+    /// is faster.
+    #[arg(long, value_name = "COUNT", requires = "final_only", default_value_t = DEFAULT_PASS_RECORD_COUNT)]
+    pass_keys: u64,
 }
 
 fn parse_partitioning(text: &str) -> Result<Partitioning> {
@@ -83,24 +89,33 @@ struct OutputLine<'a> {
     partition_roots: Option<Vec<Hash>>,
 }
 
+/// A block of `--final-only` whose line lacks only the roots.
+struct ExecutedBlock {
+    block: Block,
+    /// The hashes of the blocks up to this one. The lineage begins with the genesis root.
+    block_hashes: Vec<Hash>,
+    statuses: Vec<u8>,
+    latency: Duration,
+}
+
+fn read_blocks(path: &Path) -> Result<impl Iterator<Item = Result<Block>>> {
+    let describe_failure = || format!("cannot read the blocks of {}", path.display());
+    let reader = open_blocks(path).with_context(describe_failure)?;
+    Ok(reader.map(move |block| block.with_context(describe_failure)))
+}
+
+/// Returns a progress bar over the bytes of the block file at `path`.
+fn create_file_progress(path: &Path, message: &'static str) -> ProgressBar {
+    create_progress_bar(
+        message,
+        path.metadata().map_or(0, |metadata| metadata.len()),
+    )
+}
+
 impl Arguments {
-    fn read_blocks(&self) -> Result<impl Iterator<Item = Result<Block>>> {
-        let describe_failure = || format!("cannot read the blocks of {}", self.blocks.display());
-        let reader = open_blocks(&self.blocks).with_context(describe_failure)?;
-        Ok(reader.map(move |block| block.with_context(describe_failure)))
-    }
-
-    /// Returns a progress bar over the bytes of the block file.
-    fn create_file_progress(&self, message: &'static str) -> ProgressBar {
-        create_progress_bar(
-            message,
-            self.blocks.metadata().map_or(0, |metadata| metadata.len()),
-        )
-    }
-
     fn print_block(
         &self,
-        executed: &Block,
+        executed: Option<&Block>,
         header: &Header,
         statuses: &[u8],
         partition_roots: &[SubtreeRoot],
@@ -113,11 +128,13 @@ impl Arguments {
             .compute_digest(Ledger.name(), block.height);
         let header_hash = header.compute_hash(&rules);
         let compute_commitment =
-            || ReceiptTree::new(executed, statuses, header_hash).compute_commitment();
+            |executed| ReceiptTree::new(executed, statuses, header_hash).compute_commitment();
         let line = OutputLine {
             block,
             header_hash,
-            commitment: self.commitments.then(compute_commitment),
+            commitment: executed
+                .filter(|_| self.commitments)
+                .map(compute_commitment),
             latency_ms: convert_to_ms(latency),
             statuses: self.statuses.then_some(statuses),
             partition_roots: self
@@ -144,8 +161,11 @@ impl Arguments {
     }
 
     fn execute_in_memory(&self, genesis: &Genesis) -> Result<()> {
-        let blocks = self.read_blocks()?;
-        let progress = self.create_file_progress("loading genesis");
+        let [path] = &self.blocks[..] else {
+            bail!("--blocks can be repeated only with --final-only");
+        };
+        let blocks = read_blocks(path)?;
+        let progress = create_file_progress(path, "loading genesis");
         progress.tick();
         let mut reference = Reference::new(Arc::new(self.ledger), genesis);
         progress.set_message("executing blocks");
@@ -158,7 +178,13 @@ impl Arguments {
                 reference.get_partition_roots(partitioning)
             });
             progress.suspend(|| {
-                self.print_block(&block, &result.header, &result.statuses, &roots, latency)
+                self.print_block(
+                    Some(&block),
+                    &result.header,
+                    &result.statuses,
+                    &roots,
+                    latency,
+                )
             })?;
             progress.inc(block.as_bytes().len() as u64);
         }
@@ -168,14 +194,14 @@ impl Arguments {
     }
 
     /// Returns the keys that the blocks access and the last height.
-    fn scan_blocks(&self) -> Result<(AccessedKeys, u64)> {
-        let blocks = self.read_blocks()?;
+    fn scan_blocks(&self, path: &Path) -> Result<(AccessedKeys, u64)> {
+        let blocks = read_blocks(path)?;
         ensure!(
-            self.blocks.is_file(),
+            path.is_file(),
             "--final-only reads the blocks twice, but {} is not a regular file",
-            self.blocks.display()
+            path.display()
         );
-        let progress = self.create_file_progress("collecting keys");
+        let progress = create_file_progress(path, "collecting keys");
         let (mut keys, mut last_height) = (AccessedKeys::new(Arc::new(self.ledger)), 0);
         for block in blocks {
             let block = block?;
@@ -185,51 +211,95 @@ impl Arguments {
         }
         for height in &self.heights {
             ensure!(
-                (1..=last_height).contains(height),
+                *height <= last_height,
                 "--heights names {height}, but the blocks have heights 1 to {last_height}"
             );
         }
         Ok((keys, last_height))
     }
 
-    fn execute_streaming(&self, genesis: &Genesis) -> Result<()> {
-        let (keys, last_height) = self.scan_blocks()?;
-        let blocks = self.read_blocks()?;
+    /// Executes the blocks of `path`, and returns those to print, each with its state.
+    fn execute_file(
+        &self,
+        genesis: &Genesis,
+        path: &Path,
+    ) -> Result<Vec<(ExecutedBlock, StateChanges)>> {
+        let (keys, last_height) = self.scan_blocks(path)?;
         let progress = create_progress_bar("reading genesis values", last_height);
         progress.tick();
         let mut reference = keys.load_values(genesis);
-        if let Some(pass_record_count) = self.pass_keys {
-            reference.set_pass_record_count(pass_record_count);
+        progress.set_message("executing blocks");
+        let (mut block_hashes, mut results) = (Vec::new(), Vec::new());
+        for block in read_blocks(path)? {
+            let (block, started_at) = (block?, Instant::now());
+            let (height, statuses) = (block.context().height, reference.execute_block(&block)?);
+            block_hashes.push(block.compute_hash());
+            if height == last_height || self.heights.contains(&height) {
+                let executed = ExecutedBlock {
+                    block,
+                    block_hashes: block_hashes.clone(),
+                    statuses,
+                    latency: started_at.elapsed(),
+                };
+                results.push((executed, reference.list_changes()));
+            }
+            progress.inc(1);
+        }
+        Ok(results)
+    }
+
+    fn execute_streaming(&self, genesis: &Genesis) -> Result<()> {
+        let (mut blocks, mut states) = (Vec::new(), vec![StateChanges::default()]);
+        for path in &self.blocks {
+            for (block, state) in self.execute_file(genesis, path)? {
+                blocks.push(block);
+                states.push(state);
+            }
         }
         let partitioning = self
             .partitions
             .map_or_else(|| parse_partitioning("1"), Ok)?;
-        let report_progress =
-            |pass, pass_count| progress.set_message(format!("root, pass {pass}/{pass_count}"));
-        // The header hash covers the lineage, which begins with this root.
-        progress.set_message("genesis root");
-        let genesis_root =
-            compute_genesis_root_in_passes(genesis, self.pass_keys.unwrap_or(u64::MAX));
-        let mut version = Header::from_genesis_root(genesis_root).version;
-        for block in blocks {
-            let (block, started_at) = (block?, Instant::now());
-            progress.set_message("executing blocks");
-            let (height, statuses) = (block.context().height, reference.execute_block(&block)?);
-            let block_hash = block.compute_hash();
-            version = version.derive_child(&block_hash);
-            if height == last_height || self.heights.contains(&height) {
-                let (state_root, roots) = reference.compute_roots(partitioning, &report_progress);
-                let header = Header {
-                    version,
-                    block_hash,
-                    state_root,
-                    receipts_root: Hash::digest(&statuses),
-                };
-                progress.suspend(|| {
-                    self.print_block(&block, &header, &statuses, &roots, started_at.elapsed())
-                })?;
-            }
-            progress.inc(1);
+        let progress = create_progress_bar("computing roots", 1);
+        progress.tick();
+        let report_progress = |pass, pass_count| {
+            progress.set_length(pass_count);
+            progress.set_position(pass);
+        };
+        let all_roots = compute_state_roots(
+            genesis,
+            &states,
+            partitioning,
+            self.pass_keys,
+            &report_progress,
+        );
+        progress.finish_and_clear();
+        let base = Header::from_genesis_root(all_roots[0].state_root);
+        if self.heights.contains(&0) {
+            self.print_block(
+                None,
+                &base,
+                &[],
+                &all_roots[0].partition_roots,
+                Duration::ZERO,
+            )?;
+        }
+        for (block, roots) in blocks.iter().zip(&all_roots[1..]) {
+            let hashes = &block.block_hashes;
+            let header = Header {
+                version: hashes
+                    .iter()
+                    .fold(base.version, |version, hash| version.derive_child(hash)),
+                block_hash: hashes[hashes.len() - 1],
+                state_root: roots.state_root,
+                receipts_root: Hash::digest(&block.statuses),
+            };
+            self.print_block(
+                Some(&block.block),
+                &header,
+                &block.statuses,
+                &roots.partition_roots,
+                block.latency,
+            )?;
         }
         Ok(())
     }

@@ -1,0 +1,131 @@
+#!/bin/bash
+# The measurements of a state on disk: 312.5 million keys for each partition, in 10 bytes of memory
+# a key. 16 partitions have 5 billion keys, 50 million signers and the full load; fewer have their
+# share of each. LAYOUT is as for run.sh. Start a step once the previous one has ended everywhere.
+#
+#   paged.sh expect LAYOUT ROW...     on one large machine: the genesis and the expected roots
+#   paged.sh init LAYOUT [FLAG...]    once; then copy LAYOUT to every machine
+#   paged.sh genesis LAYOUT HOST      on every machine: writes the segment files, once for all rows
+#   paged.sh run LAYOUT HOST ROW      on every machine; the nodes keep running
+#   paged.sh restart LAYOUT HOST      on a replica's machine: kills it, and times its start
+#   paged.sh refill LAYOUT HOST       the same with an empty disk; use it during the row `long`
+#
+# The rows are base, payday, peak and long. Besides the variables of run.sh:
+#
+#   PARTITIONS   the number of partitions                      16
+#   KEYS         the keys of each partition                    312500000
+#   PASS_KEYS    the keys that `expect` holds at a time        640000000
+set -euo pipefail
+step=$1 layout=$2
+scripts=$(dirname "$0")
+kiroa=${KIROA:-target/release/kiroa}
+partition_count=${PARTITIONS:-16}
+shard_count=$(wc -l <"$layout/shards.txt")
+work_directory=${WORK_DIRECTORY:-/var/tmp/kiroa/work}
+output_directory=${OUTPUT_DIRECTORY:-/var/tmp/kiroa/output}
+initial_disk=$work_directory/initial
+key_count=${KEYS:-312500000}
+state_flags=(--accounts $((partition_count * key_count)) --signers $((partition_count * key_count / 100)))
+
+# Sets the parameters of the row $1. Its first `warmup_count` blocks run one by one, to fill the caches.
+select_row() {
+  workload=uniform warmup_count=0 batch_count=1 interval=300ms preload_flags=()
+  case $1 in
+  base) transaction_count=20000 block_count=203 ;;
+  long) transaction_count=20000 block_count=703 ;;
+  payday) transaction_count=60000 block_count=203 interval=200ms ;;
+  peak)
+    workload=drifting transaction_count=300000 warmup_count=130 block_count=63
+    batch_count=$shard_count preload_flags=(--preload)
+    ;;
+  *) echo "unknown row '$1'; see the head of $0" >&2 && exit 2 ;;
+  esac
+  block_flags=(--transactions $((transaction_count * partition_count / 16)) --batches "$batch_count")
+}
+
+compute_expected_roots() {
+  local row rows=("$@") directory reference_flags=() index=2
+  directory=$(mktemp -d -p /var/tmp)
+  "$kiroa" generate --genesis "$layout/genesis.json" "${state_flags[@]}"
+  for row in "${rows[@]}"; do
+    select_row "$row"
+    "$kiroa" generate --blocks "$directory/$row" --workload $workload "${state_flags[@]}" \
+      "${block_flags[@]}" --block-count $((warmup_count + block_count))
+    reference_flags+=(--blocks "$directory/$row")
+  done
+  "$kiroa" reference --genesis "$layout/genesis.json" "${reference_flags[@]}" --final-only --json \
+    --heights 0 --pass-keys "${PASS_KEYS:-640000000}" >"$layout/roots.jsonl"
+  rm -r "$directory"
+  for row in "${rows[@]}"; do
+    select_row "$row"
+    mkdir -p "$layout/expected/$row"
+    sed -n $((index++))p "$layout/roots.jsonl" >"$layout/expected/$row/$workload.jsonl"
+  done
+}
+
+run_nodes() {
+  WORK_DIRECTORY=$work_directory/nodes "$scripts/hosts.sh" "$@"
+}
+
+# Runs the command $3... and prints the time until this machine's replica logs the pattern $2.
+time_replica() {
+  local start=$EPOCHREALTIME
+  export OUTPUT_DIRECTORY=$output_directory/$1
+  run_nodes "${@:3}"
+  until grep -qE "$2" "$OUTPUT_DIRECTORY/up.log"; do
+    ! grep ^error: "$OUTPUT_DIRECTORY/up.log" || exit 1
+    sleep 0.05
+  done
+  awk -v name="$1" -v start="$start" -v end="$EPOCHREALTIME" '/VmHWM/ && $2 > peak { peak = $2 }
+    END { printf "%s: %.1f s, peak memory %.0f MB\n", name, end - start, peak * 1024 / 1e6 }' \
+    $(pgrep -g "$(cat "$work_directory/nodes/pid")" | sed 's|.*|/proc/&/status|')
+}
+
+write_segments() {
+  grep -qxF "$1" "$layout/state.txt" || return 0
+  time_replica genesis "loaded state" start "$layout" "$1"
+  run_nodes stop
+  mv -T "$work_directory/nodes/bundle/data" "$initial_disk"
+  du -sb "$initial_disk"
+}
+
+run_row() {
+  local host=$1 row=$2
+  select_row "$row"
+  block_flags+=("${preload_flags[@]}")
+  local measured_flags=("${block_flags[@]}" --blocks "$block_count" --interval $interval --warmup-blocks 3)
+  export INITIAL_DISK=$initial_disk KEEP_RUNNING=1 EXPECTED=$layout/expected/$row
+  export UP_FLAGS="--inject-tail-delay 2s --inject-tail-probability 0.01"
+  if ((warmup_count == 0)); then
+    "$scripts/run.sh" "$layout" "$host" "$row" $workload "${measured_flags[@]}"
+    return
+  fi
+  EXPECTED='' "$scripts/run.sh" "$layout" "$host" "$row" $workload "${block_flags[@]}" \
+    --blocks $warmup_count --max-pending 2 --no-verify
+  grep -qxF "$host" "$layout/client.txt" || return 0
+  WORK_DIRECTORY=$work_directory/client OUTPUT_DIRECTORY=$output_directory/$row \
+    "$scripts/hosts.sh" bench "$layout" $workload measured "${measured_flags[@]}"
+}
+
+case $step in
+expect) compute_expected_roots "${@:3}" ;;
+init)
+  root=$(head -1 "$layout/roots.jsonl" | grep -oP '"state_root":"\K\w+')
+  "$scripts/hosts.sh" init "$layout" --partitions "$partition_count" --replicas 3 \
+    --genesis-root "$root" --set storage.memory_bytes=$((10 * key_count > 300000000 ? 10 * key_count : 300000000)) "${@:3}"
+  ;;
+genesis) write_segments "$3" ;;
+run) run_row "$3" "$4" ;;
+restart)
+  run_nodes signal KILL
+  run_nodes stop
+  sync
+  find "$work_directory/nodes/bundle/data" -name 'log-*' -exec dd if={} iflag=nocache count=0 status=none ';'
+  time_replica restart "loaded state" restart
+  ;;
+refill)
+  rm -rf "$initial_disk"
+  time_replica refill "admitted as a voting replica" empty-disk
+  ;;
+*) echo "unknown step '$step'; see the head of $0" >&2 && exit 2 ;;
+esac
