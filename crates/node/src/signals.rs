@@ -8,6 +8,7 @@ use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::oneshot::Receiver,
+    time::Instant,
 };
 
 use crate::driver::Driver;
@@ -16,19 +17,35 @@ use crate::driver::Driver;
 const STOP_TIMEOUT: Duration =
     kiroa_state_service::MAX_STOP_DELAY.saturating_add(Duration::from_secs(1));
 
-/// Returns once the replica has stopped, or after [`STOP_TIMEOUT`] without a running repair. An
+/// A step of a repair writes a few megabytes, so a disk that completes none in this time is hung.
+const REPAIR_STEP_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns once the replica has stopped, or after [`STOP_TIMEOUT`] without a repair that advances. An
 /// unfinished stop counts as a crash, which is safe unless the only intact state is in memory.
 async fn stop_replica(
     send_request: impl Fn(ReplicaRequest) -> Receiver<<Replica as Machine>::Response>,
 ) {
     let mut response = send_request(ReplicaRequest::Stop);
+    let (mut last_merged_bytes, mut advanced_at) = (None, Instant::now());
     while tokio::time::timeout(STOP_TIMEOUT, &mut response)
         .await
         .is_err()
     {
-        let status = send_request(ReplicaRequest::GetRepairStatus).await;
-        if status != Ok(Ok(ReplicaResponse::RepairStatus { is_running: true })) {
+        let Ok(Ok(ReplicaResponse::RepairStatus {
+            is_running: true,
+            merged_bytes,
+        })) = send_request(ReplicaRequest::GetRepairStatus).await
+        else {
             return;
+        };
+        if last_merged_bytes.replace(merged_bytes) != Some(merged_bytes) {
+            advanced_at = Instant::now();
+        }
+        if advanced_at.elapsed() >= REPAIR_STEP_TIMEOUT {
+            return tracing::error!(
+                timeout = ?REPAIR_STEP_TIMEOUT,
+                "the disk has completed no step of the repair; stopping with damaged files"
+            );
         }
         tracing::warn!(
             "the stop waits for the repair of damaged files; a start before its end would fail"
@@ -76,27 +93,49 @@ pub(crate) fn stop_on_signal(machine: StoppingMachine) -> io::Result<()> {
 mod tests {
     use std::cell::RefCell;
 
-    use tokio::{sync::oneshot, time::Instant};
+    use tokio::sync::oneshot;
 
     use super::*;
+
+    /// Returns the duration of a stop that is never answered. `get_status` receives the elapsed time.
+    async fn measure_stop(get_status: impl Fn(Duration) -> ReplicaResponse) -> Duration {
+        let (start_time, stop_senders) = (Instant::now(), RefCell::new(Vec::new()));
+        let send_request = |request| {
+            let (sender, receiver) = oneshot::channel();
+            match request {
+                ReplicaRequest::Stop => stop_senders.borrow_mut().push(sender),
+                _ => sender.send(Ok(get_status(start_time.elapsed()))).unwrap(),
+            }
+            receiver
+        };
+        stop_replica(send_request).await;
+        start_time.elapsed()
+    }
 
     #[tokio::test(start_paused = true)]
     async fn unanswered_stop_ends_at_the_first_timeout_without_a_repair() {
         for (repair_duration, timeout_count) in [(Duration::ZERO, 1), (STOP_TIMEOUT * 5 / 2, 3)] {
-            let (start_time, stop_senders) = (Instant::now(), RefCell::new(Vec::new()));
-            let send_request = |request| {
-                let (sender, receiver) = oneshot::channel();
-                let is_running = start_time.elapsed() < repair_duration;
-                match request {
-                    ReplicaRequest::Stop => stop_senders.borrow_mut().push(sender),
-                    _ => sender
-                        .send(Ok(ReplicaResponse::RepairStatus { is_running }))
-                        .unwrap(),
-                }
-                receiver
+            let get_status = |elapsed| ReplicaResponse::RepairStatus {
+                is_running: elapsed < repair_duration,
+                merged_bytes: 0,
             };
-            stop_replica(send_request).await;
-            assert_eq!(start_time.elapsed(), STOP_TIMEOUT * timeout_count);
+            assert_eq!(measure_stop(get_status).await, STOP_TIMEOUT * timeout_count);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stop_waits_for_a_slow_repair_until_its_disk_hangs() {
+        let (step_duration, hang_time) = (Duration::from_secs(100), Duration::from_secs(3000));
+        let get_status = |elapsed: Duration| {
+            assert!(elapsed < 2 * hang_time, "the stop still waits");
+            ReplicaResponse::RepairStatus {
+                is_running: true,
+                merged_bytes: elapsed.min(hang_time).as_secs() / step_duration.as_secs(),
+            }
+        };
+        assert_eq!(
+            measure_stop(get_status).await,
+            hang_time + REPAIR_STEP_TIMEOUT
+        );
     }
 }

@@ -29,12 +29,12 @@ pub enum RecoveryError {
     /// The evidence permits no recovery.
     #[error(transparent)]
     Plan(#[from] PlanError),
+    /// Damage keeps a replica from copying its partition.
+    #[error(transparent)]
+    Blocked(#[from] crate::BlockedCopy),
     /// The operator has excluded a node that has no disk to leave out.
     #[error("cannot exclude {0}, which is not a state node of this cluster")]
     UnknownReplica(NodeId),
-    /// A replica may have later blocks than its peers.
-    #[error("{0} is still loading its disk; run this command again when it has finished")]
-    Loading(NodeId),
     /// The plan for the detached replicas is worse than the confirmed one.
     #[error("the cluster has changed since its evidence was shown: {0}")]
     Changed(String),

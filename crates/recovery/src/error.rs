@@ -97,8 +97,10 @@ pub enum PlanError {
     /// The height precedes the base, or its header is damaged.
     #[error("no replica that answers has the header of height {0}")]
     MissingHeader(u64),
-    /// The only replica with the selected version cannot write.
-    #[error("a log write of {0} does not finish, and no peer has its blocks; restart or stop it")]
+    /// The only replica with the selected version cannot write or hash it.
+    #[error(
+        "a log write of {0} does not finish or it cannot read a segment, and no peer has its blocks; restart or stop it"
+    )]
     StalledLog(NodeId),
     /// The partitions' roots do not fold to the committed root of this height.
     #[error("the replicas' states at height {0} do not have the committed state root")]

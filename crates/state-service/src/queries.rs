@@ -54,6 +54,8 @@ pub enum ReplicaResponse {
     RepairStatus {
         /// Whether a start may fail until it finishes.
         is_running: bool,
+        /// The bytes that merges have written, which grow with every step of a repair.
+        merged_bytes: u64,
     },
     /// The command has taken effect.
     Done,

@@ -72,8 +72,11 @@ pub struct ReplicaEvidence {
     pub min_tolerance: u16,
     /// Whether it is detached, and `blocks` lists every block that it may have acknowledged.
     pub is_detached: bool,
-    /// Whether a log write has been running for over a second.
+    /// Whether a log write has been running for over a second, or `unreadable_segment` keeps a
+    /// logged block from being hashed.
     pub is_log_stalled: bool,
+    /// The name of a segment file whose records neither the disk nor the memory can supply.
+    pub unreadable_segment: Option<String>,
     /// The highest durably promised epoch.
     pub promised_epoch: u64,
     /// The synced membership record.

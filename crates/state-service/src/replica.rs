@@ -208,9 +208,12 @@ impl Replica {
                 self.request_pass();
             }
             ReplicaRequest::GetRepairStatus => {
-                let state = self.slot.get_loaded();
-                let is_running = state.is_some_and(|state| state.storage().is_repairing());
-                outbox.send_response(id, Ok(ReplicaResponse::RepairStatus { is_running }));
+                let storage = self.slot.get_loaded().map(|state| state.storage());
+                let status = ReplicaResponse::RepairStatus {
+                    is_running: storage.is_some_and(|storage| storage.is_repairing()),
+                    merged_bytes: storage.map_or(0, |storage| storage.count_merged_bytes()),
+                };
+                outbox.send_response(id, Ok(status));
             }
             ReplicaRequest::Recovery(request) => {
                 let evidence = self.handle_recovery_request(now, request).map(Box::new);

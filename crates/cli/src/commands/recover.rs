@@ -1,9 +1,9 @@
 //! `kiroa recover`.
 
 use std::{
+    collections::BTreeSet,
     io::{self, BufRead, Write},
     path::PathBuf,
-    sync::Once,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -65,9 +65,10 @@ fn write_evidence(output: &mut impl Write, replicas: &[NodeId], survey: &Survey)
         };
         let (committed_height, promised_epoch) = (committed.get_height(), evidence.promised_epoch);
         let log_epoch = evidence.record.as_ref().map_or(0, |record| record.epoch);
-        let note = match evidence.is_log_stalled {
-            true => "  a log write does not finish",
-            false => "",
+        let note = match &evidence.unreadable_segment {
+            Some(name) => format!("  cannot read {name}"),
+            None if evidence.is_log_stalled => "  a log write does not finish".to_owned(),
+            None => String::new(),
         };
         writeln!(
             output,
@@ -172,9 +173,14 @@ async fn report_outcome(client: &Client, has_coordinator: bool) -> Result<()> {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (directory, output) = (&arguments.directory, &mut io::stdout());
     let recovery = Recovery::open(directory, &arguments.excluded_nodes)?;
-    let first_wait = Once::new();
-    let report_wait =
-        || first_wait.call_once(|| eprintln!("waiting for replicas that may be starting"));
+    let mut reported_causes = BTreeSet::new();
+    let report_wait = |loading_node: Option<NodeId>| match loading_node {
+        _ if !reported_causes.insert(loading_node) => {}
+        Some(node) => {
+            eprintln!("waiting until {node} has loaded its disk; --exclude leaves it out")
+        }
+        None => eprintln!("waiting for replicas that may be starting"),
+    };
     let survey = recovery.survey_cluster(report_wait).await?;
     let mut replicas = recovery.client().get_config().list_nodes();
     replicas

@@ -4,6 +4,7 @@ mod calls;
 mod heights;
 
 use std::{
+    collections::BTreeSet,
     ops::RangeInclusive,
     path::Path,
     sync::{
@@ -325,8 +326,14 @@ impl ExportSource {
             timeout: self.options.timeout,
             is_majority_awaited: false,
         };
+        let mut reported_nodes = BTreeSet::new();
+        let report_wait = |loading_node: Option<NodeId>| {
+            if let Some(node) = loading_node.filter(|&node| reported_nodes.insert(node)) {
+                (self.options.report_line)(&format!("waiting until {node} has loaded its disk"));
+            }
+        };
         let mut survey = surveyor
-            .survey_cluster(|| {})
+            .survey_cluster(report_wait)
             .await
             .map_err(convert_refusal)?;
         if survey.count_partitions() != self.get_partitioning().partition_count() {

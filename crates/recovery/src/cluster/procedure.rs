@@ -1,6 +1,7 @@
 //! The steps of a recovery: survey, detach, install and publish.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -12,7 +13,9 @@ use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
 use super::surveyor::{POLL_INTERVAL, Surveyor, send_recovery_request};
-use crate::{Consent, Plan, PlanError, RecoveryError, Survey, plan_recovery};
+use crate::{
+    Consent, Plan, PlanError, RecoveryError, Survey, find_blocked_copy, is_installed, plan_recovery,
+};
 
 /// Limit on the wait for a majority of each partition to start.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,6 +23,9 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Timeout of a request that may wait for a disk write.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Time in which a source repairs a segment after a transient read error, or from another source.
+const DAMAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The recovery of the history that a cluster directory names.
 pub struct Recovery {
@@ -59,8 +65,12 @@ impl Recovery {
         }
     }
 
-    /// Collects the evidence. Calls `report_wait` whenever it waits for replicas that may be starting.
-    pub async fn survey_cluster(&self, report_wait: impl FnMut()) -> Result<Survey, RecoveryError> {
+    /// Collects the evidence. Calls `report_wait` whenever it waits, with a replica that loads its disk
+    /// if there is one.
+    pub async fn survey_cluster(
+        &self,
+        report_wait: impl FnMut(Option<NodeId>),
+    ) -> Result<Survey, RecoveryError> {
         let surveyor = self.create_surveyor(STARTUP_TIMEOUT);
         surveyor.survey_cluster(report_wait).await
     }
@@ -114,7 +124,7 @@ impl Recovery {
     ) -> Result<Plan, RecoveryError> {
         loop {
             let surveyor = self.create_surveyor(Duration::ZERO);
-            let survey = surveyor.survey_cluster(|| {}).await?;
+            let survey = surveyor.survey_cluster(|_| {}).await?;
             let plan = self.create_plan(&survey)?;
             if let Some(change) = plan.find_unconfirmed_change(confirmed, consent) {
                 return Err(RecoveryError::Changed(change));
@@ -132,22 +142,32 @@ impl Recovery {
     }
 
     /// Repeats `installations` until all have finished. A copy of a large state can take any time,
-    /// so only the failure of a replica ends the wait.
+    /// so only the failure of a replica or lasting damage of its sources ends the wait.
     async fn install_history(
         &self,
         installations: &[(NodeId, Installation)],
-    ) -> Result<(), ClientError> {
+    ) -> Result<(), RecoveryError> {
+        let (mut unblocked_at, mut last_height_sum) = (Instant::now(), 0);
         loop {
             let calls = installations.iter().map(async |(node, installation)| {
                 let request = RecoveryRequest::Install(installation.clone().into());
                 let evidence = self.send_request(*node, request).await?;
-                Ok::<_, ClientError>(
-                    evidence.history_id == installation.history_id
-                        && evidence.record.as_ref() == Some(&installation.record),
-                )
+                Ok::<_, ClientError>((*node, evidence))
             });
-            if !try_join_all(calls).await?.contains(&false) {
+            let answers = BTreeMap::from_iter(try_join_all(calls).await?);
+            let is_finished = |(node, installation): &_| is_installed(installation, &answers[node]);
+            if installations.iter().all(is_finished) {
                 return Ok(());
+            }
+            // A replica that still applies blocks may become an intact source.
+            let watermarks = answers.values().filter_map(|it| it.headers.last());
+            let height_sum: u64 = watermarks.map(|header| header.get_height()).sum();
+            let has_advanced = std::mem::replace(&mut last_height_sum, height_sum) != height_sum;
+            let cause = find_blocked_copy(installations, |node| answers.get(&node));
+            match cause.filter(|_| !has_advanced) {
+                Some(cause) if unblocked_at.elapsed() >= DAMAGE_TIMEOUT => return Err(cause.into()),
+                Some(_) => {}
+                None => unblocked_at = Instant::now(),
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

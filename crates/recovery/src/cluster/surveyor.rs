@@ -211,17 +211,18 @@ pub(super) async fn add_older_headers(client: &Client, survey: &mut Survey) {
 pub(super) struct Surveyor<'a> {
     pub(super) client: &'a Client,
     pub(super) excluded_nodes: &'a [NodeId],
-    /// Limit on the wait for a replica that loads its disk, or for enough replicas.
+    /// Limit on the wait for enough replicas. One that loads its disk may have later blocks than its
+    /// peers, and a large state takes minutes, so that wait has no limit.
     pub(super) timeout: Duration,
     /// Whether a partition needs a majority of its replicas, or only one with a state.
     pub(super) is_majority_awaited: bool,
 }
 
 impl Surveyor<'_> {
-    /// Calls `report_wait` before each wait.
+    /// Calls `report_wait` before each wait, with a replica that loads its disk if there is one.
     pub(super) async fn survey_cluster(
         &self,
-        mut report_wait: impl FnMut(),
+        mut report_wait: impl FnMut(Option<NodeId>),
     ) -> Result<Survey, RecoveryError> {
         let start = Instant::now();
         loop {
@@ -232,16 +233,12 @@ impl Surveyor<'_> {
                 (evidence.voting_status == VotingStatus::Loading).then_some(node)
             });
             let mut partitions = 0..survey.partitions().len() as u16;
-            let is_complete = loading_node.is_none()
-                && partitions.all(|it| self.has_enough_replicas(&survey, it, elapsed));
-            if is_complete || start.elapsed() >= self.timeout {
-                if let Some(node) = loading_node {
-                    return Err(RecoveryError::Loading(node));
-                }
+            let is_complete = partitions.all(|it| self.has_enough_replicas(&survey, it, elapsed));
+            if loading_node.is_none() && (is_complete || start.elapsed() >= self.timeout) {
                 add_older_headers(self.client, &mut survey).await;
                 return Ok(survey);
             }
-            report_wait();
+            report_wait(loading_node);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

@@ -35,6 +35,7 @@ fn create_log(log_epoch: u64, chain: &str, committed_height: usize) -> ReplicaEv
         min_tolerance: 1,
         is_detached: false,
         is_log_stalled: false,
+        unreadable_segment: None,
         promised_epoch: log_epoch,
         record: Some(MembershipRecord::new(log_epoch, 0, VoterSet::new(0..3))),
         headers: Vec::from_iter(committed.iter().map(|&header| CommittedHeader {

@@ -88,7 +88,7 @@ impl World<'_> {
             return Ok(());
         }
         // A flipped bit in a paged segment destroys records, and no other copy may have remained. Such
-        // a recovery cannot finish, but it must still give no wrong state.
+        // a recovery cannot finish, but it must name the damage and give no wrong state.
         let is_paged = self.scenario.options.replica.storage.memory_bytes < u64::MAX;
         let may_lack_records = is_beyond_tolerance
             && is_paged
@@ -106,7 +106,7 @@ impl World<'_> {
             });
         }
         require!(
-            has_ended || may_lack_records,
+            has_ended || (may_lack_records && self.recovery.is_copy_blocked),
             "progress",
             "a recovery has not finished {timeout:?} after healing: {:?}",
             self.recovery.plan_error

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kiroa_protocol::{RequestId, Timestamp, VotingStatus};
-use kiroa_recovery::{Plan, Survey, plan_recovery};
+use kiroa_recovery::{Plan, Survey, find_blocked_copy, plan_recovery};
 use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
@@ -27,6 +27,8 @@ pub(super) struct Recovery {
     may_lose_commits: bool,
     /// Why the last survey gave no plan.
     pub(super) plan_error: Option<String>,
+    /// Whether the last round of installations showed damage that `kiroa recover` reports.
+    pub(super) is_copy_blocked: bool,
     /// Identifies the requests of the current round.
     round: RequestId,
     /// `None` is a refusal.
@@ -154,11 +156,13 @@ impl World<'_> {
             return Ok(());
         };
         let answers = &self.recovery.answers;
+        let get_evidence = |node| answers.get(&node)?.as_ref();
         let is_installed = |(node, installation): &(NodeId, Installation)| {
-            matches!(answers.get(node), Some(Some(evidence))
-                if evidence.history_id == installation.history_id
-                    && evidence.record.as_ref() == Some(&installation.record))
+            get_evidence(*node)
+                .is_some_and(|evidence| kiroa_recovery::is_installed(installation, evidence))
         };
+        self.recovery.is_copy_blocked =
+            find_blocked_copy(&installations.started, get_evidence).is_some();
         if installations
             .started
             .iter()

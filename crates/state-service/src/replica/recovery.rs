@@ -9,6 +9,7 @@ use kiroa_protocol::{JobClass, Outbox, RECENT_HEADER_COUNT, ReadRefusal, Timesta
 
 use super::{Event, Replica, actions::run_job};
 use crate::{
+    chain::Chain,
     error::Result,
     installation::{list_durable_blocks, list_installation_entries},
     recovery_request::{Installation, RecoveryRequest, ReplicaEvidence},
@@ -21,6 +22,10 @@ pub(super) enum Attachment {
     /// A recovery has detached it until its restart.
     Detached,
     Installing(Box<Installation>),
+}
+
+fn is_log_hashed(chain: &Chain) -> bool {
+    chain.get_watermark().height + list_durable_blocks(chain).len() as u64 == chain.durable_height()
 }
 
 impl Replica {
@@ -43,11 +48,9 @@ impl Replica {
     fn is_quiescent(&self) -> bool {
         let is_idle = |state: &LoadedState| {
             let (chain, log) = (state.chain(), state.log());
-            let watermark_height = chain.get_watermark().height;
             !log.is_appending()
-                && log.is_header_durable(watermark_height)
-                && watermark_height + list_durable_blocks(chain).len() as u64
-                    == chain.durable_height()
+                && log.is_header_durable(chain.get_watermark().height)
+                && is_log_hashed(chain)
         };
         !self.is_attached()
             && self.get_voting_status() != VotingStatus::Loading
@@ -74,7 +77,8 @@ impl Replica {
                     let (history_id, version) = (installation.history_id, installation.get_start());
                     tracing::warn!(%history_id, %version, "installing a new history");
                     self.detach_replica();
-                    self.catch_up.set_peers(&installation.sources);
+                    // A voter that has caught up may have a segment that is damaged on every source.
+                    self.catch_up.set_peers(&installation.record.set.voters);
                     // A peer serves uncommitted blocks only within one epoch, and promises differ.
                     self.catch_up.end_epoch(installation.record.epoch);
                     self.attachment = Attachment::Installing(installation);
@@ -109,6 +113,11 @@ impl Replica {
         let state = self.slot.get_loaded();
         let chain = state.map(LoadedState::chain);
         let headers = chain.map(|chain| chain.headers().iter_recent(RECENT_HEADER_COUNT));
+        let unreadable_segment = state.and_then(|state| state.storage().find_damaged_file());
+        // Like a hung write, this keeps the replica from ever being quiescent. It has acknowledged no
+        // block that it has not hashed.
+        let is_hashing_blocked =
+            unreadable_segment.is_some() && chain.is_some_and(|chain| !is_log_hashed(chain));
         ReplicaEvidence {
             incarnation: self.incarnation,
             configured_history_id: self.configured_history_id,
@@ -116,7 +125,9 @@ impl Replica {
             voting_status: self.get_voting_status(),
             min_tolerance: self.min_tolerance,
             is_detached: self.is_quiescent(),
-            is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
+            is_log_stalled: is_hashing_blocked
+                || state.is_some_and(|state| state.log().is_stalled(now)),
+            unreadable_segment,
             promised_epoch: self.epochs.durable_promise(),
             record: self.slot.get_durable_record().cloned(),
             headers: headers.into_iter().flatten().collect(),

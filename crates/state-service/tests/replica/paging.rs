@@ -1,6 +1,7 @@
 //! Replicas whose records are on disk.
 
 use kiroa_protocol::{JobClass, Message, ReadRefusal};
+use kiroa_state_service::{RecoveryRequest, ReplicaRequest, ReplicaResponse};
 use kiroa_types::KeyList;
 
 use crate::cluster::Cluster;
@@ -15,6 +16,21 @@ fn create_paged_cluster(replica_count: usize) -> Cluster {
     (storage.memory_bytes, storage.segment_count) = (MEMORY_BYTES, Some(1));
     storage.max_piece_bytes = 1 << 20;
     cluster.start_nodes();
+    cluster
+}
+
+/// Returns a sole replica with the lowest limit that holds its index.
+fn create_cluster_without_cache() -> Cluster {
+    let mut cluster = create_paged_cluster(1);
+    cluster.options.storage.memory_bytes = 0;
+    loop {
+        cluster.options.storage.memory_bytes += 20;
+        cluster.restart_node(0);
+        if cluster.nodes[0].error.is_none() {
+            break;
+        }
+    }
+    cluster.run_heartbeats(300);
     cluster
 }
 
@@ -34,6 +50,11 @@ fn corrupt_last_value(cluster: &Cluster, index: usize) {
     cluster.nodes[index]
         .disk
         .corrupt_bit(&name, 8 * offset as u64);
+}
+
+fn set_segment_unreadable(cluster: &Cluster, is_unreadable: bool) {
+    let ((name, last_offset), disk) = (locate_last_value(cluster, 0), &cluster.nodes[0].disk);
+    (0..=last_offset).for_each(|offset| disk.set_unreadable(&name, offset, is_unreadable));
 }
 
 fn send_keys(cluster: &mut Cluster, height: u64) {
@@ -93,12 +114,7 @@ fn staging_waits_for_the_keys_of_its_height_only() {
 #[test]
 fn p2_sole_replica_refuses_a_failed_read_and_continues_once_its_file_is_readable() {
     let mut cluster = create_paged_cluster(1);
-    let (name, last_offset) = locate_last_value(&cluster, 0);
-    let disk = cluster.nodes[0].disk.clone();
-    let set_unreadable = |is_unreadable| {
-        (0..=last_offset).for_each(|offset| disk.set_unreadable(&name, offset, is_unreadable))
-    };
-    set_unreadable(true);
+    set_segment_unreadable(&cluster, true);
     let attempt = cluster.execute_block(cluster.leader.get_committed(), 0, true);
     cluster.send_read(0, &attempt, 0, &list_keys());
     cluster.run_heartbeats(2000);
@@ -108,7 +124,7 @@ fn p2_sole_replica_refuses_a_failed_read_and_continues_once_its_file_is_readable
     );
     assert_eq!(cluster.probe_versions(0), []);
     assert_eq!(cluster.get_metric(0, "damaged_files"), 1);
-    set_unreadable(false);
+    set_segment_unreadable(&cluster, false);
     cluster.run_heartbeats(500);
     assert_eq!(cluster.probe_versions(0), [(attempt.version, true)]);
     cluster.commit_block(&attempt);
@@ -142,8 +158,7 @@ fn blocked_replica_copies_a_state_once_no_peer_retains_its_version() {
     cluster.options.storage.max_retained_bytes = 1 << 30;
     (0..3).for_each(|index| cluster.restart_node(index));
     cluster.run_heartbeats(300);
-    let (name, last_offset) = locate_last_value(&cluster, 0);
-    (0..=last_offset).for_each(|offset| cluster.nodes[0].disk.set_unreadable(&name, offset, true));
+    set_segment_unreadable(&cluster, true);
     cluster.nodes[0].is_isolated = true;
     cluster.commit_blocks(3 * cluster.options.retained_version_count as u64);
     cluster.nodes[0].is_isolated = false;
@@ -195,4 +210,76 @@ fn memory_below_the_index_stops_the_replica_and_keeps_its_state() {
     cluster.run_heartbeats(300);
     cluster.assert_current(0);
     assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 0);
+}
+
+#[test]
+fn keys_of_a_preloaded_batch_are_opened_before_it_is_ordered() {
+    let mut cluster = create_paged_cluster(1);
+    assert_eq!(cluster.get_metric(0, "bucket_reads"), 0);
+    cluster.send_message(
+        SHARD,
+        0,
+        Message::StoreKeys(KeyList::from_keys(&list_keys())),
+    );
+    assert!(cluster.get_metric(0, "bucket_reads") > 0);
+}
+
+#[test]
+fn parked_read_does_not_repeat_the_reads_that_open_its_keys() {
+    let mut cluster = create_paged_cluster(1);
+    let parent = cluster.announce_next_block();
+    cluster.nodes[0].deferred_classes = vec![JobClass::Disk { height: 2 }];
+    let child = cluster.announce_block(parent.version, 0, true);
+    cluster.send_read(0, &child, 0, &list_keys());
+    assert_eq!(cluster.nodes[0].deferred_jobs.len(), 1);
+}
+
+#[test]
+fn p2_hashing_is_repeated_after_a_failed_read_and_a_recovery_does_not_wait_for_it() {
+    let mut cluster = create_cluster_without_cache();
+    let is_log_stalled = |cluster: &mut Cluster| {
+        let request = ReplicaRequest::Recovery(RecoveryRequest::GetEvidence);
+        let Ok(ReplicaResponse::Evidence(evidence)) = cluster.send_request(0, request) else {
+            panic!("expected evidence");
+        };
+        evidence.is_log_stalled
+    };
+    cluster.nodes[0].deferred_classes = vec![JobClass::Critical];
+    let attempt = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    while cluster.get_metric(0, "staged_versions") == 0 {
+        let (job, now) = (cluster.nodes[0].deferred_jobs.remove(0), cluster.now);
+        cluster.get_endpoint(0).handle_completion(now, job());
+        cluster.advance_time(1);
+    }
+    assert!(!is_log_stalled(&mut cluster));
+    set_segment_unreadable(&cluster, true);
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(1000);
+    assert_eq!(cluster.probe_versions(0), [(attempt.version, true)]);
+    assert_eq!(cluster.probe_status(0).versions[0].outcome, None);
+    assert!(is_log_stalled(&mut cluster));
+    set_segment_unreadable(&cluster, false);
+    cluster.run_heartbeats(500);
+    assert!(cluster.probe_status(0).versions[0].outcome.is_some());
+    assert!(!is_log_stalled(&mut cluster));
+    cluster.commit_block(&attempt);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn staging_waits_for_a_merge_while_the_changes_exceed_the_memory_limit() {
+    let mut cluster = create_cluster_without_cache();
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    let blocked = (0..8).find_map(|_| {
+        let attempt = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+        let is_staged = cluster.probe_versions(0) == [(attempt.version, true)];
+        if is_staged {
+            cluster.commit_block(&attempt);
+        }
+        (!is_staged).then_some(attempt)
+    });
+    let attempt = blocked.expect("the overlay has grown without a bound");
+    assert!(attempt.version.height > 1);
+    cluster.release_jobs(0);
+    assert_eq!(cluster.probe_versions(0), [(attempt.version, true)]);
 }

@@ -114,3 +114,23 @@ fn p3_replica_serves_catch_up_only_to_peers_with_the_history_on_its_disk() {
         }
     }
 }
+
+#[test]
+fn empty_replica_copies_from_an_installed_voter_that_is_no_source() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    cluster.run_heartbeats(100);
+    cluster.nodes[2].disk.wipe_contents();
+    cluster.nodes[2].is_isolated = true;
+    cluster.restart_node(2);
+    let installation = create_installation(&mut cluster);
+    assert_eq!(installation.sources, [0].into());
+    install_history(&mut cluster, 0, &installation);
+    install_history(&mut cluster, 1, &installation);
+    cluster.advance_time(1000);
+    (cluster.nodes[0].is_isolated, cluster.nodes[2].is_isolated) = (true, false);
+    install_history(&mut cluster, 2, &installation);
+    cluster.advance_time(5000);
+    let evidence = send_step(&mut cluster, 2, RecoveryRequest::GetEvidence);
+    assert_eq!(evidence.record, Some(installation.record));
+}

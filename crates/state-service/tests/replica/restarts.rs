@@ -137,7 +137,13 @@ fn repair_is_reported_as_running_until_the_stop_has_finished_it() {
     cluster.nodes[0].disk.remove_file("identity").unwrap();
     let is_repairing = |cluster: &mut Cluster| {
         let response = cluster.send_request(0, ReplicaRequest::GetRepairStatus);
-        response == Ok(ReplicaResponse::RepairStatus { is_running: true })
+        matches!(
+            response,
+            Ok(ReplicaResponse::RepairStatus {
+                is_running: true,
+                ..
+            })
+        )
     };
     assert!(!is_repairing(&mut cluster));
     cluster.nodes[0].deferred_classes = vec![JobClass::Background];

@@ -137,6 +137,12 @@ impl Storage {
         (ranges.iter()).find_map(|(range, is_lost)| is_lost.then_some(*range))
     }
 
+    /// Returns the name of the file of [`Self::find_damaged_range`]. Does not block.
+    pub fn find_damaged_file(&self) -> Option<String> {
+        let (range, checkpoint) = (self.find_damaged_range()?, self.get_checkpoint());
+        Some(checkpoint.list_from(range.first).first()?.format_name())
+    }
+
     /// Returns the height from which [`Self::repair_headers`] needs headers. Does not block.
     pub fn get_damaged_header_height(&self) -> Option<u64> {
         self.damage
