@@ -4,6 +4,8 @@
 mod decoder_checks;
 #[path = "../../crates/ledger/tests/signatures/differential.rs"]
 mod differential;
+#[path = "../../crates/trie/tests/store/segment_check.rs"]
+mod segment_check;
 mod storage;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ pub use differential::check_signatures;
 use kiroa_ledger::{Envelope, ReceiptProof, Transaction};
 use kiroa_planner::{ChainPlanner, Program, plan_block};
 use kiroa_protocol::Frame;
+pub use segment_check::check_segment;
 pub use storage::{check_data_directory, check_write_set};
 
 /// A decoded frame survives encoding.

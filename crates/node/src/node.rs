@@ -30,6 +30,7 @@ use crate::{
     get_storage_identity, list_versions,
     log_writer::FLUSH_TIMEOUT,
     memory::{compute_memory_share, measure_host_memory},
+    memory_guard::start_memory_guard,
     own_host::check_own_host,
     pools::Pools,
     priority::Priority,
@@ -88,6 +89,9 @@ pub fn run_node(
     raise_descriptor_limit().map_err(NodeError::Resource)?;
     let cluster = Cluster::open(directory)?;
     let node = Node::start(&cluster, node, runtime, genesis, options)?;
+    if let Some(limit_bytes) = node.memory_limit_bytes {
+        start_memory_guard(limit_bytes).map_err(NodeError::Resource)?;
+    }
     if let Some(machine) = node.stopping_machine.clone() {
         let _context = node.api_runtime.handle.enter();
         stop_on_signal(machine).map_err(NodeError::Resource)?;
@@ -129,6 +133,8 @@ pub struct Node {
     reloader_guard: Option<mpsc::Sender<()>>,
     /// `None` for a shard.
     stopping_machine: Option<StoppingMachine>,
+    /// A state node's `storage.memory_bytes`.
+    memory_limit_bytes: Option<u64>,
     /// Holds the lock of the data directory, also for a node that stores nothing in it.
     _disk: Arc<FileDisk>,
 }
@@ -212,8 +218,8 @@ impl Node {
             .resolve_counts(node, &host_nodes, core_count);
         let memory_share_bytes = matches!(node, NodeId::State { .. })
             .then(|| compute_memory_share(measure_host_memory(), &host_nodes));
-        if let Some(share_bytes) = memory_share_bytes {
-            let memory_bytes = settings.divide_memory(share_bytes);
+        let memory_limit_bytes = memory_share_bytes.map(|share| settings.divide_memory(share));
+        if let Some(memory_bytes) = memory_limit_bytes {
             let store_bytes = settings.replica.storage.memory_bytes;
             tracing::debug!(memory_bytes, store_bytes, "divided the memory");
         }
@@ -298,6 +304,7 @@ impl Node {
             _upload_runtime: upload_runtime,
             reloader_guard: None,
             stopping_machine: None,
+            memory_limit_bytes,
             _disk: disk.clone(),
         };
         let launch = Launch {

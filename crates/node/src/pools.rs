@@ -20,6 +20,8 @@ const STATE_BACKGROUND_JOB_COUNT: usize = 3;
 const LOG_THREAD_COUNT: usize = 2;
 /// A disk job waits for about as long as it hashes, so this many for each core keep both busy.
 const DISK_THREADS_PER_CORE: usize = 2;
+/// Each has 128 reads in flight, so more would add only their buffers, whatever the cores.
+const MAX_DISK_THREAD_COUNT: usize = 8;
 
 /// The `[tuning.threads]` table. A count of 0 is derived from the cores and the host's nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,7 +204,8 @@ impl Pools {
         add_bulk_threads(&pools.bulk, options)?;
         let (log_count, background_count) = match node {
             NodeId::State { .. } => {
-                let disk_count = DISK_THREADS_PER_CORE * options.critical_count;
+                let disk_count =
+                    MAX_DISK_THREAD_COUNT.min(DISK_THREADS_PER_CORE * options.critical_count);
                 add_threads(&pools.disk, "disk", disk_count, critical)?;
                 (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT)
             }

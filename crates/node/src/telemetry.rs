@@ -239,14 +239,14 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
     queue.push_back(item);
 }
 
-struct Usage {
-    resident_bytes: u64,
+pub(crate) struct Usage {
+    pub(crate) resident_bytes: u64,
     peak_resident_bytes: u64,
     cpu_time: Duration,
 }
 
 impl Usage {
-    fn measure() -> Self {
+    pub(crate) fn measure() -> Self {
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let read_bytes = |field: &str| {
             let value = status

@@ -220,7 +220,9 @@ impl Reads {
             // A lookback read is not on the path between two blocks, so a prefetch only adds work.
             let is_lookback = key.0 != key.1.session.base_version;
             self.lookback_count += u64::from(is_lookback);
-            self.dispatch_reads(chain, key, vec![read], !is_lookback);
+            // A paged store is already opening the keys, and a prefetch would repeat those reads.
+            let is_resident = chain.is_some_and(|chain| chain.store().is_resident());
+            self.dispatch_reads(chain, key, vec![read], is_resident && !is_lookback);
         }
     }
 

@@ -244,13 +244,10 @@ pub(crate) fn load_store(
             }
         }),
     };
-    let segments = checkpoint
-        .iter_ranges()
-        .zip(&handles)
-        .map(|(range, handle)| StoredSegment {
-            range,
-            file: handle.clone(),
-        });
+    let segments = handles.iter().map(|handle| StoredSegment {
+        header: handle.header(),
+        file: handle.clone(),
+    });
     let layout = checkpoint.create_layout(identity).map_err(convert_error)?;
     let layout = layout.with_records_per_bucket(options.records_per_bucket);
     let (reader, segments) = (Arc::new(HandleReader), segments.collect());

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::{
     StorageError,
     checkpoint::SegmentEntry,
-    directory::{Directory, NamedFile},
+    directory::{Directory, NamedFile, convert_error, report_damage},
     disk::{FileRead, ImmutableFile, ReadVisitor},
     error::Result,
 };
@@ -98,26 +98,31 @@ impl SegmentEntry {
     /// Opens the file for the store, and checks its length and header.
     pub(crate) fn open_handle(&self, directory: &Directory) -> Result<Arc<SegmentHandle>> {
         let name = self.format_name();
-        let handle = SegmentHandle {
-            path: directory.format_path(&name),
-            file: directory.open_immutable(&name)?,
-            read_error: Mutex::default(),
-        };
+        let (path, file) = (
+            directory.format_path(&name),
+            directory.open_immutable(&name)?,
+        );
         let mut bytes = [0; SegmentHeader::LENGTH];
-        let length = (handle.file.read_at(0, &mut bytes)).and_then(|()| handle.file.get_length());
-        let length = length.map_err(|cause| handle.convert_error(cause))?;
-        SegmentHeader::decode(&bytes)
-            .map_err(|error| error.to_string())
-            .and_then(|header| self.check_header(&header))
+        let length = file.read_at(0, &mut bytes).and_then(|()| file.get_length());
+        let length = length.map_err(|cause| convert_error("read", path.clone(), cause))?;
+        let header =
+            SegmentHeader::decode(&bytes).map_err(|error| report_damage(path.clone(), error))?;
+        self.check_header(&header)
             .and_then(|()| self.check_length(length))
-            .map_err(|reason| handle.report_damage(reason))?;
-        Ok(handle.into())
+            .map_err(|reason| report_damage(path.clone(), reason))?;
+        Ok(Arc::new(SegmentHandle {
+            path,
+            header,
+            file,
+            read_error: Mutex::default(),
+        }))
     }
 }
 
 /// A segment file as the store reads it.
 pub(crate) struct SegmentHandle {
     path: String,
+    header: SegmentHeader,
     file: Box<dyn ImmutableFile>,
     /// The last failed read. The store reports it like damage, but a start must tell them apart.
     read_error: Mutex<Option<StorageError>>,
@@ -136,12 +141,16 @@ impl SegmentHandle {
             .expect("the store has only files of this crate")
     }
 
+    pub(crate) fn header(&self) -> SegmentHeader {
+        self.header
+    }
+
     pub(crate) fn report_damage(&self, reason: impl fmt::Display) -> StorageError {
-        crate::directory::report_damage(self.path.clone(), reason)
+        report_damage(self.path.clone(), reason)
     }
 
     fn convert_error(&self, cause: io::Error) -> StorageError {
-        crate::directory::convert_error("read", self.path.clone(), cause)
+        convert_error("read", self.path.clone(), cause)
     }
 
     /// Remembers `cause`, and returns an error that names the file.

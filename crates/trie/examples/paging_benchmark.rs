@@ -122,14 +122,11 @@ fn derive_key(index: u64) -> Key {
 }
 
 /// The height and file of each segment.
-type Segments = BTreeMap<SegmentRange, (u64, Arc<dyn SegmentFile>)>;
+type Segments = BTreeMap<SegmentRange, (kiroa_trie::SegmentHeader, Arc<dyn SegmentFile>)>;
 
 fn write_segments(options: &Options, segments: &[EncodedSegment]) -> Segments {
     let write_segment = |EncodedSegment { header, bytes }: &EncodedSegment| {
-        (
-            header.range(),
-            (header.height(), write_file(options, &[bytes])),
-        )
+        (header.range(), (*header, write_file(options, &[bytes])))
     };
     segments.iter().map(write_segment).collect()
 }
@@ -175,8 +172,8 @@ fn open_store(
     version: StateVersion,
 ) -> Store {
     let layout = Layout::new(Partitioning::new(1).unwrap(), 0, 32).unwrap();
-    let segments = segments.iter().map(|(&range, (_, file))| StoredSegment {
-        range,
+    let segments = segments.values().map(|(header, file)| StoredSegment {
+        header: *header,
         file: file.clone(),
     });
     let limit = (options.bytes_per_key * options.keys as f64) as u64;
@@ -312,7 +309,11 @@ fn main() {
                 segments.extend(written);
             }
         });
-        let min_height = segments.values().map(|(height, _)| *height).min().unwrap();
+        let min_height = segments
+            .values()
+            .map(|(header, _)| header.height())
+            .min()
+            .unwrap();
         log.retain(|record| record.height > min_height);
         max_rss = max_rss.max(read_status_bytes("VmRSS"));
     }

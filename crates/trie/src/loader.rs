@@ -21,11 +21,11 @@ use crate::{
     workers::run_tasks,
 };
 
-/// A segment file and the key range that it must cover.
+/// A segment file and its header.
 #[derive(Clone, Debug)]
 pub struct StoredSegment {
-    /// The keys that the file covers.
-    pub range: SegmentRange,
+    /// The header at the start of the file.
+    pub header: SegmentHeader,
     /// The open file.
     pub file: Arc<dyn SegmentFile>,
 }
@@ -74,7 +74,7 @@ impl StoreLoader {
         memory_limit: u64,
         segments: Vec<StoredSegment>,
     ) -> Result<Self, StoreError> {
-        let stripes = read_headers(&layout, segments)?;
+        let stripes = group_segments(&layout, segments)?;
         let headers = stripes.iter().flatten().map(|(header, _)| header);
         let heights = headers
             .clone()
@@ -162,20 +162,14 @@ impl StoreLoader {
     }
 }
 
-/// Checks the ranges and headers of `segments`, and divides them among the stripes.
-fn read_headers(
+/// Checks the ranges of `segments`, and divides them among the stripes.
+fn group_segments(
     layout: &Layout,
     segments: Vec<StoredSegment>,
 ) -> Result<Vec<StripeFiles>, StoreError> {
     let mut stripes = vec![Vec::new(); layout.stripe_count()];
-    for StoredSegment { range, file } in segments {
-        let stripe_index = layout.find_range_stripe(range)?;
-        let header = SegmentHeader::decode(&read_bytes(&*file, range, 0..SegmentHeader::LENGTH)?)
-            .map_err(|error| range.report_unreadable(error))?;
-        if header.range() != range {
-            return Err(range.report_unreadable(format_args!("its file covers {}", header.range())));
-        }
-        stripes[stripe_index].push((header, file));
+    for StoredSegment { header, file } in segments {
+        stripes[layout.find_range_stripe(header.range())?].push((header, file));
     }
     for (range, files) in layout.list_stripe_ranges().zip(&stripes) {
         if !range.is_tiled_by(files.iter().map(|(header, _)| header.range())) {

@@ -19,6 +19,9 @@ use crate::{
 
 /// Checking a bucket that was read costs as much as this many lookups in memory.
 const LOOKUPS_PER_BUCKET: usize = 16;
+/// A round ends with the task whose buckets reach this size. A bucket has 40 times the size of its
+/// key, so reading all of a large call's at once would exceed the memory limit.
+const ROUND_BYTES: usize = 1 << 20;
 
 /// The values of some keys, in their order.
 #[derive(Default)]
@@ -43,7 +46,7 @@ pub(crate) fn sort_keys<'a>(keys: impl Iterator<Item = &'a Key>) -> Vec<RecordRe
 
 impl Store {
     /// Calls `attempt` with each of `tasks`, which involve `record_count` records, in parallel and
-    /// until it has a result. Between the rounds, the calling thread reads the buckets that all
+    /// until it has a result. Between the rounds, the calling thread reads the buckets that the
     /// attempts requested, so no worker and no lock waits for a file.
     pub(crate) fn run_attempts<T: Send, O: Send>(
         &self,
@@ -63,11 +66,12 @@ impl Store {
         attempt: impl Fn(&mut T, &mut BucketReads) -> Result<O, Stall> + Sync,
     ) -> Result<Vec<O>, StoreError> {
         let mut results: Vec<_> = tasks.iter().map(|_| None).collect();
-        let mut pending: Vec<_> = (tasks.into_iter().zip(&mut results))
+        let mut ready: Vec<_> = (tasks.into_iter().zip(&mut results))
             .map(|(task, result)| (task, result, BucketReads::default()))
             .collect();
+        let mut waiting = Vec::new();
         loop {
-            let round = run_tasks(pending, record_count, |_, (mut task, result, mut reads)| {
+            let round = run_tasks(ready, record_count, |_, (mut task, result, mut reads)| {
                 match attempt(&mut task, &mut reads) {
                     Ok(output) => *result = Some(output),
                     Err(Stall::Pending) => return Ok(Some((task, result, reads))),
@@ -75,11 +79,19 @@ impl Store {
                 }
                 Ok(None)
             })?;
-            pending = round.into_iter().flatten().collect();
-            if pending.is_empty() {
+            // The tasks that already hold bytes continue first.
+            waiting.splice(..0, round.into_iter().flatten());
+            if waiting.is_empty() {
+                drop(waiting);
                 return Ok(results.into_iter().flatten().collect());
             }
-            let mut lists: Vec<_> = pending.iter_mut().map(|(_, _, reads)| reads).collect();
+            let (mut task_count, mut byte_count) = (0, 0);
+            while task_count < waiting.len() && byte_count < ROUND_BYTES {
+                byte_count += waiting[task_count].2.count_requested_bytes();
+                task_count += 1;
+            }
+            ready = waiting.drain(..task_count).collect();
+            let mut lists: Vec<_> = ready.iter_mut().map(|(_, _, reads)| reads).collect();
             let reader = self.reader.as_deref().unwrap_or(&SerialReader);
             let counts = BucketReads::complete_requests(&mut lists, reader);
             let mut totals = self.read_counts.lock();

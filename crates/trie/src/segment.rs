@@ -20,7 +20,7 @@ use crate::{
     SegmentRange, StoreError,
     buckets::MAX_RUN_DEPTH,
     changes::REFERENCE_BITS,
-    record::{RecordRef, count_packed_bytes, unpack_sorted_records},
+    record::{count_packed_bytes, unpack_sorted_records},
     subtree_hasher::hash_borrowed_subtrees,
 };
 
@@ -127,6 +127,9 @@ impl SegmentHeader {
         let header = Self(header);
         if !header.range().is_valid() {
             return Err(reject(0, "the segment's key range is invalid"));
+        }
+        if header.record_count() > (header.count_record_bytes() / size_of::<Key>()) as u64 {
+            return Err(reject(0, "the segment's record count exceeds its size"));
         }
         Ok(header)
     }
@@ -303,7 +306,9 @@ fn encode_segment(
     let records_length = u32::try_from(packed_records.len())
         .map_err(|_| reject(0, "over 4 GiB of records share 40 key bits"))?;
     let mut buckets = Vec::new();
-    list_buckets(range, &records, limits.max_bucket_records, &mut buckets);
+    // A search among the records themselves would miss the cache at every step.
+    let prefixes = Vec::from_iter(records.iter().map(|(key, _)| key.get_prefix()));
+    list_buckets(range, &prefixes, limits.max_bucket_records, &mut buckets);
     let (mut index, mut rest) = (Vec::with_capacity(buckets.len()), &records[..]);
     for batch in buckets.chunks(HASHED_BUCKET_COUNT) {
         let (mut subtrees, mut end) = (Vec::with_capacity(batch.len()), 0);
@@ -344,17 +349,17 @@ fn encode_segment(
     })
 }
 
-/// Appends the depth and record count of each bucket of `records`, which are those in `range`.
+/// Appends the depth and record count of each bucket of the sorted `prefixes`, which are those in `range`.
 fn list_buckets(
     range: SegmentRange,
-    records: &[RecordRef<'_>],
+    prefixes: &[u64],
     max_count: usize,
     buckets: &mut Vec<(u32, usize)>,
 ) {
-    if records.len() <= max_count.max(1) || range.depth >= MAX_RUN_DEPTH {
-        return buckets.push((range.depth, records.len()));
+    if prefixes.len() <= max_count.max(1) || range.depth >= MAX_RUN_DEPTH {
+        return buckets.push((range.depth, prefixes.len()));
     }
-    let parts = range.divide_items(records, |(key, _)| key.get_prefix());
+    let parts = range.divide_items(prefixes, |&prefix| prefix);
     for (half, part) in range.to_halves().into_iter().zip(parts) {
         list_buckets(half, part, max_count, buckets);
     }

@@ -64,6 +64,8 @@ fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infa
     let ledger = Ledger::from_rules(&cluster.config.rules)
         .context("cannot use the `rules` of cluster.toml")?;
     let genesis = load_genesis(&cluster, arguments.name)?;
+    // SAFETY: any thread may call the function at any time.
+    kiroa_node::register_memory_release(|| unsafe { libmimalloc_sys::mi_collect(true) });
     Ok(run_node(
         &arguments.directory,
         arguments.name,

@@ -72,6 +72,9 @@ impl DirectFile {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(path)?,
             file => file?,
         };
+        // Otherwise every read checks the access time. Only the file's owner may set the flag.
+        _ = rustix::fs::fcntl_getfl(&file)
+            .and_then(|flags| rustix::fs::fcntl_setfl(&file, flags | OFlags::NOATIME));
         let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
         let alignment = match status.map_or(0, |status| status.stx_dio_offset_align) {
             0 => PAGE_BYTES,

@@ -301,3 +301,56 @@ fn spooled_genesis_gives_the_same_files_through_a_power_loss_at_every_operation(
     }
     assert!(spooled_count > 0);
 }
+
+#[test]
+fn start_that_hashes_an_uncommitted_block_tells_damage_from_a_read_error() {
+    for is_corrupt in [true, false] {
+        let (disk, replica) = create_paged_replica(20);
+        let entries = [LogEntry::Block(CHAIN.blocks[21].clone())];
+        replica.0.storage.append(&entries, true).unwrap();
+        for name in list_segment_files(&disk) {
+            let bytes = &disk.export_files()[&name];
+            for offset in bytes.len() - decode_segment(bytes).unwrap().1.len()..bytes.len() {
+                match is_corrupt {
+                    true => disk.corrupt_bit(&name, 8 * offset as u64),
+                    false => disk.set_unreadable(&name, offset, true),
+                }
+            }
+        }
+        let error = open_paged(&disk).unwrap_err();
+        assert!(
+            error.is_unreadable() && error.to_string().contains("segment-"),
+            "{error}"
+        );
+        assert_eq!(error.is_damage(), is_corrupt, "{error}");
+    }
+}
+
+#[test]
+fn repair_merges_a_peers_copy_again_if_it_is_older_than_the_repair() {
+    let ((disk, replica), (_, peer)) = (create_paged_replica(20), create_replica(20));
+    let Recovered { storage, store, .. } = &replica.0;
+    let version = CHAIN.blocks[20].version;
+    for height in 21..=23 {
+        let mut entries = vec![LogEntry::Block(CHAIN.blocks[height as usize].clone())];
+        entries.extend(replica.create_commit_entries(height));
+        storage.append(&entries, true).unwrap();
+    }
+    let range = corrupt_record(&disk);
+    run_scrub_pass(&replica).unwrap();
+    let progress = run_checkpoint_steps(&replica).unwrap();
+    assert_eq!(progress, CheckpointProgress::AwaitingSegment);
+    let records = peer.0.store.export_range(version, range).unwrap();
+    assert!(
+        storage
+            .restore_range(store, range, version, &records)
+            .unwrap()
+    );
+    let progress = run_checkpoint_steps(&replica).unwrap();
+    assert_eq!(progress, CheckpointProgress::Completed);
+    for name in list_segment_files(&disk) {
+        let (header, _) = decode_segment(&disk.export_files()[&name]).unwrap();
+        assert_eq!(header.height(), 23, "{name}");
+    }
+    assert_eq!(open_paged(&disk).unwrap().get_height(), 23);
+}

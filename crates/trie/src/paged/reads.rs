@@ -47,6 +47,10 @@ impl BucketReads {
         self.requests.is_empty()
     }
 
+    pub(crate) fn count_requested_bytes(&self) -> usize {
+        self.requests.last().map_or(0, |last| last.target.end)
+    }
+
     /// Requests the records of `bucket`, unless an earlier call did.
     pub(super) fn request_bucket(&mut self, segment: &PagedSegment, bucket: &Bucket) {
         if bucket.length == 0 {

@@ -72,7 +72,7 @@ impl SegmentReader for Reader {
 pub(crate) struct Files {
     pub(crate) layout: Layout,
     pub(crate) limits: SegmentLimits,
-    segments: BTreeMap<SegmentRange, Arc<dyn SegmentFile>>,
+    segments: BTreeMap<SegmentRange, StoredSegment>,
     /// The write set and the bucket hashes of each block from height 1 on.
     pub(crate) log: Vec<(Bytes, Bytes)>,
     device: Arc<Device>,
@@ -134,7 +134,11 @@ impl Files {
                 bytes: segment.bytes.clone(),
                 device: self.device.clone(),
             });
-            self.segments.insert(range, file.clone());
+            let stored = StoredSegment {
+                header: segment.header,
+                file: file.clone(),
+            };
+            self.segments.insert(range, stored);
             file
         };
         segments.iter().map(write_segment).collect()
@@ -162,10 +166,7 @@ impl Files {
         version: StateVersion,
     ) -> Result<Store, StoreError> {
         assert_eq!(version.height, self.log.len() as u64);
-        let segments = self.segments.iter().map(|(&range, file)| StoredSegment {
-            range,
-            file: file.clone(),
-        });
+        let segments = self.segments.values().cloned();
         let mut loader = StoreLoader::new(
             self.layout,
             Arc::new(Reader),

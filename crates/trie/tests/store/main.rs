@@ -10,3 +10,5 @@ mod model;
 mod paged_histories;
 mod paging;
 mod refusals;
+#[expect(unreachable_pub, reason = "the fuzz crate exports its function")]
+mod segment_check;

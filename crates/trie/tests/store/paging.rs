@@ -354,3 +354,17 @@ fn reads_are_right_while_blocks_are_hashed_and_stripes_are_paged_out_and_merged(
     });
     assert!(!store.is_resident());
 }
+
+#[test]
+fn p2_mutated_segment_with_valid_checksums_gives_no_wrong_value() {
+    assert!(crate::segment_check::check_segment(&[]));
+    let mut accepted_count = 0;
+    for offset in 0..3000_u16 {
+        let [low, high] = offset.to_le_bytes();
+        for byte in [0, 9, 0xff] {
+            accepted_count += usize::from(crate::segment_check::check_segment(&[low, high, byte]));
+        }
+    }
+    // A paged store finds a changed record only when it reads it.
+    assert!((1000..9000).contains(&accepted_count), "{accepted_count}");
+}
