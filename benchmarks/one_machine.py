@@ -27,6 +27,9 @@ ROW_FLAGS = {
     "base": "--interval 300ms --blocks 53",
     "sustained": "--transactions 60000 --interval 200ms --blocks 53",
     "forwarded": f"{LARGE_FLAGS} --through-coordinator",
+    "paged": "--workload uniform --accounts 200000000 --signers 50000000 --partitions 2"
+    " --replicas 1 --transactions 2000 --interval 300ms --blocks 203"
+    " --set storage.memory_bytes=1000000000",
     "unpaced": "--transactions 100000 --blocks 100",
 }
 DEFAULT_ROWS = ["preloaded", "whole", "base-late"]
@@ -61,12 +64,20 @@ def format_report(name: str, report: Any) -> str:
         f"{it['stage'][:4]} {it['last_node_ms']:.0f} {abbreviate_node(it['last_node'])}"
         for it in slowest["stages"]
     )
+    paging = ""
+    if read_count := report["counters"].get("bucket_reads"):
+        setup = report["setup"]
+        copy_count = block_count * setup["workload"]["transaction_count"] * setup["replicas"]
+        paging = (
+            f" {read_count / copy_count:.2f} cold keys a transaction,"
+            f" peak memory {roles['state']['peak_bytes_per_key']:.1f} bytes a key,"
+        )
     return (
         f"{name}: p50 {latency['p50']:.1f} p99 {latency['p99']:.1f} max {latency['max']:.0f} ms,"
         f" cpu {sum(cpu_us):.1f} us/tx ({'+'.join(f'{value:.1f}' for value in cpu_us)}),"
         f" {report['transactions_per_second'] / 1e6:.2f} M/s,"
         f" {traffic['messages'] / block_count:.0f} messages and"
-        f" {traffic['message_bytes'] / block_count / 1e6:.1f} MB a block,"
+        f" {traffic['message_bytes'] / block_count / 1e6:.1f} MB a block,{paging}"
         f" verified {report['verified_block_count']}/{block_count}\n"
         f" median: {', '.join(medians)}\n"
         f" slowest, {slowest['height']}: {', '.join(slowest_stages)}"

@@ -40,8 +40,13 @@ The simulator found two defects in the first 1,500 seeds with failed and damaged
 - A checkpoint took every file that was written since it began for current. A peer's copy is such a file, but has the height of its request, so a repair
   ended while a start still needed older log. An assertion caught it in 7 seeds.
 
-**Open.** A paged replica with a damaged segment can be the only source of a `kiroa recover`, which then cannot fill the other replicas. The simulator
-skips the recovery of a cluster that is beyond its tolerance and has a flipped bit under a memory limit.
+A `kiroa recover` beside a damaged segment waited for ever in two ways. The first guess, that no source could fill the others, was only one of them:
+
+| case | remedy |
+|---|---|
+| Every source has the damage. | The evidence names the file, and the command fails after 10 s without progress. The simulator requires that of a recovery that does not end. |
+| A voter that has caught up has the segment, but only sources were asked. | Every voter of the first record is a peer. |
+| A lagging replica has logged blocks that it cannot hash, so it never becomes quiescent, although three others are intact. | It counts as one whose log write hangs, and is left out. It has acknowledged none of those blocks. |
 
 ## The memory budget
 
@@ -56,7 +61,30 @@ The first guess of 64 MiB for the process itself was wrong. With a budget of 140
 | `MIMALLOC_PURGE_DELAY=0` | 133 MB | 0.97 |
 
 So about 90 MB were freed pages that the allocator had not returned yet. Returning them at once cost too much, and the base is now 160 MiB. This excess
-should grow with the rate of reads and merges; the eighth for buffers has to cover that, which is not measured at peak load.
+should grow with the rate of reads and merges, so no fixed division covers it.
+
+With the larger base, a node with 224 MiB still reached 494 MiB under a backlog, on 32 overloaded cores. Three changes were made together, and their separate gains are not measured:
+
+| change | cause that it removes |
+|---|---|
+| at most 8 threads for disk jobs | There were 64, each with a ring's buffers, the buckets of its call and its own allocator pages. |
+| a call reads about 1 MiB of buckets at a time | A bucket has 40 times the size of its key, and a call held all of its own. |
+| a thread releases the allocator's free pages within 64 MiB of the limit | They are now a cache that yields, and a node far from its limit pays nothing. A shorter delay for all nodes would have slowed resident ones. |
+
+On four cores, 100 unpaced blocks of 2,000 transfers among a million keys took 399 to 437 MiB of 224 before, and 210 in one run after.
+
+## At scale
+
+[The manual](../docs/scale.md#state-on-disk) has the figures. The question for separate machines was whether two cores and their virtual disk can carry a sixteenth of each load.
+
+- The disk is the limit, not the engine: `fio` gets 105,000 to 120,000 reads a second with 1, 4 or 16 jobs. The guess that 16 rings of depth 128 overfill the queue and lose
+  throughput was wrong, and the scheduler `none` gains about 5%. Blocks reach 70,000 to 85,000, because a call hashes between its reads and merges share the disk.
+- So only fewer reads help. A filter for absent keys would save one of four on the reading replica, which is a quarter with one replica and a tenth with three. It was not built,
+  because an answer from a filter is not checked against the tree.
+- Under a backlog, a transfer took 3.8 reads on each replica instead of 3.3, with 21 retries and 23 hedged reads in 203 blocks. A parked read also ran a prefetch beside the job that opened the same keys, and no longer does; the gain is not measured.
+- A transfer took 46 ms for each piece of 3.2 MB, of which the source merged for 18. Neither side was busy. The source could prepare the next piece while it sends one.
+- A start read every header twice, the second time on one thread, and no longer does.
+- The reference for 5 billion keys shares one scan among all block files. It still took about 30 minutes on 32 cores, three times the estimate, mostly in the serial execution of 88 million transfers.
 
 ## Hashing while outputs arrive (not built)
 

@@ -123,8 +123,8 @@ The restart after those blocks took 2.0 and 2.7 s; they are about a third of a m
 million keys was cut off by the script's limit of 130 s. Blocks reach 80,000 to 105,000 reads a second. The CPU time is
 about twice the prototype's 9 to 12 µs; the trie has 7 of it, and the rest was not profiled.
 
-`nomt` printed no row for 50 million keys within its limit of 110 s, probably because it was still loading, so there is
-no comparison. With 3 million keys on a busy machine, both gave the same roots.
+`nomt` printed no row for 50 million keys within 110 s, when it was loaded one key range at a time. With commits that span
+all ranges it loads 100 million, and [the manual](../docs/scale.md#one-machine) has the comparison.
 
 ## Limits
 

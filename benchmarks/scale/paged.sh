@@ -7,6 +7,7 @@
 #   paged.sh init LAYOUT [FLAG...]    once; then copy LAYOUT to every machine
 #   paged.sh genesis LAYOUT HOST      on every machine: writes the segment files, once for all rows
 #   paged.sh run LAYOUT HOST ROW      on every machine; the nodes keep running
+#   paged.sh stop LAYOUT              on every machine, before the next row
 #   paged.sh restart LAYOUT HOST      on a replica's machine: kills it, and times its start
 #   paged.sh refill LAYOUT HOST       the same with an empty disk; use it during the row `long`
 #
@@ -116,6 +117,7 @@ init)
   ;;
 genesis) write_segments "$3" ;;
 run) run_row "$3" "$4" ;;
+stop) run_nodes stop ;;
 restart)
   run_nodes signal KILL
   run_nodes stop

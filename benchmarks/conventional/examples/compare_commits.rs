@@ -31,6 +31,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const KEYS_PER_READ: usize = 1_000;
 /// `nomt` reads synchronously, so it needs threads to keep the disk busy.
 const NOMT_READER_COUNT: usize = 64;
+const NOMT_LOAD_CACHE_MIB: usize = 4096;
+const NOMT_LOAD_COMMIT_COUNT: u64 = 8;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Engine {
@@ -41,9 +43,9 @@ enum Engine {
 #[derive(Parser)]
 struct Arguments {
     engine: Engine,
-    /// Directory for the temporary database.
-    #[arg(long, default_value = ".")]
-    data_dir: PathBuf,
+    /// The database. If it does not exist, the program only creates it, which may use more cores.
+    #[arg(long)]
+    database: PathBuf,
     /// Number of keys.
     #[arg(long, default_value_t = 50_000_000)]
     keys: u64,
@@ -215,11 +217,9 @@ fn commit_to_replica(Recovered { storage, store, .. }: &Recovered, keys: &[Key])
 }
 
 fn measure_kiroa(arguments: &Arguments, path: &Path) -> Result<()> {
-    drop(open_replica(
-        arguments,
-        path,
-        Some(&Counters(arguments.keys)),
-    )?);
+    if !path.exists() {
+        return open_replica(arguments, path, Some(&Counters(arguments.keys))).map(drop);
+    }
     let (replica, is_done) = (open_replica(arguments, path, None)?, AtomicBool::new(false));
     std::thread::scope(|scope| {
         let merger = scope.spawn(|| {
@@ -243,28 +243,45 @@ fn measure_kiroa(arguments: &Arguments, path: &Path) -> Result<()> {
 }
 
 fn measure_nomt(arguments: &Arguments, path: &Path) -> Result<()> {
-    let open_database = |cache_mib| {
+    let open_database = |cache_mib, is_loaded| {
         let mut options = nomt::Options::new();
         options.path(path);
         options.commit_concurrency(rayon::current_num_threads());
         options.page_cache_size(cache_mib);
         options.leaf_cache_size(cache_mib);
         options.hashtable_buckets((arguments.keys / 80).max(600_000) as u32);
-        options.warm_up(true);
+        options.warm_up(is_loaded);
+        // As with Kiroa's index, the top of the tree is in memory from the start.
+        options.page_cache_upper_levels(3);
+        options.prepopulate_page_cache(is_loaded);
         Nomt::<Blake3Hasher>::open(options)
     };
     let cache_mib = ((arguments.bytes_per_key * arguments.keys) >> 21).max(1) as usize;
-    let database = open_database(cache_mib)?;
+    let is_loaded = path.exists();
+    let database = open_database(
+        if is_loaded {
+            cache_mib
+        } else {
+            NOMT_LOAD_CACHE_MIB
+        },
+        is_loaded,
+    )?;
     let convert_write =
         |key: &Key, value: Value| (key.0, KeyReadWrite::Write(Some(value.as_bytes().to_vec())));
-    for first_byte in 0..256 {
-        let mut records = Counters(arguments.keys).list_records(first_byte);
-        records.par_sort_unstable_by_key(|(key, _)| *key);
-        let writes = records
-            .iter()
-            .map(|(key, value)| convert_write(key, *value));
-        let session = database.begin_session(SessionParams::default());
-        session.finish(writes.collect())?.commit(&database)?;
+    if !is_loaded {
+        // `nomt` divides its threads by key range, so each commit spans the whole range.
+        for remainder in 0..NOMT_LOAD_COMMIT_COUNT {
+            let first_bytes = (remainder..256).step_by(NOMT_LOAD_COMMIT_COUNT as usize);
+            let list_records = |byte| Counters(arguments.keys).list_records(byte);
+            let mut records = Vec::from_iter(first_bytes.flat_map(list_records));
+            records.par_sort_unstable_by_key(|(key, _)| *key);
+            let writes = records
+                .iter()
+                .map(|(key, value)| convert_write(key, *value));
+            let session = database.begin_session(SessionParams::default());
+            session.finish(writes.collect())?.commit(&database)?;
+        }
+        return Ok(());
     }
     let readers = rayon::ThreadPoolBuilder::new()
         .num_threads(NOMT_READER_COUNT)
@@ -284,10 +301,8 @@ fn measure_nomt(arguments: &Arguments, path: &Path) -> Result<()> {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let directory = tempfile::tempdir_in(&arguments.data_dir)?;
-    let path = directory.path().join("database");
     match arguments.engine {
-        Engine::Kiroa => measure_kiroa(&arguments, &path),
-        Engine::Nomt => measure_nomt(&arguments, &path),
+        Engine::Kiroa => measure_kiroa(&arguments, &arguments.database),
+        Engine::Nomt => measure_nomt(&arguments, &arguments.database),
     }
 }
