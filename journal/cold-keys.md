@@ -84,7 +84,7 @@ On four cores, 100 unpaced blocks of 2,000 transfers among a million keys took 3
 - Under a backlog, a transfer took 3.8 reads on each replica instead of 3.3, with 21 retries and 23 hedged reads in 203 blocks. A parked read also ran a prefetch beside the job that opened the same keys, and no longer does; the gain is not measured.
 - A transfer took 46 ms for each piece of 3.2 MB, of which the source merged for 18. Neither side was busy. The source could prepare the next piece while it sends one.
 - A start read every header twice, the second time on one thread, and no longer does.
-- The reference for 5 billion keys shares one scan among all block files. It still took about 30 minutes on 32 cores, three times the estimate, mostly in the serial execution of 88 million transfers.
+- The reference for 5 billion keys shares one scan among all block files. It still took 33 minutes on 32 cores, three times the estimate, mostly in the serial execution of 88 million transfers.
 
 ## Hashing while outputs arrive (not built)
 

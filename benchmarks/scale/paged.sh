@@ -11,6 +11,9 @@
 #   paged.sh restart LAYOUT HOST      on a replica's machine: kills it, and times its start
 #   paged.sh refill LAYOUT HOST       the same with an empty disk; use it during the row `long`
 #
+# With 16 partitions and 16 shards, `expect` takes 33 minutes on 32 cores; five-billion/ has its result,
+# which can be copied into LAYOUT instead.
+#
 # The rows are base, payday, peak and long. Besides the variables of run.sh:
 #
 #   PARTITIONS   the number of partitions                      16
