@@ -50,7 +50,20 @@ because it drops them after 1,024 blocks, long before a large state has arrived.
 
 Query credentials were not widened to read segments: such a call holds the log and takes a core. The role `backup` is opt-in and has 16 calls.
 
+## Figures
+
+`benchmarks/backup.sh` on an idle 32-core machine, alternating, 50 million keys, 200 blocks; each run with a backup completed one base and began the next:
+
+| | p50 | p99 | slowest |
+|---|---|---|---|
+| without | 32.9, 33.9, 34.0 | 58.2, 41.5, 45.9 | 67.7, 42.5, 53.8 |
+| with | 33.9, 34.2, 35.0 | 40.1, 41.9, 43.1 | 45.3, 55.9, 45.9 |
+
+The p99 of 200 blocks varies more between runs than with the backup; p50 rises by about 1 ms. A restore took 12.6 to 15.2 s and 327 MB. With 10 million
+keys that were partly paged, it took 218 MB. Larger states, logs of hours, and the rate of a remote S3 server were not measured.
+
 ## Wrong guesses
 
 - The S3 test took 129 s, and later hung. SeaweedFS answers but does not close a connection, and the test's HTTP helper read to the end.
+- The backup first treated any problem of the leader as an outage, so it failed its steps during a mere stall.
 - A test waited for the log to be dropped by polling with an export, whose requests held the log.

@@ -30,6 +30,21 @@ Such a node may still get a frame through a relay that lacks the finalization; t
 
 The stand-in moves the message to the front of each frame, behind a tag, and has directory format 5.
 
+The test fails if the next build sends its frames before the finalization: its replicas are then never admitted.
+
+## Figures
+
+`benchmarks/upgrade.py` on an idle 32-core machine: 50 million keys, 16 shards, 4 partitions of 3 replicas, 2 coordinators, one node at a time, 260 blocks of 20,000
+transactions every 300 ms. The restarts and the finalization took about 120 blocks.
+
+| run | p50 | p99 | slowest |
+|---|---|---|---|
+| 1 | 41.3 | 64.4 | 70.2 |
+| 2 | 42.4 | 62.4 | 95.8 |
+| 3 | 45.5 | 79.7 | 83.3 |
+
+A block is in flight for a seventh of its interval, so these runs need not include a leader's stop during a block. Separate machines were not measured.
+
 ## Wrong guesses
 
 - The test first waited for every shard to be usable. While builds are mixed, only the shards of the most common build are.
