@@ -67,3 +67,6 @@ keys that were partly paged, it took 218 MB. Larger states, logs of hours, and t
 - The S3 test took 129 s, and later hung. SeaweedFS answers but does not close a connection, and the test's HTTP helper read to the end.
 - The backup first treated any problem of the leader as an outage, so it failed its steps during a mere stall.
 - A test waited for the log to be dropped by polling with an export, whose requests held the log.
+- A join asked each replica for its heights once, for 1 s, as an export does beside a leader. On a loaded machine it then failed at once. It now waits, as every other call does, and so does `--once` for a leader.
+- Checking the leader's partitions before each log object did not suffice for a split: a base that was being read asked the retired parents for the whole timeout, and the log
+  stood still for 36 s. The export's source now fails as soon as every replica has failed once and the children lead.

@@ -5,12 +5,13 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use kiroa_client::{ApiError, ClientError};
 use kiroa_config::{ClientRole, ClusterConfig};
+use kiroa_protocol::api::ClusterStatus;
 use kiroa_recovery::{ExportOptions, ExportSource, is_elected};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, PieceSource, RangeRecords, SnapshotError, StorageError,
@@ -31,6 +32,9 @@ const LOG_OBJECT_BYTES: usize = 32 << 20;
 /// A log object has at most this many blocks, so that its index stays small.
 const MAX_OBJECT_BLOCKS: u64 = 1024;
 
+/// The pause before a silent leader or partition is asked again.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 /// One partition's blocks that have arrived and are not joined yet.
 type BlockQueue = VecDeque<(BlockRecord, CommittedHeader)>;
 
@@ -39,8 +43,8 @@ pub struct ClusterReader {
     pub(crate) directory: PathBuf,
     pub(crate) runtime: Handle,
     source: ExportSource,
-    partitioning: Partitioning,
-    timeout: Duration,
+    pub(crate) partitioning: Partitioning,
+    pub(crate) timeout: Duration,
 }
 
 fn join_headers(parts: &[CommittedHeader]) -> Result<RootedHeader> {
@@ -106,13 +110,19 @@ impl ClusterReader {
         self.source.client().get_config()
     }
 
-    /// Returns the committed header of a coordinator that has won its election. If that has other
-    /// partitions, as after a split, it first opens the directory again.
-    pub(crate) fn follow_leader(&mut self) -> Result<Header> {
+    /// Returns the status of a coordinator that has won its election.
+    fn query_leader_status(&self) -> Result<ClusterStatus> {
         let (_, status) = self.runtime.block_on(self.source.client().get_status())?;
-        if !is_elected(&status) {
-            return Err(ClientError::from(status.problem.unwrap_or(ApiError::NotActive)).into());
+        match is_elected(&status) {
+            true => Ok(status),
+            false => Err(ClientError::from(status.problem.unwrap_or(ApiError::NotActive)).into()),
         }
+    }
+
+    /// Returns the leader's committed header. If the leader has other partitions, as after a split,
+    /// it first opens the directory again.
+    pub(crate) fn follow_leader(&mut self) -> Result<Header> {
+        let status = self.query_leader_status()?;
         let is_current =
             |it: &Self| status.partitions.len() == usize::from(it.partitioning.partition_count());
         if !is_current(self) {
@@ -148,9 +158,30 @@ impl ClusterReader {
         Some(RootedHeader { header, roots })
     }
 
-    /// Returns the heights that the replicas that answer can supply.
+    /// Returns the heights that the replicas that answer soon can supply.
     pub(crate) fn query_heights(&self) -> Option<RangeInclusive<u64>> {
-        self.source.query_heights()
+        self.source.query_heights(RETRY_INTERVAL)
+    }
+
+    /// Returns the retained heights, once a replica of each partition has answered. The replicas may
+    /// be about to log the last header.
+    pub(crate) fn wait_for_heights(&self) -> Result<RangeInclusive<u64>> {
+        let start = Instant::now();
+        let leader_height = self
+            .query_leader_status()
+            .map_or(0, |it| it.committed.version.height);
+        loop {
+            if let Some(heights) = self.source.query_heights(self.timeout) {
+                return Ok(*heights.start()..=leader_height.max(*heights.end()));
+            }
+            if start.elapsed() >= self.timeout {
+                let timeout = self.timeout;
+                return Err(BackupError::NotCovered(format!(
+                    "a partition has not answered within {timeout:?}"
+                )));
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
     }
 
     /// Returns whether a partition's replicas answer, and none has the block after `height`.

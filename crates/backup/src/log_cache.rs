@@ -78,7 +78,7 @@ impl LogCache {
             while let Some(name) = self.find_object(next_height) {
                 next_height = name.last_height + 1;
             }
-            let batch = source.fetch_log(next_height)?;
+            let batch = source.fetch_log(next_height..=height.max(self.target_height))?;
             assert!(batch.get_name().has_write_set(next_height));
             batch.write_to(&self.store)?;
             self.names.insert(batch.get_name());

@@ -199,13 +199,10 @@ impl Backup {
 
 /// Searches the heights that `cluster` retains backwards, unless `selector` has the height.
 fn find_validator_target(cluster: &ClusterReader, selector: Selector) -> Result<Target> {
-    // Unlike the query of the heights, this call waits for the replicas and names their refusal.
+    // Unlike the query of the heights, this call names the cause of a refusal.
     let config = cluster.get_config();
     cluster.fetch_rules(config.base.version.height)?;
-    let heights = cluster.query_heights();
-    let heights = heights.ok_or(BackupError::NotCovered(
-        "a partition does not answer".to_owned(),
-    ))?;
+    let heights = cluster.wait_for_heights()?;
     let (runtime, rules) = (config.runtime, cluster.fetch_rules(*heights.end())?);
     let is_selected =
         |it: &&Header| selector.header_hash == Some(compute_header_hash(it, &runtime, &rules));
@@ -267,13 +264,12 @@ impl Source {
         })
     }
 
-    /// Fetches a log object with the write set of `height`.
-    pub(crate) fn fetch_log(&self, height: u64) -> Result<LogBatch> {
+    /// Fetches a log object with the write set of the first of `heights`, which are all needed.
+    pub(crate) fn fetch_log(&self, heights: RangeInclusive<u64>) -> Result<LogBatch> {
         match self {
-            Self::Backup(backup) => backup.fetch_log(height),
+            Self::Backup(backup) => backup.fetch_log(*heights.start()),
             Self::Validator(cluster) => {
-                let last_height = cluster.query_heights().map_or(0, |it| *it.end());
-                cluster.fetch_log(&cluster.fetch_header(height - 1)?, last_height.max(height))
+                cluster.fetch_log(&cluster.fetch_header(heights.start() - 1)?, *heights.end())
             }
         }
     }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiroa_types::HistoryId;
 use object_store::{
-    GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, prefix::PrefixStore,
+    GetOptions, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem,
+    prefix::PrefixStore,
 };
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -25,8 +25,6 @@ use crate::{
     object::{Chunk, Object, encode_object, find_index_end, report_damage},
 };
 
-/// Retries of one S3 request. The callers repeat a failed step, or use another source.
-const MAX_RETRY_COUNT: usize = 4;
 /// Number of objects that are downloaded ahead of a sequential reader.
 const PREFETCHED_COUNT: usize = 4;
 /// The first read of an index takes this many bytes, which usually include all of it.
@@ -102,15 +100,8 @@ fn connect_store(location: &Location) -> object_store::Result<Arc<dyn ObjectStor
             Arc::new(directory.with_fsync(true).with_automatic_cleanup(true))
         }
         Location::Bucket { name, prefix } => {
-            let retry = RetryConfig {
-                max_retries: MAX_RETRY_COUNT,
-                ..RetryConfig::default()
-            };
             let builder = AmazonS3Builder::from_env().with_bucket_name(name);
-            Arc::new(PrefixStore::new(
-                builder.with_retry(retry).build()?,
-                &**prefix,
-            ))
+            Arc::new(PrefixStore::new(builder.build()?, &**prefix))
         }
     })
 }

@@ -10,11 +10,13 @@ use std::{
 };
 
 use kiroa_config::ClusterConfig;
+use kiroa_types::Header;
 
 use crate::{
     BackupError, BackupMetrics, ClusterReader, Location,
     base::{BaseIndex, PartName, write_part},
     catalog::{Catalog, Head, is_object_name, separate_damage},
+    cluster::RETRY_INTERVAL,
     error::Result,
     log::{LogIndex, RootedHeader},
     store::Store,
@@ -204,21 +206,32 @@ impl BackupWriter {
             .clone())
     }
 
-    /// Writes at most one log object towards the cluster's committed height.
-    fn advance_log(&mut self) -> Result<()> {
-        let (polled_at, now) = (Instant::now(), SystemTime::now());
-        let committed = match self.cluster.follow_leader() {
-            Ok(header) => header,
-            Err(error) if error.is_fatal() => return Err(error),
+    /// Returns the leader's committed header, and when it was asked. It waits for a leader up to
+    /// the timeout.
+    fn wait_for_leader(&mut self) -> Result<(Header, Instant)> {
+        let start = Instant::now();
+        loop {
+            let polled_at = Instant::now();
+            let error = match self.cluster.follow_leader() {
+                Err(error) if !error.is_fatal() => error,
+                result => return Ok((result?, polled_at)),
+            };
             // The last blocks matter most when the cluster has failed, and replicas may still have them.
-            Err(error) => {
-                if let Some(heights) = self.cluster.query_heights() {
-                    while self.extend_log(*heights.end(), None)?.get_height() < *heights.end() {}
-                    self.update_head()?;
-                }
+            if let Some(heights) = self.cluster.query_heights() {
+                while self.extend_log(*heights.end(), None)?.get_height() < *heights.end() {}
+                self.update_head()?;
+            }
+            if start.elapsed() >= self.cluster.timeout {
                 return Err(error);
             }
-        };
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /// Writes at most one log object towards the cluster's committed height.
+    fn advance_log(&mut self) -> Result<()> {
+        let (committed, polled_at) = self.wait_for_leader()?;
+        let now = SystemTime::now() - polled_at.elapsed();
         let height = committed.version.height;
         let is_new = self
             .log_end
@@ -385,7 +398,20 @@ impl BackupWriter {
     /// before the call, and any base that is due.
     pub fn run_until_current(&mut self) -> Result<u64> {
         self.polled_at = None;
-        while !self.run_step()? {}
+        loop {
+            let partitioning = self.cluster.partitioning;
+            match self.run_step() {
+                Ok(true) => break,
+                Ok(false) => {}
+                Err(error) if error.is_fatal() => return Err(error),
+                // The directory may name another history, or the partitions that have taken over.
+                Err(error) => match self.cluster.reopen() {
+                    Err(cause) if cause.is_fatal() => return Err(cause),
+                    _ if self.cluster.partitioning == partitioning => return Err(error),
+                    _ => self.polled_at = None,
+                },
+            }
+        }
         Ok(self
             .head
             .height
@@ -407,10 +433,6 @@ impl BackupWriter {
             tracing::warn!(%error, "the backup makes no progress");
             self.metrics.0.lock().error_count += 1;
             thread::sleep(self.options.log_interval);
-            // A directory that is being replaced is read again after the next error.
-            if let Some(error) = self.cluster.reopen().err().filter(BackupError::is_fatal) {
-                return error;
-            }
         }
     }
 }

@@ -31,7 +31,7 @@ pub(crate) struct Arguments {
     #[arg(long = "validator", value_name = "BUNDLE", group = "sources")]
     validators: Vec<PathBuf>,
     /// Leave a validator once no replica of a partition has answered usefully for this long
-    #[arg(long, default_value = "30s", value_parser = kiroa_harness::parse_duration)]
+    #[arg(long, default_value = "2m", value_parser = kiroa_harness::parse_duration)]
     timeout: Duration,
     /// Print one JSON object
     #[arg(long)]

@@ -111,6 +111,22 @@ fn add_backup_client(fixture: &Fixture) -> PathBuf {
     fixture.cluster.get_client_bundle("archive")
 }
 
+/// Splits the partitions and starts the children. Returns the parents.
+fn start_split(fixture: &mut Fixture) -> Vec<NodeId> {
+    run_successfully(&mut fixture.create_command("cluster split"));
+    let (nodes, parents) = (
+        fixture.list_nodes(),
+        fixture.cluster.config.list_state_nodes(),
+    );
+    fixture.cluster = kiroa_config::Cluster::open(&fixture.cluster.directory).unwrap();
+    let children = fixture
+        .list_nodes()
+        .into_iter()
+        .filter(|it| !nodes.contains(it));
+    fixture.supervisor.start_nodes(children).unwrap();
+    parents
+}
+
 /// Sends an HTTP request without a body to a server on loopback, and returns the response's lines.
 fn send_request(
     port: u16,
@@ -376,14 +392,7 @@ fn backups_follow_a_split_whether_they_run_during_it_or_return_after_it() {
     wait_for_coverage(&running_location, &["1 to 1"]);
     (2..=4).for_each(|height| fixture.submit_prefix(height));
 
-    run_successfully(&mut fixture.create_command("cluster split"));
-    let parents = fixture.list_nodes();
-    fixture.cluster = kiroa_config::Cluster::open(&fixture.cluster.directory).unwrap();
-    let children = fixture
-        .list_nodes()
-        .into_iter()
-        .filter(|it| !parents.contains(it));
-    fixture.supervisor.start_nodes(children).unwrap();
+    start_split(&mut fixture);
     // The bundle still names the parent.
     wait_until("the children have taken over", || {
         let result = tokio::runtime::Runtime::new()
@@ -406,6 +415,61 @@ fn backups_follow_a_split_whether_they_run_during_it_or_return_after_it() {
             height,
         );
     }
+}
+
+#[test]
+fn base_continues_from_the_children_without_waiting_for_the_parents_of_a_split() {
+    let mut fixture = Fixture::start(
+        "dense",
+        &format!("--shards 1 --partitions 1 {SMALL_PIECES}"),
+    );
+    let location = get_location(&fixture);
+    // Only a failed request can reveal the split, and the timeout would outlast the test.
+    let arguments = "--once --log-interval 1h --timeout 1h --max-base-rate 8000";
+    let mut backup = Process(create_backup_command(&fixture, arguments).spawn().unwrap());
+    wait_until("the base has a part", || {
+        !list_files(&location.join("segments")).is_empty()
+    });
+    let pid = rustix::process::Pid::from_child(&backup.0);
+    rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+
+    let parents = start_split(&mut fixture);
+    run_successfully(&mut fixture.create_command("cluster wait --timeout 120s"));
+    fixture.supervisor.kill_nodes(parents).unwrap();
+    fixture.submit_prefix(3);
+    rustix::process::kill_process(pid, rustix::process::Signal::CONT).unwrap();
+    wait_until("the backup has ended", || {
+        backup.0.try_wait().unwrap().is_some()
+    });
+    assert!(backup.0.wait().unwrap().success());
+    assert_creates_height(create_restore_command(&location, "--height 0"), 0);
+}
+
+#[test]
+fn backup_and_join_wait_for_a_partition_that_is_down() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
+    fixture.submit_prefix(3);
+    let header_hash = fixture.get_status()["header_hash"].clone();
+    let mut join = create_command("join --timeout 120s --trusted-header-hash");
+    join.args([header_hash.as_str().unwrap(), "--validator"])
+        .arg(&fixture.cluster.directory);
+    let mut backup = create_backup_command(&fixture, "--once --timeout 120s");
+    let nodes = [
+        NodeId::Coordinator(0),
+        NodeId::State {
+            partition: 1,
+            replica: 0,
+        },
+    ];
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_creates_height(join, 3));
+        scope.spawn(|| run_successfully(&mut backup));
+        // The length of the outage. A command that is still starting by then passes too.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        fixture.supervisor.start_nodes(nodes).unwrap();
+    });
+    wait_for_coverage(&get_location(&fixture), &["3 to 3"]);
 }
 
 #[test]

@@ -114,12 +114,10 @@ impl ExportSource {
         &self.client
     }
 
-    /// Returns the heights that every exported partition can supply, by the replicas that answer.
-    pub fn query_heights(&self) -> Option<RangeInclusive<u64>> {
-        let (heights, partitions) = (
-            self.collect_heights(HEIGHTS_TIMEOUT),
-            &self.options.partitions,
-        );
+    /// Returns the heights that every exported partition can supply, by the replicas that answer
+    /// within `max_wait`.
+    pub fn query_heights(&self, max_wait: Duration) -> Option<RangeInclusive<u64>> {
+        let (heights, partitions) = (self.collect_heights(max_wait), &self.options.partitions);
         Some(heights.find_lowest_height(partitions, 0)..=heights.find_common_height(partitions)?)
     }
 
@@ -152,6 +150,12 @@ impl ExportSource {
         self.runtime
             .block_on(call)
             .is_ok_and(|it| !it.is_log_stalled)
+    }
+
+    /// Returns whether the children of the partitions that it reads have taken over.
+    fn is_layout_retired(&self) -> bool {
+        self.client.get_config().get_partition_id(0).layout > self.layout
+            && self.runtime.block_on(find_current_layout(&self.client)) > self.layout
     }
 
     /// Makes the next request for `partition` go to another replica first.
@@ -482,6 +486,11 @@ impl PieceSource for ExportSource {
                 Some(Err(error)) => error.to_string(),
             };
             failure_count += 1;
+            if failure_count >= self.list_indexes(partition).len() && self.is_layout_retired() {
+                return Err(format!(
+                    "the partitions have been split; last cause: {cause}"
+                ));
+            }
             if start.elapsed() >= self.options.timeout
                 && failure_count >= self.list_indexes(partition).len()
             {

@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -51,6 +51,8 @@ pub(crate) struct Import<'a> {
     /// Without its base and runtime.
     spec: ClusterSpec,
     clients: BTreeMap<String, ClientRole>,
+    /// Holds the snapshot, if that is not needed once the nodes have their parts.
+    assembly_directory: Option<PathBuf>,
 }
 
 impl NewCluster {
@@ -75,6 +77,7 @@ impl NewCluster {
             directory,
             spec,
             clients,
+            assembly_directory: None,
         })
     }
 }
@@ -140,12 +143,22 @@ impl Import<'_> {
             }
             let identity = kiroa_node::get_storage_identity(&cluster.config, partition, replica);
             let disk = Arc::new(FileDisk::open(directory)?);
-            Ok(kiroa_storage::write_bootstrap_marker(disk, &identity)?)
+            kiroa_storage::write_bootstrap_marker(disk, &identity)?;
+            // Only cluster.toml follows, after which no repeated command would remove these.
+            if cluster.directory == self.directory
+                && cluster.config.list_nodes().last() == Some(&node)
+            {
+                fs::remove_dir_all(&staging_directory)?;
+                self.assembly_directory
+                    .iter()
+                    .try_for_each(fs::remove_dir_all)?;
+            }
+            Ok(())
         };
         kiroa_config::write_cluster(self.directory, &self.spec, &|cluster, node| {
             prepare_data(cluster, node).map_err(io::Error::other)
         })?;
-        Ok(fs::remove_dir_all(staging_directory)?)
+        Ok(())
     }
 
     /// Verifies the snapshot, and creates the cluster from it.
@@ -192,7 +205,7 @@ impl Import<'_> {
     /// Fetches the state that `selector` names from `sources`, creates the cluster from it, and
     /// prints the result.
     pub(crate) fn assemble_cluster(
-        self,
+        mut self,
         runtime: &Handle,
         sources: &[Source],
         selector: Selector,
@@ -205,6 +218,7 @@ impl Import<'_> {
         let lock = File::open(&path)?;
         lock.try_lock()
             .with_context(|| format!("another process may be writing {}", path.display()))?;
+        self.assembly_directory = Some(path.clone());
         let summary = run_with_progress(|report_progress| {
             let snapshot = Assembly::open(runtime, sources, target, &path)
                 .and_then(|assembly| assembly.fetch_snapshot(report_progress))
@@ -218,7 +232,6 @@ impl Import<'_> {
             };
             self.create_cluster(opened, report_progress)
         })?;
-        fs::remove_dir_all(&path)?;
         summary.print(is_json)?;
         print_next_steps(directory, &summary);
         Ok(())
