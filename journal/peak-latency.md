@@ -56,11 +56,14 @@ others, because of a slow machine or a late read, and the executor can do nothin
 | neither | 158, 96 | 30, 27 |
 
 The machines' load moved the first column by 60 ms between runs. On set A, with the slow executor, pacing had given 127 against 138 ms in
-one pair. On one idle machine, three runs each took 111 to 115, 110 to 113 and 107 to 114 ms. Groups also cost 31% more updates, 25% more
+one pair. On one idle machine, three runs each took 111 to 115, 110 to 113 and 107 to 114 ms. Groups also cost 31% more updates, 15% to 40% more
 of the executor's CPU, and the replica's check that only one slice sets a key. Both were removed.
 
 Instead, the executor *binds* each request when it arrives: it finds the shared cells and loads their base values. That needs no order,
 because all slices prefetch at one version. Only the rules then wait for the late slice. It replies once, after the last request.
+I expected binding to be half of the work. In `benches/chains.rs` it is 27% for a lone peak block, and about 50% at a depth of 32.
+At that depth the whole took 97 and 98 ns a transaction against 80 and 96 before, on a machine with a load average of 280. That
+shows no gain, and does not exclude a loss of a tenth.
 
 A slice is idle while it awaits that reply, and two thirds of its `skewed` updates are already final. It now sends those first, as a
 separate part of its output, if it has 2,048 for each partition. Smaller slices would pay 12 more messages for less than 1 ms.

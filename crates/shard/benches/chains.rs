@@ -141,6 +141,24 @@ fn measure_passes<Step: FnMut(usize)>(
     (0..PASS_COUNT).map(measure_pass).min().unwrap()
 }
 
+/// Returns the share of the serial executor's time that follows the request of slice 0, if that
+/// arrives last in every block.
+fn measure_ordered_share(blocks: &[Block], costs: &[Costs], depth: usize) -> f64 {
+    let (mut executor, mut times) = (SerialExecutor::new(), [Duration::ZERO; 2]);
+    for (index, (block, Costs { requests, .. })) in blocks.iter().zip(costs).enumerate() {
+        let (read_height, slice_count) = (get_read_height(index, depth), requests.len() as u16);
+        executor
+            .begin_block(block.context(), read_height, slice_count)
+            .unwrap();
+        for slice in (0..slice_count).rev() {
+            let (start, request) = (Instant::now(), &requests[usize::from(slice)]);
+            executor.add_request(&Ledger, slice, request).unwrap();
+            times[usize::from(slice == 0)] += start.elapsed();
+        }
+    }
+    times[1].div_duration_f64(times[0] + times[1])
+}
+
 fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
     let plan_time = measure_passes(depth..costs.len(), || {
         let mut planner = ChainPlanner::new();
@@ -178,10 +196,11 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
         )
     });
     println!(
-        "| {label} | {:.0}% | {:.2} | {:.0} | {:.1} | {:.1} | {:.0} | {} | {:.1} |",
+        "| {label} | {:.0}% | {:.2} | {:.0} | {:.0}% | {:.1} | {:.1} | {:.0} | {} | {:.1} |",
         100.0 * compute_mean(&|costs| costs.dependent_count),
         plan_time.as_secs_f64() * 1e3 / block_count as f64,
         serial_time.as_nanos() as f64 / transaction_count,
+        100.0 * measure_ordered_share(blocks, costs, depth),
         compute_mean(&|costs| costs.requests.iter().map(Bytes::len).sum()),
         compute_mean(&|costs| costs.reply_bytes),
         compute_mean(&|costs| costs.output_bytes),
@@ -206,9 +225,9 @@ fn main() {
     let measured_count = MEASURED_TRANSACTIONS.div_ceil(block_size).max(2);
     let names: Vec<_> = arguments.collect();
     println!(
-        "| workload | depth | slices | dependent | plan ms | serial ns/tx | request B/tx | reply B/tx \
+        "| workload | depth | slices | dependent | plan ms | serial ns/tx | in order | request B/tx | reply B/tx \
          | output B/tx | declare, link, execute, output ns/tx | summary B/tx |\n{}|",
-        "|---".repeat(11)
+        "|---".repeat(12)
     );
     let mut genesis = None;
     for kind in WorkloadKind::ALL {

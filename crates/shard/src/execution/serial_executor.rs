@@ -47,7 +47,7 @@ struct BlockProgress {
     replies: PendingReplies,
 }
 
-/// A request whose shared cells are found and loaded. That half of the work needs no order, so it
+/// A request whose shared cells are found and loaded. That work needs no order, so it
 /// overlaps with the wait for the slowest slice.
 struct BoundRequest {
     is_reply_required: bool,
