@@ -67,3 +67,16 @@ shows no gain, and does not exclude a loss of a tenth.
 
 A slice is idle while it awaits that reply, and two thirds of its `skewed` updates are already final. It now sends those first, as a
 separate part of its output, if it has 2,048 for each partition. Smaller slices would pay 12 more messages for less than 1 ms.
+
+## Not built
+
+| idea | estimate | reason |
+|---|---|---|
+| Send a batch's identities and records to the executor before ordering. | Its link would carry 1 MB after ordering instead of 6, and 12 MB before. Gain: 0 to 3 ms on good machines. | The executor's processor takes as long as its link. It needs a seed that outlives chains, and a path for a miss. |
+| Send summaries before ordering. | 2 to 4 ms; 7 on `uniform`. | The slowest read ends at about the same time as the plan. |
+| Replies go straight to the replicas. | One hop and one job, 4 ms. | The executor knows no keys, and its link would carry every reply three times. |
+| Give the executor's shard no slice. | 1 ms. | Its slice ends before the first request arrives, and 16 batches do not divide among 15 shards. |
+| Choose the fastest shard as the executor. | 2 ms, and 15 if the present one is three times slower. | Not reached. The speeds are now known to the coordinator. |
+| Plan a prefix of a whole block during its upload. | 15 ms for whole blocks; 50 before the executor was fixed. | A prefix must share all its changes, 10 MB instead of 6, and the monitor assumes one plan for each attempt. |
+| Hash the early outputs as a provisional version. | 7 to 13 ms. | The replica resolves every key twice, and has only 25 ms before the rest arrives. |
+| Before ordering, build the sparse trie of the stored keys, with its sibling hashes. | The root after 4 ms instead of 14; 10 instead of 30 on `uniform` and on one machine. | It is the largest remaining gain, but a second implementation of the root, and about twice the replicas' CPU. |
