@@ -61,3 +61,8 @@ The write set needs no state to be cut, since ranks refer to keys with the same 
 
 `kiroa recover` must pick one layout while the handover may be running. It detaches both, and recovers the children only if one has a serving record. If the parents are sealed and a child has no quorum, each absent child is an
 objection, because it may have later blocks. Refusing a recovery during a split was no option: a copy of billions of keys takes long enough for a majority to be lost.
+
+## Separate hosts
+
+On one machine, the children share cores, a page cache and a disk with their parents, and the copy crosses no link. The question for separate machines is whether a block takes over 300 ms while
+the parents send their state, or while the children take over.

@@ -277,6 +277,50 @@ fn spare_succeeds_a_removed_replica() {
     );
 }
 
+#[test]
+fn split_is_repeatable_and_excludes_other_changes_of_its_parents() {
+    let (directory, _) = create_cluster();
+    let split_partitions: Change = |it| it.split_partitions(&[]);
+    let [first, repeated] = [(); 2].map(|()| {
+        apply_change(directory.path(), split_partitions)
+            .unwrap()
+            .config
+    });
+    assert_eq!(first.nodes, repeated.nodes);
+    assert_eq!(first.list_state_nodes().len(), 3 + 6);
+    let cases: [(Change, &str); 3] = [
+        (|it| it.set_replica_count(5, &[]), "split is in progress"),
+        (|it| it.remove_node(REPLICA), "leaves when the split"),
+        (
+            |it| it.move_node(REPLICA, Some("d.example"), None).map(drop),
+            "leaves when the split",
+        ),
+    ];
+    for (change, expected) in cases {
+        let error = apply_change(directory.path(), change).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+
+    let config = apply_change(directory.path(), complete_change)
+        .unwrap()
+        .config;
+    assert!(!config.nodes.contains_key(&REPLICA));
+    assert_eq!(config.targets[1].replicas, [1000, 1001, 1002].into());
+    let move_child: Change = |it| {
+        it.move_node(parse_name("state-1-1000"), Some("d.example"), None)
+            .map(drop)
+    };
+    apply_change(directory.path(), move_child).unwrap();
+    let error = apply_change(directory.path(), split_partitions).unwrap_err();
+    assert!(error.to_string().contains("are changing"), "{error}");
+    apply_change(directory.path(), complete_change).unwrap();
+    let config = apply_change(directory.path(), split_partitions)
+        .unwrap()
+        .config;
+    assert_eq!(config.parents[1].replicas, [1001, 1002, 1003].into());
+    assert_eq!(config.targets[3].replicas, [2000, 2001, 2002].into());
+}
+
 /// The files are those that version 0.1.0 wrote for a test cluster.
 #[test]
 fn credentials_of_version_1_are_rotated_and_revoked() {

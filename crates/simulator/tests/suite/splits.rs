@@ -1,5 +1,6 @@
 //! Splits under load. Every run checks P1 to P5, and ends only once the split is complete.
 
+use kiroa_protocol::JobClass;
 use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Scenario, Trigger};
 use kiroa_types::NodeId;
 
@@ -101,10 +102,12 @@ fn leader_seals_only_once_the_shards_know_the_children() {
 
 #[test]
 fn commits_resume_within_the_cadence_if_a_child_hangs_in_the_pause() {
-    let fault = create_fault(0..900, name_replica(1, 1002), FaultKind::Pause);
-    let mut scenario = build_split(3, [fault.with_trigger(Trigger::SplitPause)]);
-    limit_latency(&mut scenario);
-    assert_scenario_passes(scenario, &["fault.during_handover", "split.completed"]);
+    for kind in [FaultKind::Pause, FaultKind::StallJobs(Some(JobClass::Log))] {
+        let fault = create_fault(0..900, name_replica(1, 1002), kind);
+        let mut scenario = build_split(3, [fault.with_trigger(Trigger::SplitPause)]);
+        limit_latency(&mut scenario);
+        assert_scenario_passes(scenario, &["fault.during_handover", "split.completed"]);
+    }
 }
 
 #[test]
