@@ -66,3 +66,21 @@ objection, because it may have later blocks. Refusing a recovery during a split 
 
 On one machine, the children share cores, a page cache and a disk with their parents, and the copy crosses no link. The question for separate machines is whether a block takes over 300 ms while
 the parents send their state, or while the children take over.
+
+That question is open. The one attempt, on seven machines, measured nothing: its script copied the bundles with a program that the machines lacked, so no split began.
+
+These runs had every process on 4 cores of an overloaded machine, and 1% of the messages 2 s late. Every root equalled the reference's.
+
+| run | from the pause to the new epoch | slowest block, same hosts | slowest block, new hosts |
+|---|---|---|---|
+| development build, 2,000 transactions, 500,000 keys | 38 and 68 ms | 229 ms | 1,029 ms |
+| release build, 200 transactions, 20,000 keys, three runs | 103 and 141 ms, in two second splits | 205, 182, 259 ms | 489, 653, 564 ms |
+
+So the limit was missed there. Where the logs were read, the slowest block came before the pause, while 12 children started on those cores. But the block that met the pause of 141 ms took
+389 ms, and one without any split took 438 ms. The runs thus show neither that the limit holds on separate hosts, nor that it fails.
+
+## Checks
+
+3,750 seeds pass with 940 completed splits, and 149 elections under a seal. The simulator catches each of the six mutations in the group `splits`. The missing deadline of the pause survived at first, because a paused child also stops
+answering, which ends the pause too. The test now also stalls a child's log. Two further rules of the model, for electable records and for admissions after the seal, were removed for fewer than 200 seeds
+with splits, and no seed failed. Only the model shows that they are needed.
