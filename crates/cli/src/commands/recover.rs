@@ -153,6 +153,23 @@ fn write_next_steps(
     )
 }
 
+/// Fails with the operator's steps if a recovery has left replicas outside the surveyed history.
+fn check_attachment(survey: &Survey) -> Result<()> {
+    let steps = Vec::from_iter(survey.iter_replicas().filter_map(|(node, evidence)| {
+        if evidence.history_id != survey.history_id() {
+            Some(format!("restart {node} with an empty data directory"))
+        } else {
+            evidence.is_detached.then(|| format!("restart {node}"))
+        }
+    }));
+    ensure!(
+        steps.is_empty(),
+        "an interrupted recovery has detached replicas, and the others continue without them: {}",
+        steps.join("; ")
+    );
+    Ok(())
+}
+
 /// Warns unless a coordinator leads the history of `client`. Waits only if `has_coordinator`.
 async fn report_outcome(client: &Client, has_coordinator: bool) -> Result<()> {
     let cause = match has_coordinator {
@@ -202,6 +219,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             output,
             "every partition has a quorum, so nothing was changed"
         )?;
+        check_attachment(&survey)?;
         return report_outcome(recovery.client(), has_coordinator).await;
     }
     let plan = recovery

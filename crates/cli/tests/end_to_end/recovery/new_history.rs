@@ -136,6 +136,26 @@ fn recovery_is_repeated_after_an_interruption_at_any_step_p3() {
 
 /// No replica has logged the header of height 4, so the first run must not commit that block.
 #[test]
+fn recover_names_a_detached_replica_whose_peers_continue_without_it() {
+    for (installation_count, advice) in [
+        (0, "restart state-0-2\n"),
+        (1, "restart state-0-2 with an empty data directory"),
+    ] {
+        let mut fixture = Fixture::start("dense", REPLICATED);
+        fixture.submit_prefix(3);
+        fixture.interrupt_recovery(&[REPLICAS[2]], installation_count);
+        fixture.submit_prefix(6);
+        assert_refused(&mut fixture.create_command("recover --yes"), advice);
+        match installation_count {
+            0 => fixture.supervisor.kill_node(REPLICAS[2]).unwrap(),
+            _ => fixture.stop_and_replace_files(REPLICAS[2], &Files::new()),
+        }
+        fixture.supervisor.start_node(REPLICAS[2]).unwrap();
+        fixture.assert_replica_rejoins(REPLICAS[2], REPLICAS[0]);
+    }
+}
+
+#[test]
 fn recovery_is_repeated_after_the_only_source_of_a_partition_has_lost_its_disk() {
     let layout = "--shards 1 --partitions 2 --replicas 3 --set replica.watermark_flush_delay=1h";
     let [sources, lagging_nodes, missing_nodes] =
