@@ -25,7 +25,7 @@ pub enum ReplicaError {
     },
     /// The data directory is damaged and the partition has no other voter.
     #[error(
-        "{0}; the partition has no other replica, so restore the cluster with `kiroa snapshot import` and resubmit the later blocks (see docs/operations.md)"
+        "{0}; the partition has no other replica, so restore the cluster with `kiroa restore` or `kiroa snapshot import` and resubmit the later blocks (see docs/operations.md)"
     )]
     DamagedWithoutPeer(StorageError),
     /// The cluster committed a block under other rules than this program's.

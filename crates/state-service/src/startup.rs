@@ -159,7 +159,7 @@ impl Loader {
             }
             Loaded::Empty(_) => tracing::error!(
                 "the data directory has no state and the partition has no other replica; \
-                 restore the cluster with `kiroa snapshot import` (see docs/operations.md)"
+                 restore the cluster with `kiroa restore` or `kiroa snapshot import` (see docs/operations.md)"
             ),
         }
         Ok(loaded)
