@@ -59,3 +59,18 @@ Each change affects its own rows:
 
 Signing is mostly libsodium: 27 µs of 35 µs a payment. `cryptography` took 39 µs for the signature alone, so
 the package uses PyNaCl.
+
+## Parsing the feed
+
+A peak block changes about 220,000 records, and a subscriber took 205 to 386 ms for it. CPU time in ms for such a block, the best of
+five on a busy machine:
+
+| parser | ms |
+|---|---|
+| a generator, as before | 256 |
+| one loop that fills the dictionary | 187 |
+| `re.split` with one alternative for each length, in ascending order | 213 |
+| the same with the usual lengths first (chosen) | 134 |
+| only building the dictionary from existing keys | 45 |
+
+Each record needs two `bytes` objects and a dictionary entry, so Rust's time would take an extension module or another type than `dict`.

@@ -7,3 +7,58 @@ base, sustained and peak load, which threads and functions use the CPU at base l
 upload window and TCP's congestion control change?
 
 Later questions: what do capacities give with IFMA, do more or fewer upload rounds or a larger window help, and what is the unpaced rate now?
+
+## Method
+
+A temporary patch logged every frame, job, stage and upload on each machine, and a script aligned the clocks by the fastest frames.
+`perf` sampled a client, a coordinator, two shards and two replicas. Runs have 30 to 100 `skewed` blocks over 50 million keys, with 1% of
+messages 2 s late and every root verified. The pool gives machines with and without AVX-512 IFMA, so compare only within one set.
+
+## Where the time went at `646e9e2`
+
+Machines with IFMA; a hop took at least 0.8 ms, 1.1 to 1.8 in the median, and 2.5 to 3 at p90. Medians over the blocks, in ms:
+
+| step | base: median shard | last shard | peak: last shard |
+|---|---|---|---|
+| first upload leaves | 1.3 | | 6.8 |
+| run stored and assigned | 7.5 | 11.9 | 80 |
+| planned | 15.6 | | 90 |
+| prefetched; verified | 12.2; 11.5 | 21.1; 19.2 | 93; 111 |
+| serial executor done | 25.6 | | 148 |
+| outputs sent | 28.0 | 30.2 | 154 |
+| collected; logged, on the median and last replica | 32.4; 34.7 | 35.1; 37.4 | 172; 196 |
+| result | 40.3 | | 202 |
+
+At base load the median shard was ready for the serial executor at 17 ms, and the last at 24. That gap, and most of the tail, came from one
+slow machine, which led to [capacities](shard-capacities.md). A late message costs a round trip if it is large and nothing if it is small.
+A late upload costs 6 to 10 ms.
+
+I/O threads took about 13 of 27 µs a transaction, for 3,041 frames a block, of which a third were [heartbeat rounds](wakeups.md).
+Their profile is flat, and a wakeup costs about 0.1 ms. The tunnel between the machines uses as much again, which is not counted.
+
+## Rooflines
+
+Sixteen plain TCP connections from the client carried 37.6 MB in 49 to 84 ms, with a median of 62: about 5 Gbit/s. LZ4 leaves 128 bytes
+of a transaction, of which 64 are the signature.
+
+| ms, calculated | base | sustained | peak |
+|---|---|---|---|
+| upload, at 5 Gbit/s | 4 | 12 | 62 |
+| eight hops of 1.4 ms: upload, summary, program, request, reply, output, status, result | 11 | 11 | 11 |
+| first hash and compression; access sets; planner; independent transactions; executor; packing | 5 | 9 | 25 |
+| staging, and hashing beside the log | 3 | 6 | 20 |
+| sum, if no shard trails and no message is late | 23 | 38 | 118 |
+| goal, p50 | 30 | 50 | 150 |
+
+Signatures, hashing and the other computation take about 11.5 µs a transaction at base load with IFMA, and about 25 with AVX2.
+
+## Tried or considered
+
+| option | result |
+|---|---|
+| BBR, the machines' default, in place of CUBIC | p50 44 against 39 and 40 ms at base load, and 216 against 201 at peak. All other runs use CUBIC. |
+| An upload window of 6 MiB in place of 16 | The upload ended at 121 ms instead of 78. One connection carries under 1 Gbit/s, and a slot also waits for compression and the acknowledgement. |
+| Hashing the later runs during the first uploads (adopted) | See below. |
+| A codec that knows the fields of a transaction | Not built. From the distinct keys of a run, about 112 bytes in place of 128: 7 ms at peak and 0.5 at base load, for a format that depends on the runtime. |
+| Uploading before hashing at base load | Not repeated. Hashing takes 0.6 ms, and an earlier trial delayed the manifest. |
+| Smaller runs in the last round | Not built. A shard verifies a run in 12 to 16 ms and gets one every 15, so the runs could shrink by only a fifth. |
