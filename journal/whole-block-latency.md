@@ -62,3 +62,15 @@ Signatures, hashing and the other computation take about 11.5 µs a transaction 
 | A codec that knows the fields of a transaction | Not built. From the distinct keys of a run, about 112 bytes in place of 128: 7 ms at peak and 0.5 at base load, for a format that depends on the runtime. |
 | Uploading before hashing at base load | Not repeated. Hashing takes 0.6 ms, and an earlier trial delayed the manifest. |
 | Smaller runs in the last round | Not built. A shard verifies a run in 12 to 16 ms and gets one every 15, so the runs could shrink by only a fifth. |
+
+## One machine against `3e42cad`
+
+[The manual](../docs/performance.md#one-machine) has the runs. Both goals for whole blocks are missed, because the 32 cores have no IFMA:
+
+- A large block takes 22 µs a transaction, or 206 ms of all 32 cores. The goal is 0.7 of 349, or 244 ms, and the median is 289. The other 83 ms
+  are the hashing before the first run and the steps after the last signature, which leave most cores idle.
+- At base load, late messages already cost little: the p99 is 1.2 times the p50 in both builds. The goal is 0.6 of 61, or 37 ms. Signatures
+  alone end at 29 ms, and five hops of 1.5 ms, the executor and hashing follow them. Only a faster AVX2 verifier could meet it.
+
+Capacities change nothing there, since the shards share their cores. With the later runs hashed during the uploads, a large block's manifest
+arrives after 16 ms instead of 10, which is long before its signatures are verified.
