@@ -68,6 +68,33 @@ shows no gain, and does not exclude a loss of a tenth.
 A slice is idle while it awaits that reply, and two thirds of its `skewed` updates are already final. It now sends those first, as a
 separate part of its output, if it has 2,048 for each partition. Smaller slices would pay 12 more messages for less than 1 ms.
 
+**Neither change has a measured gain.** On one idle machine without IFMA, with `benchmarks/one_machine.py`, three alternating runs each:
+
+| p50, ms | `8bfb7d7f`: groups and pacing | binding on arrival | and early outputs, `6eeafc72` |
+|---|---|---|---|
+| preloaded `skewed` | 112, 102, 93 | 99, 89, 108 | 103, 107, 88 |
+| preloaded `uniform` | 229, 144, 148 | 160, 144, 169 | 171, 171, 151 |
+| unpaced, million a second | 1.26, 1.23, 1.50 | | 1.23, 1.59, 1.18 |
+
+Each latency follows the machine's speed in that run, which varied by a quarter. Early outputs add 190 messages a block. They are meant
+for links, which one machine lacks: on set C, `uniform` took 25 ms from the reply to the last output, and `skewed` 11. They were not
+compared on separate machines. If they do not shorten those two times there, remove them.
+
+## The remaining gap
+
+| step, ms, medians on set C at `e29f301a` with late messages | measured | floor, estimated | reason |
+|---|---|---|---|
+| to the coordinator, and the result back | 9 | 3 | 300 kB of receipts; the clocks' error is a few ms |
+| assignment to plan | 16 | 10 | the slowest of 16 summaries; 1.8 MB on one link |
+| plan to the last request | 29 | 18 | the slowest read, which is often a late message; 6.2 MB on one link |
+| to the last reply | 20 | 8 | the rules, after the latest early slice |
+| to the last output | 11 | 5 | two hops for the slowest of 16 |
+| staging, root and votes | 24 | 12 | 70,000 changes on four cores; the slowest of four partitions |
+
+The floors add up to 56 ms. Most of the difference is the wait for the slowest of 16 machines, four times in each block, on hosts
+whose speed varies by a factor of three. On one machine, twelve replicas need 45 ms of all cores for staging and hashing, so
+a peak block takes 0.59 of the time of `3e42cad`, and not half.
+
 ## Not built
 
 | idea | estimate | reason |
