@@ -81,30 +81,82 @@ With 64 shards and two coordinators on two cores of that machine, the goodput wa
   16 times that excess. That step was not measured with real processes.
 - **That the code would halve.** It grew from 2,441 to about 2,700 lines without tests, and the text fell from 1,488 to 933
   words. The verdicts merged, but nearly every branch of the old recovery answers a named scenario, and came back as a row of
-  the table in `choose_action`. `pipeline/recovery.rs` is almost unchanged. Most of it repairs runs, builds and chains, so it
-  shrinks only if a shard can fetch a missing run itself and the serial executor can have a backup.
+  the table in `choose_action`.
 - **That any computing straggler is late.** With the shorter polls below, an overloaded cluster then verified each transaction
   twice. Only one that has verified its slice counts now.
 - **That polls can always restart their backoff when other hosts are late.** Under saturation, 80 ms without a finished job
   is no stall. They restart it only at the normal load level.
 - **That the replicas' statuses can stay recent after one pause.** A refusal then came from a replaced process.
 
+## Hedging the serial executor
+
+Three of 100,000 seeds committed nothing for 30 s at `f5d1747`. In each, the jobs of several shards hung while they
+answered heartbeats.
+
+| seed | cause |
+|---|---|
+| 92035388, 92085797 | A stalled serial executor could only be replaced by a retry, which cancels its work. So that a long job could finish, each successor got twice the time, without a bound. Two hung shards took turns, and the time passed 30 s. The lease that one leader gave up was irrelevant: its standby was cut off. |
+| 92093049 | The leader's own jobs hung. A client's rival blocks ended its epochs, each of which forgot the hung planning job, and restarted the standby's wait. |
+
+The count of epochs without a commit had already removed the third cause. The first is removed by giving the executor
+backups, which cancel nothing, so no timeout has to grow. `hung_shards.rs` has a scenario for each, and all fail at `f5d1747`.
+
+| option | why not |
+|---|---|
+| A backup for any block, by executing its ancestors again | Their own ancestors have committed, and their requests are gone. |
+| Copying the executor's changes to a standby | It doubles the busiest link for a case that paced blocks never have. |
+| **A backup if the block reads at its base, and else one retry** | Chosen: the retried block reads at its base. |
+
+## What the production layout showed
+
+The question for separate machines was what each fault costs at peak load. On one machine, a paused node frees its cores
+for the others, and no link can be cut alone. [Performance](../docs/performance.md#failures) has the last figures.
+
+The first run had 78 of 200 blocks late and 21 suspicions **without a fault**, and up to 2.3 s with one.
+
+| finding | change |
+|---|---|
+| A lost or suspected preloaded batch made the client send 53 MB through the coordinator: 500 to 1,300 ms. | The submitter sends its references as a manifest, and serves the one run that is requested. |
+| With preloading the reference latency is nearly zero, so any shard that was 30 ms late was suspected. Another then had two batches, was late, and was suspected too. | A sample is late only if it doubles the block's time. A suspected shard keeps a batch that it has verified. |
+| `preload_block` waited 1 s for a paused shard, and then gave up the whole block. | It moves that batch to a shard that has answered. |
+| Repeats on a timer doubled the traffic whenever the client's link was the limit. | A batch is repeated only once half of its siblings have been acknowledged. |
+| One lag of 30 to 100 ms gave a standby a margin of 200 to 830 ms on top of the lease. | The lease counts towards the margin, and a reset connection needs none. |
+| A new leader found the shards of a paused zone 150 to 200 ms after its election began. | A standby that loses a replica sends each shard one message. |
+
+The second run had 1 of 190 blocks late and no suspicion. It also had a faster serial executor, earlier preloading and other
+machines, so the gain of each change is unknown, except for the last: it was made afterwards.
+
+## Tests that passed by chance
+
+Several scenarios passed their 8 seeds and failed 2 to 28% of others, so any new byte in a message could break them.
+
+| cause | change | failing seeds |
+|---|---|---|
+| Each block of a burst waited 80 ms for its own poll of the same shard. | A straggler's slices in later blocks get backups at once. | starved or hung shard: 5 of 120 before these three changes |
+| A block of one to three slices has no siblings, so a hung job that other jobs made look advancing got no backup. | One verified straggler is enough. | |
+| One optional backup of a large slice left the token bucket in debt for seconds. | Such a backup needs its whole cost as credit. | |
+| A slow link between two shards needed two late blocks, and probes of healthy shards do not visit it. | One late block starts the probes of a slow shard. | 9 of 32, then 0 of 64 |
+
+Hedging later blocks under a standing backlog was a wrong guess: an overloaded cluster verified 11.3% of its transactions
+twice. So did further backups of a slice whose backup was advancing (11.7%). Both are now excluded.
+
+A shard could stay out for tens of seconds under overload. Its probe visits every healthy shard and the control's does not,
+and a reply after 1 s was discarded. Under overload, any reply within the status margin is now on time. A directed test shows
+this cause; the 44 s that one real run took were not reproduced.
+
+## What is inherent
+
+- **A paused leader costs the lease.** It is 300 ms, or 250 ms for a client's report. The election's two synced rounds and the
+  resubmission add 100 to 170 ms, so a block that starts with the pause misses 400 ms at any load. A shorter lease would not
+  survive the pause of 225 ms that a healthy leader had in one of 190 peak blocks.
+- **A paused shard costs the link timeout and one batch.** At peak, the slowest such block spent 117 ms until the report, 72 ms
+  on the upload, 45 ms on the verification and then the usual 110 ms. Only verifying every batch twice would avoid that.
+- **Under overload, a dead node looks like a slow one.** While all nodes pause for up to 250 ms, nearly every report of an
+  unreachable shard is false, so a backup waits for two polls, which the lag stretches to 800 ms each. For the same reason a
+  standby whose own rounds outlast the lease waits up to 8 s.
+
 ## Not done
 
-- The serial executor is still replaced by a retry, and not hedged.
+- The code has not halved. The special cases of the serial executor and of other builds are gone, and those above came in.
 - Replicas are not peers of the detector: one of three is always outside the majority, so a backoff would exclude all.
-- Nothing was measured on a quiet machine or on separate ones, so the goals for suspicions and for peak load are unconfirmed.
-- A takeover still takes up to 9 s while the standby's own rounds take 800 ms or more.
-
-## Question for separate machines
-
-What does each single fault cost at peak and at base load on the production layout? On one machine a paused node frees its
-cores for the others, and no link can be cut or slowed alone.
-
-## Prompt verifications displaced the samples of delays
-
-With 100 ms between two shards, each overdue block gave one late sample. The same block and the rest of its burst then gave
-on-time samples, because both shards verified promptly, so two of three samples were rarely late. A block that is in flight when one with a
-backup executes now gives only late samples. Of 60 seeds of `two_shards_whose_only_route_to_each_other_is_slow_do_not_share_blocks`, each with
-and without uploads, 2 of 120 runs miss its limit. With a narrower rule, for only the blamed shard, 5 did. In the one of those that
-was traced, the blame also alternated between the two shards. The rate without either rule was not measured.
+- A starved node still answers, so only a poll finds it, at twice the usual time of a block. At peak that is most of the slot.

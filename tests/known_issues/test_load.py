@@ -34,12 +34,20 @@ def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_c
 
 
 @expect_known_issue(is_deterministic=False)
-def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot():
+def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot(capfd):
     layout = "--shards 4 --partitions 1 --replicas 3 --coordinators 2 --accounts 100000"
     peak_rate = run_measurement(f"bench {layout} --blocks 100")["transactions_per_second"]
     interval_us = round(20_000e6 / (0.8 * peak_rate))
     faults = "--faults shard-kill,shard-pause,replica-pause --count 3"
-    report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
+    try:
+        report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
+    except AssertionError as error:
+        # A recovery ends with a block that was scheduled after it began, so the blocks run out if
+        # the backlog of a fault keeps growing. Any other finding is a failure.
+        log = capfd.readouterr().err
+        findings = set(re.findall(r"^(\w+) at [\d.]+ s:", log, re.MULTILINE))
+        check_goal("the blocks ran out" not in log or findings != {"Progress"}, "a backlog remains")
+        raise AssertionError(log[-2000:]) from error
     max_latency_ms = report["latency_ms"]["max"]
     check_goal(max_latency_ms <= SLOT_MS, f"{max_latency_ms=}")
 

@@ -67,7 +67,7 @@ impl Coordinator {
                 })
                 .collect(),
             awaited_nodes: self.election.list_awaited_nodes(),
-            usable_shards: selection.unwrap_or_default().shards,
+            usable_shards: selection.map_or(Vec::new(), |it| self.health.list_usable_shards(&it)),
             replicas: self.summarize_all_replicas(),
         }
     }

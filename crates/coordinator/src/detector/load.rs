@@ -225,6 +225,15 @@ mod tests {
         assert_eq!(margins, [8000, 1000]);
     }
 
+    /// A standby on such a host must not replace its leader for a difference that the host explains.
+    #[test]
+    fn margin_lasts_from_five_isolated_lags_until_a_quiet_time() {
+        let loads =
+            list_loads((1..400).map(|round| 30 * u64::from(round <= 100 && round % 20 == 0)));
+        let margins = [90, 110, 170, 300].map(|it| loads[it].compute_margin().as_millis());
+        assert_eq!(margins, [0, 240, 240, 0]);
+    }
+
     #[test]
     fn only_a_rise_of_the_latency_is_load() {
         let mut estimator = LoadEstimator::new(1);

@@ -289,6 +289,18 @@ impl Health {
         }
     }
 
+    /// Lists the shards of `selection`, and those that it omits only while their queue is long.
+    /// Under a backlog some shard nearly always is such a one, which is no fault.
+    pub(crate) fn list_usable_shards(&self, selection: &Selection) -> Vec<u16> {
+        let is_usable = |&id: &u16| {
+            selection.shards.contains(&id)
+                || (self.detector.is_busy(id)
+                    && self.can_execute(id, selection.build)
+                    && !self.is_disconnected(id, selection))
+        };
+        self.iter_members().filter(is_usable).collect()
+    }
+
     /// Returns why no shard can execute the block at `height`.
     pub(crate) fn find_problem(&self, height: u64) -> Option<ApiError> {
         let rules_version = self.build.rules.get_version(height);

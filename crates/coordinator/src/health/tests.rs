@@ -81,3 +81,19 @@ fn added_shard_gets_work_once_every_other_one_knows_of_it() {
     assert_eq!(report_count(2, 3), (vec![0, 1], false));
     assert_eq!(report_count(0, 3), (vec![0, 1, 2], false));
 }
+
+#[test]
+fn busy_shard_gets_no_work_but_counts_as_usable() {
+    let mut health = Health::new(Build::default(), 4, &Default::default());
+    let now = Timestamp::from_secs(1);
+    let latencies = BTreeMap::from_iter((0..4).map(|id| (id, now * (id == 3).into())));
+    (0..2).for_each(|_| {
+        health
+            .detector
+            .record_block(now, Timestamp::ZERO, &latencies, true)
+    });
+    health.detector.record_failure(now, 0, "test");
+    let selection = health.select_shards(1);
+    assert_eq!(selection.shards, [1, 2]);
+    assert_eq!(health.list_usable_shards(&selection), [1, 2, 3]);
+}

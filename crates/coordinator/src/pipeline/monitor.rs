@@ -81,7 +81,7 @@ pub(super) struct Decision {
 /// Which repair fits the stragglers.
 #[derive(Clone, Copy, Debug)]
 enum Scope {
-    /// At most a quarter of the slices, those of one idle host, or one job that is not a verification.
+    /// At most a quarter of the slices, those of one idle host, or one whose host is the only cause.
     Few,
     /// More, so that only a lack of progress singles them out.
     Many,
@@ -104,10 +104,12 @@ impl Scope {
             |it: &SliceEvidence| it.count_backups() < MAX_IDLE_BACKUPS || is_active(&it.newest);
         let is_one_idle_host = hosts()
             .all(|it| !it.is_computing() && Some(it.shard) == hosts().next().map(|it| it.shard));
-        // In a small block no sibling shows a slice to be slow, but only its host can delay its job.
-        let is_one_job = count == 1
-            && hosts().all(HostEvidence::is_computing)
-            && (is_stalled || context.is_verified);
+        // In a small block no sibling shows a slice to be slow, but only its host can delay its job
+        // or its answer.
+        let is_host_late = |it: &HostEvidence| {
+            it.is_silent() || (it.is_computing() && (is_stalled || context.is_verified))
+        };
+        let is_one_job = count == 1 && hosts().all(is_host_late);
         if !context.has_spare_shard || !stragglers.values().any(can_hedge) {
             Self::Unhedgeable
         } else if count * 4 <= slice_count
@@ -380,8 +382,7 @@ impl Monitor {
                 false if hosts().all(HostEvidence::is_unstarted) => BackupCause::NoWorkingHost,
                 false => BackupCause::IdleStraggler,
             },
-            // If a transfer delays the retry too, all links may be slow.
-            is_stalled: is_stalled && (self.is_first_try() || !is_transferring),
+            is_stalled: is_stalled && !is_transferring,
             blame,
             is_advancing,
         }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::{Metrics, SERIAL_SLICE, Timestamp, api::ApiError};
-use kiroa_types::{AttemptId, SessionId};
+use kiroa_types::{AttemptId, NodeId, SessionId};
 
 use super::{
     PipelineContext,
     attempt::Attempt,
     attempts::Attempts,
-    monitor::{Action, AttemptContext, Blame, Monitor, Stragglers, Watch},
+    monitor::{Action, AttemptContext, BackupCause, Blame, Monitor, Stragglers, Watch},
     placement::Placer,
     poll::{collect_evidence, is_output_missing, measure_transfers},
     repair::{Repair, check_runs_can_move},
@@ -319,7 +319,7 @@ impl Recovery {
             // The planner is working, and a retry would only repeat its job.
             return Ok(true);
         }
-        let shards = Vec::from_iter(stragglers.values().map(|it| it.newest.shard));
+        let mut shards = Vec::from_iter(stragglers.values().map(|it| it.newest.shard));
         let is_spare = |shard: &u16| {
             !shards.contains(shard)
                 && slices
@@ -362,6 +362,16 @@ impl Recovery {
         if let Action::Hedge(slices) = &decision.action {
             check_runs_can_move(session, attempt, slices)?;
             needs_retry = decision.is_stalled;
+            // A copy of a late run would be later still behind a transfer that is overdue itself.
+            let is_congested = |&shard: &u16| {
+                let age = context
+                    .outbox
+                    .backlogs()
+                    .measure_transfer(now, NodeId::Shard(shard));
+                decision.cause == BackupCause::NoWorkingHost
+                    && age >= Some(self.monitor.get_min_duration())
+            };
+            shards.extend(repair.selection.shards.iter().copied().filter(is_congested));
             for &slice in slices {
                 needs_retry &= !repair.start_backup(
                     &mut self.monitor,
