@@ -124,7 +124,8 @@ The first run had 78 of 200 blocks late and 21 suspicions **without a fault**, a
 | A new leader found the shards of a paused zone 150 to 200 ms after its election began. | A standby that loses a replica sends each shard one message. |
 
 The second run had 1 of 190 blocks late and no suspicion. It also had a faster serial executor, earlier preloading and other
-machines, so the gain of each change is unknown, except for the last: it was made afterwards.
+machines, so the gain of each change is unknown. The last was made afterwards, and is measured only in the simulator. A third
+run, on other machines again, had 52 of 170 late, mostly because the client's preloading ended late. Why it did is unknown.
 
 ## Tests that passed by chance
 
@@ -137,12 +138,16 @@ Several scenarios passed their 8 seeds and failed 2 to 28% of others, so any new
 | One optional backup of a large slice left the token bucket in debt for seconds. | Such a backup needs its whole cost as credit. | |
 | A slow link between two shards needed two late blocks, and probes of healthy shards do not visit it. | One late block starts the probes of a slow shard. | 9 of 32, then 0 of 64 |
 
+A hedge was also wrong when every link was slow: each copy of a run queued behind the others, and a retry sent them all again,
+so that one seed committed nothing for 30 s. No copy now starts behind an overdue transfer.
+
 Hedging later blocks under a standing backlog was a wrong guess: an overloaded cluster verified 11.3% of its transactions
 twice. So did further backups of a slice whose backup was advancing (11.7%). Both are now excluded.
 
 A shard could stay out for tens of seconds under overload. Its probe visits every healthy shard and the control's does not,
 and a reply after 1 s was discarded. Under overload, any reply within the status margin is now on time. A directed test shows
-this cause; the 44 s that one real run took were not reproduced.
+this cause. Real runs of `chaos` still took up to 87 s to "recover", for two further reasons found by reading: the status omitted
+shards that were only busy, which is fixed, and a recovery ends only once the backlog has drained.
 
 ## What is inherent
 

@@ -4,8 +4,8 @@
 #   FAULT_COMMAND="inject_faults.sh HOST FAULT... &" run.sh LAYOUT HOST ...
 #
 # A FAULT is NAME:ACTION:HOST[,HOST...], and an ACTION is kill, pause or starve. The times go to
-# OUTPUT_DIRECTORY/faults.txt, for `summarize.py --faults`. The first leader is coordinator-0 and
-# the first serial executor shard-0. Each of their faults moves the role to index 1, or back.
+# OUTPUT_DIRECTORY/faults.txt, for `summarize.py --faults`. The leader's log shows afterwards
+# whether a fault hit the leader or the serial executor.
 #
 #   START_DELAY     seconds before the first fault                      6
 #   FAULT_DURATION  seconds for which a fault lasts                     3
