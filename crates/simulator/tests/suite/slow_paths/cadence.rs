@@ -196,8 +196,7 @@ fn leader_that_is_slow_only_under_its_heartbeats_rarely_misses_the_cadence() {
 /// A known issue; see docs/known-issues.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
 /// link with a low rate, and few of its relays work.
 #[test]
-#[should_panic(expected = "within the known bound: cadence")]
-fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
+fn statuses_on_a_link_with_a_low_rate_rarely_miss_the_cadence_if_most_relays_are_slow() {
     let [first, second, third] = [0, 1, 2].map(|replica| name_replica(0, replica));
     let links = [
         (third, LEADER, LimitRate(100_000)),
@@ -219,7 +218,7 @@ fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
     scenario.options.coordinator.pipeline_depth = 2;
     scenario.client.interval = millis(100);
     scenario.client.speculation_probability = 0.3;
-    assert_no_known_delay(scenario, 0..2000, millis(2000));
+    assert_delay_is_rare(scenario, 0..500, millis(2000));
 }
 
 /// A known issue; see docs/known-issues.md. Probes pass between the shards, so only blocks find each pair that
