@@ -54,5 +54,8 @@ IFMA, so every block used all 16 shards, and only the sizes differ. The equal sl
 | sustained | 60 | 118 / 137 | 106 / 130 |
 | peak | 30; 40 | 476 / 544 | 348 / 379 |
 
+With IFMA, base blocks use fewer shards, and need about 700 messages instead of 900. [That comparison](whole-block-latency.md#the-final-runs-and-why-they-miss)
+includes other changes.
+
 The first version took a shard's first sample as its estimate. In the simulator, one tiny slice then gave one of four equal shards 40% of
 the others' capacity, which took six blocks to fade. An estimate now starts at the block's median.

@@ -58,7 +58,7 @@ Signatures, hashing and the other computation take about 11.5 µs a transaction 
 |---|---|
 | BBR, the machines' default, in place of CUBIC | p50 44 against 39 and 40 ms at base load, and 216 against 201 at peak. All other runs use CUBIC. |
 | An upload window of 6 MiB in place of 16 | The upload ended at 121 ms instead of 78. One connection carries under 1 Gbit/s, and a slot also waits for compression and the acknowledgement. |
-| Hashing the later runs during the first uploads (adopted) | See below. |
+| Hashing the later runs during the first uploads (adopted) | The link starts about 3 ms earlier, calculated. Its gain is not measured. |
 | A codec that knows the fields of a transaction | Not built. From the distinct keys of a run, about 112 bytes in place of 128: 7 ms at peak and 0.5 at base load, for a format that depends on the runtime. |
 | Uploading before hashing at base load | Not repeated. Hashing takes 0.6 ms, and an earlier trial delayed the manifest. |
 | Smaller runs in the last round | Not built. A shard verifies a run in 12 to 16 ms and gets one every 15, so the runs could shrink by only a fifth. |
@@ -74,3 +74,24 @@ Signatures, hashing and the other computation take about 11.5 µs a transaction 
 
 Capacities change nothing there, since the shards share their cores. With the later runs hashed during the uploads, a large block's manifest
 arrives after 16 ms instead of 10, which is long before its signatures are verified.
+
+## The final runs, and why they miss
+
+[The manual](../docs/performance.md#target-loads) has the rows of `894f2ae5`. They are worse than those of `646e9e2`, but on other machines. I first suspected a
+regression. `/proc/stat` then showed that the hosts were busy: over the runs, the client's cores had waited 186 s for 427 s of work, the active
+coordinator's 230 for 139, and one replica's 356 for 196. Steps that no change touched were also slower; the last of a sustained block's runs
+arrived after 29 ms instead of 19.
+
+A control on those machines, alternating, with 50 base blocks a run. "Before" is a development build with the disk engine and the faster serial executor,
+but without capacities, two-frame rounds and the last changes to the failure detector, so the gain is that of all of them.
+
+| | p50, ms | slowest block, ms | CPU, µs a transaction | messages a block |
+|---|---|---|---|---|
+| before | 111, 91, 84 | 272, 338, 202 | 37.4, 36.1, 36.6 | 889, 961, 908 |
+| `894f2ae5` | 45, 44, 78 | 83, 76, 130 | 25.6, 23.6, 25.9 | 749, 691, 705 |
+
+So the busy hosts explain the rows, and the changes help most on such hosts. Whether quiet machines meet 30 / 50 ms or 18 µs is open. Read the
+stolen time before a long run. The rows have 150 to 500 blocks instead of 1,000.
+
+The unpaced run did not start. The feeders had no part in the earlier runs of the same script, so they waited at its barrier until their timeout. The row
+with 64 shards, and other upload windows and round counts, were not run.
