@@ -89,3 +89,10 @@ builds, in ns for each transfer. The machine was overloaded, and no cluster benc
 | rules 2 | 140.8, 119.1, 118.9 | 25.7, 25.7, 25.7 | 20.3, 20.3, 19.9 |
 
 Execution, the only serial step, is unchanged. The two parallel steps together cost 6 to 10 ns more, beside several microseconds for the signature.
+
+## A sponsor risks only the fee
+
+An exchange lists each signer once, so the fee payer's signature also authorized every leg that it paid. Under rules 1 a sponsor
+needs to check only `fee`, and such a sponsor could have lost every asset after an upgrade. An independent reading of the specification
+found that. Such an exchange is now malformed. A second signature by the same key was rejected: both would sign the same bytes, so the
+sender could copy the first.

@@ -395,6 +395,17 @@ impl<'a> TransactionBody<'a> {
         std::iter::once(sender).chain(fee_payer).chain(cosigners)
     }
 
+    /// Returns whether a leg debits a fee payer other than the sender. That is malformed, because a
+    /// sponsor's signature must authorize only the fee.
+    #[inline(always)]
+    fn is_sponsor_debited(&self) -> bool {
+        let Operation::Exchange(legs) = self.operation else {
+            return false;
+        };
+        let sponsor = self.fee_payer.filter(|&payer| payer != self.sender);
+        legs.iter().any(|leg| Some(&leg.payer) == sponsor)
+    }
+
     #[inline(always)]
     fn count_signers(&self) -> usize {
         match self.operation {
@@ -452,6 +463,9 @@ impl<'a> Transaction<'a> {
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let mut rest = bytes;
         let body = TransactionBody::take_body(&mut rest)?;
+        if body.is_sponsor_debited() {
+            return None;
+        }
         let signer_count = body.count_signers();
         // A list with a k-of-n authorization is always longer than the plain signatures.
         let is_complete =

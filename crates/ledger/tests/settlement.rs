@@ -202,3 +202,28 @@ fn hold_can_be_captured_up_to_its_expiry_height_and_voided_by_anyone_above_it() 
         Status::PayerFrozen
     );
 }
+
+#[test]
+fn exchange_that_debits_its_sponsor_is_malformed() {
+    let chain = Chain::new();
+    let [sender, sponsor, shop] = [PAYER, ISSUER, SHOP].map(|index| chain.get_address(index));
+    for (payer, is_malformed) in [(sender, false), (shop, false), (sponsor, true)] {
+        let legs = [Leg::new(payer, sender, 0, 1)];
+        let body = TransactionBody {
+            chain_id: 1,
+            asset: 0,
+            lane: 0,
+            nonce: 0,
+            expiry_height: 1,
+            fee: 1,
+            sender: &sender,
+            fee_payer: Some(&sponsor),
+            memo: &[],
+            operation: Operation::Exchange(&legs),
+        };
+        let mut bytes = body.encode();
+        bytes.resize(bytes.len() + 64 * body.iter_signers().count(), 0);
+        let transaction = kiroa_ledger::Transaction::parse(&bytes);
+        assert_eq!(transaction.is_none(), is_malformed);
+    }
+}

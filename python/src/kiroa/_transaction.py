@@ -330,6 +330,9 @@ class Transaction:
     def encode_body(self) -> bytes:
         """Returns the signed bytes. Raises `ValueError` for a field outside its range."""
         fee_payer = b"" if self.fee_payer is None else check_bytes32("fee_payer", self.fee_payer)
+        legs = self.operation.legs if isinstance(self.operation, Exchange) else ()
+        if fee_payer != self.sender and any(payer == self.fee_payer for payer, *_ in legs):
+            raise ValueError("the payer of a leg may be fee_payer only if it is also the sender")
         flags = _FEE_PAYER_FLAG * bool(fee_payer) + _LANE_FLAG * bool(self.lane)
         parts = (
             bytes((self.operation.KIND, flags)),
