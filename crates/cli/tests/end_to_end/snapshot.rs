@@ -416,11 +416,13 @@ fn lowest_height_that_an_export_names_can_be_exported() {
         })
     };
     let export_height = |height: u64| export_with(&format!("--height {height}"));
-    wait_until("both logs are truncated, to different heights", || {
-        let [first, second] =
-            [0, 1].map(|it| export_with(&format!("--height 0 --split --partition {it}")));
-        first.is_some() && first < second
+    // Partition 0 retains block 6. An export would hold the log, so none may precede this wait.
+    wait_until("partition 1 has truncated block 6", || {
+        crate::backup::find_retained_height(&fixture, "state-1-0".parse().unwrap()) > Some(6)
     });
+    let [first, second] =
+        [0, 1].map(|it| export_with(&format!("--height 0 --split --partition {it}")));
+    assert!(first.is_some() && first < second, "{first:?}, {second:?}");
     let named_height = export_height(0).unwrap();
     // Only a further truncation explains a second refusal.
     assert!(export_height(named_height).is_none() || export_height(0) > Some(named_height));
