@@ -41,7 +41,7 @@ def test_decoder_accepts_exactly_the_well_formed_adversarial_transactions(tmp_pa
                 assert status == kiroa.Status.SUCCESS
                 continue
             if status == kiroa.Status.MALFORMED:
-                with pytest.raises(ValueError, match=r"bytes|range|members"):
+                with pytest.raises(ValueError, match=r"bytes|range|members|fee_payer"):
                     kiroa.Transaction.decode(encoded)
                 continue
             transaction = kiroa.Transaction.decode(encoded)
