@@ -36,6 +36,8 @@ pub struct Backup {
     catalog: Catalog,
     /// The description of its damage if it is unusable.
     head: Result<Head, String>,
+    /// The head's chunk.
+    settings: Option<String>,
 }
 
 impl Backup {
@@ -43,7 +45,9 @@ impl Backup {
     pub fn open(runtime: Handle, location: Location) -> Result<Self> {
         let store = Store::open(runtime, location)?;
         // The head is written after what it covers, so it is read before the rest is listed.
-        let head = separate_damage(store.read_object(Head::NAME))?.map(|it| it.body);
+        let head = separate_damage(store.read_object(Head::NAME))?;
+        let chunk = head.as_ref().ok().and_then(|it| it.chunks.first());
+        let settings = chunk.map(|it| String::from_utf8_lossy(it).into_owned());
         let catalog = Catalog::load(&store)?;
         if head.is_err() && catalog.log.is_empty() {
             return Err(BackupError::NotCovered(format!(
@@ -54,7 +58,8 @@ impl Backup {
         Ok(Self {
             store,
             catalog,
-            head,
+            head: head.map(|it| it.body),
+            settings,
         })
     }
 
@@ -97,9 +102,10 @@ impl Backup {
         causes
     }
 
-    /// Returns the settings that the latest intact base has.
+    /// Returns the settings of the head, or else those of the latest intact base.
     pub fn get_settings(&self) -> Option<&str> {
-        Some(&self.catalog.bases.values().flatten().next_back()?.settings)
+        let base = self.catalog.bases.values().flatten().next_back();
+        self.settings.as_deref().or(base.map(|it| &*it.settings))
     }
 
     fn report_uncovered(&self, subject: &str) -> BackupError {

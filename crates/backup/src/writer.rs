@@ -33,7 +33,7 @@ pub struct BackupOptions {
     pub retention: Duration,
     /// Limit on the bytes a second at which a base reads records from the replicas.
     pub max_base_rate: NonZeroU64,
-    /// Returns the settings that a base stores for a restore.
+    /// Returns the settings that the head and each base store for a restore.
     pub format_settings: fn(&ClusterConfig) -> String,
 }
 
@@ -141,8 +141,13 @@ impl BackupWriter {
         self.catalog.iter_bases(&span).next_back()
     }
 
+    fn format_settings(&self) -> String {
+        (self.options.format_settings)(&self.cluster.get_config())
+    }
+
     fn write_head(&mut self, head: Head) -> Result<()> {
-        self.store.write_object(Head::NAME, &head, Vec::new())?;
+        let chunks = vec![self.format_settings().into()];
+        self.store.write_object(Head::NAME, &head, chunks)?;
         self.head = head;
         let base_completed_at = self.find_latest_base().map(|base| base.completed_at);
         let mut metrics = self.metrics.0.lock();
@@ -317,7 +322,7 @@ impl BackupWriter {
         let base = BaseIndex {
             height,
             completed_at: SystemTime::now(),
-            settings: (self.options.format_settings)(&self.cluster.get_config()),
+            settings: self.format_settings(),
             parts: pending.parts.clone(),
         };
         let highest_height = base.find_highest_height();

@@ -42,7 +42,7 @@ pub(crate) struct LayoutArguments {
     #[arg(long, value_name = "HOSTS")]
     state_hosts: Option<String>,
     /// The ledger's rules: 1, 2, or 1,2@HEIGHT for a chain that changes at HEIGHT [default: those of
-    /// the genesis; 1 for a snapshot or backup]
+    /// the genesis, the header file or the restored backup; else 1]
     #[arg(long, value_name = "SCHEDULE", value_parser = parse_rules)]
     pub(crate) rules: Option<Rules>,
     /// Override a default option, such as coordinator.pipeline_depth=4; see docs/configuration.md
@@ -127,6 +127,7 @@ impl LayoutArguments {
             genesis_digest,
             genesis_file: None,
             tuning,
+            clients: Default::default(),
         })
     }
 }

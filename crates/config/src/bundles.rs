@@ -9,7 +9,7 @@ use std::{
 use kiroa_types::NodeId;
 
 use crate::{
-    Cluster, ConfigError, Identity,
+    Cluster, ConfigError, Holder, Identity,
     cluster::{BUNDLES_DIRECTORY, CONFIG_FILE, CREDENTIALS_DIRECTORY, DATA_DIRECTORY},
     files::{PRIVATE_MODE, PUBLIC_MODE, read_file, remove_file, update_file},
     systemd,
@@ -26,9 +26,19 @@ impl Cluster {
         self.get_host_bundles_directory().join(host)
     }
 
-    /// Returns the bundle of the client `name`, which was added after the cluster's creation.
+    /// Returns the bundle of the added client `name`.
     pub fn get_client_bundle(&self, name: &str) -> PathBuf {
         (self.directory.join(BUNDLES_DIRECTORY).join("clients")).join(name)
+    }
+
+    /// Returns the path of the key and certificate of `holder`, without their extension. The files
+    /// of an added client have the name of its role, like those of any other bundle.
+    pub(crate) fn get_holder_path(&self, holder: &Holder) -> PathBuf {
+        let directory = match self.config.get_credential_record(&holder.name).role {
+            Some(_) => &self.get_client_bundle(&holder.name),
+            None => &self.directory,
+        };
+        (directory.join(CREDENTIALS_DIRECTORY)).join(holder.identity.to_string())
     }
 
     /// Returns whether nodes run from bundles rather than from this directory.

@@ -11,12 +11,14 @@ use std::{
 use kiroa_types::{Hash, Header, HistoryId, NodeId, Rules, Runtime, Topology};
 
 use crate::{
-    AUTHORITY_NAME, Cluster, ClusterConfig, ConfigError, Hosts, TargetTable, Tuning,
+    AUTHORITY_NAME, ClientRole, Cluster, ClusterConfig, ConfigError, CredentialRecord, Holder,
+    Hosts, TargetTable, Tuning,
     authority::{Authority, PemPair},
     cluster::{
         BUNDLES_DIRECTORY, CONFIG_FILE, CREDENTIALS_DIRECTORY, DATA_DIRECTORY, GENESIS_FILE,
     },
     files::{PRIVATE_MODE, PUBLIC_MODE, lock_directory, sync_parent, write_atomically, write_file},
+    holder::check_client_name,
 };
 
 /// Marks an unfinished run, and becomes `cluster.toml` by the rename that finishes it.
@@ -78,6 +80,8 @@ pub struct ClusterSpec {
     pub genesis_file: Option<FileContent>,
     /// Overrides of default options.
     pub tuning: Tuning,
+    /// The clients that get a bundle of their own, by name.
+    pub clients: BTreeMap<String, ClientRole>,
 }
 
 impl ClusterSpec {
@@ -99,12 +103,16 @@ impl ClusterSpec {
             genesis_digest: genesis_root,
             genesis_file: None,
             tuning: Tuning::default(),
+            clients: BTreeMap::new(),
         }
     }
 
     /// Returns the error that [`write_cluster`] would return before it writes anything.
     pub fn check_preconditions(&self, directory: &Path) -> Result<(), ConfigError> {
         self.hosts.assign_addresses(self.topology, self.base_port)?;
+        for name in self.clients.keys() {
+            check_client_name(name)?;
+        }
         let is_interrupted = directory.join(PARTIAL_CONFIG_FILE).exists();
         let directories = CREATED_DIRECTORIES.into_iter().filter(|_| !is_interrupted);
         let mut paths =
@@ -136,6 +144,13 @@ pub fn write_cluster(
     let _lock = lock_directory(directory)?;
     spec.check_preconditions(directory)?;
     let cluster_id = Hash(rand::random());
+    let create_record = |(name, &role): (&String, &ClientRole)| {
+        let record = CredentialRecord {
+            role: Some(role),
+            ..CredentialRecord::default()
+        };
+        (name.clone(), record)
+    };
     let config = ClusterConfig {
         cluster_id,
         history_id: HistoryId(cluster_id),
@@ -154,14 +169,17 @@ pub fn write_cluster(
         zones: spec.hosts.collect_zones()?,
         tuning: spec.tuning.clone(),
         revision: 0,
-        credentials: BTreeMap::new(),
+        credentials: spec.clients.iter().map(create_record).collect(),
     };
-    let cluster = Cluster {
+    let mut cluster = Cluster {
         directory: directory.to_owned(),
         config,
     };
     begin_creation(directory)?;
-    write_credentials(&cluster)?;
+    write_credentials(&mut cluster)?;
+    for name in spec.clients.keys() {
+        cluster.update_bundle(&cluster.get_client_bundle(name), &[])?;
+    }
     let write_nodes = |directory: PathBuf, nodes: Vec<NodeId>| {
         let target = Cluster {
             directory,
@@ -196,18 +214,24 @@ fn begin_creation(directory: &Path) -> Result<(), ConfigError> {
         .try_for_each(|path| fs::remove_dir_all(path).map_err(ConfigError::wrap_io("remove", path)))
 }
 
-/// Writes the credentials of a new cluster.
-fn write_credentials(cluster: &Cluster) -> Result<(), ConfigError> {
+/// Writes the credentials of a new cluster, and records the keys of its added clients.
+fn write_credentials(cluster: &mut Cluster) -> Result<(), ConfigError> {
     let authority = Authority::generate(&cluster.config.cluster_id, 0)?;
-    let write_pair = |stem: &str, pair: PemPair| {
-        let path = cluster.get_credentials_directory().join(stem);
+    let write_pair = |path: PathBuf, pair: &PemPair| {
         let (certificate, key) = (pair.certificate.as_bytes(), pair.private_key.as_bytes());
         write_file(&path.with_extension("crt"), certificate, PUBLIC_MODE)?;
         write_file(&path.with_extension("key"), key, PRIVATE_MODE)
     };
-    write_pair(AUTHORITY_NAME, authority.to_pem())?;
-    (cluster.config.list_holders().iter())
-        .try_for_each(|holder| write_pair(&holder.name, authority.issue_certificate(holder)?))
+    let authority_path = cluster.get_credentials_directory().join(AUTHORITY_NAME);
+    write_pair(authority_path, &authority.to_pem())?;
+    for holder in cluster.config.list_holders() {
+        let pair = authority.issue_certificate(&holder)?;
+        write_pair(cluster.get_holder_path(&holder), &pair)?;
+        if let Some(record) = cluster.config.credentials.get_mut(&holder.name) {
+            record.key = Holder::from_certificate(&pair.to_der_certificate()).and_then(|it| it.key);
+        }
+    }
+    Ok(())
 }
 
 /// Writes the data directories of `nodes`, and the genesis file, to a cluster or a bundle.

@@ -34,6 +34,7 @@ fn create_cluster() -> (TempDir, Cluster) {
         genesis_digest: Hash::ZERO,
         genesis_file: None,
         tuning: Tuning::default(),
+        clients: Default::default(),
     };
     let directory = TempDir::new().unwrap();
     let cluster = write_cluster(directory.path(), &spec, &|_, _| Ok(())).unwrap();

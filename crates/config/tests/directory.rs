@@ -31,6 +31,7 @@ fn build_spec(hosts: &[&str]) -> ClusterSpec {
         genesis_digest: Hash([2; 32]),
         genesis_file: Some("{}".to_owned().into()),
         tuning: Tuning::default(),
+        clients: Default::default(),
     }
 }
 
@@ -58,21 +59,22 @@ fn list_keys(cluster_directory: &Path) -> BTreeSet<String> {
 
 #[test]
 fn files_of_every_version_open_and_survive_a_rewrite() {
-    for (text, revision, replica_count) in [
-        (FIXTURE, 0, 1),
-        (VERSION_2_FIXTURE, 1, 3),
-        (MOVED_FIXTURE, 1, 1),
+    for (text, revision, replica_count, state_host) in [
+        (FIXTURE, 0, 1, "db.example"),
+        (VERSION_2_FIXTURE, 1, 3, "127.0.0.1"),
+        (MOVED_FIXTURE, 1, 1, "127.0.0.2"),
     ] {
         let config = open_text(text).unwrap().config;
         assert_eq!(config.history_id, HistoryId(config.cluster_id));
         assert_eq!(config.initial_replica_count, replica_count);
-        let expected = ClusterMembers {
+        let mut expected = ClusterMembers {
             revision,
             ..ClusterMembers::new(config.topology)
         };
-        let mut members = config.list_members();
-        members.targets.iter_mut().for_each(|it| it.zones.clear());
-        assert_eq!(members, expected);
+        expected.targets[0].zones = (0..replica_count)
+            .map(|replica| (replica, state_host.to_owned()))
+            .collect();
+        assert_eq!(config.list_members(), expected);
         assert_eq!(open_text(&config.to_toml()).unwrap().config, config);
     }
     let base = open_text(FIXTURE).unwrap().config.base;

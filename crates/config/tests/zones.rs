@@ -23,6 +23,7 @@ fn create_cluster(hosts: &str, replica_count: u16) -> Result<(TempDir, Cluster),
         genesis_digest: Hash::ZERO,
         genesis_file: None,
         tuning: Tuning::default(),
+        clients: Default::default(),
     };
     let directory = TempDir::new().unwrap();
     let cluster = write_cluster(directory.path(), &spec, &|_, _| Ok(()))?;

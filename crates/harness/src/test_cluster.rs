@@ -108,6 +108,7 @@ impl TestCluster {
             genesis_digest: genesis.compute_digest(),
             genesis_file: Some(genesis.to_json().into()),
             tuning,
+            clients: Default::default(),
         };
         kiroa_node::create_cluster(path, &spec)?;
         let mut node_arguments = arguments.faults.to_node_arguments()?;

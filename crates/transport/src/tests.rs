@@ -95,6 +95,7 @@ impl TestCluster {
             genesis_digest: Hash::ZERO,
             genesis_file: None,
             tuning: Tuning::default(),
+            clients: Default::default(),
         };
         let mut cluster = write_cluster(directory.path(), &spec, &|_, _| Ok(())).unwrap();
         let listeners = cluster.config.nodes.iter_mut().map(|(&node, address)| {

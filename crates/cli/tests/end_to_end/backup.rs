@@ -3,6 +3,7 @@
 mod damage;
 mod join;
 mod s3;
+mod schedule;
 
 use std::{
     fs,

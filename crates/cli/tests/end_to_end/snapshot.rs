@@ -282,6 +282,16 @@ fn restore_starts_a_new_history_with_the_tuning_and_the_added_clients() {
     let config = &restored.cluster.config;
     assert!(!config.tuning.format_assignments().contains("feed"));
     assert!(!config.credentials.contains_key("indexer"));
+
+    // An import that cannot create the clients leaves no cluster without them.
+    let header = fs::read_to_string(&header_path).unwrap();
+    fs::write(&header_path, header.replace("indexer", "Indexer")).unwrap();
+    let directory = fixture.directory.path().join("refused");
+    assert_refused(
+        create_import("").arg("--dir").arg(&directory),
+        "the client name \"Indexer\"",
+    );
+    assert!(!directory.join("cluster.toml").exists());
 }
 
 #[test]

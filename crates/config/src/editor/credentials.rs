@@ -8,7 +8,6 @@ use super::{ClusterEditor, reject};
 use crate::{
     ClientRole, ConfigError, CredentialRecord, Credentials, Holder, Identity,
     authority::{AUTHORITY_KEY_FILE, Authority},
-    cluster::CREDENTIALS_DIRECTORY,
     files::{PRIVATE_MODE, PUBLIC_MODE, read_file, remove_file, update_file},
     holder::check_client_name,
     tls::{AUTHORITY_FILE, check_key_mode, read_pem, verify_issuer},
@@ -38,13 +37,10 @@ impl ClusterEditor {
         )
     }
 
-    /// The files of an added client have the name of its role, like those of any other bundle.
     fn get_file_path(&self, holder: &Holder, extension: &str) -> PathBuf {
-        let directory = match self.get_record(&holder.name).role {
-            Some(_) => &self.cluster.get_client_bundle(&holder.name),
-            None => &self.cluster.directory,
-        };
-        (directory.join(CREDENTIALS_DIRECTORY)).join(format!("{}.{extension}", holder.identity))
+        self.cluster
+            .get_holder_path(holder)
+            .with_extension(extension)
     }
 
     fn read_certificate(&self, holder: &Holder) -> Result<CertificateDer<'static>, ConfigError> {

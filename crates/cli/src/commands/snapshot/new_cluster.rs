@@ -2,7 +2,6 @@
 
 use std::{
     cell::OnceCell,
-    collections::BTreeMap,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -14,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kiroa_backup::{Assembly, Selector, Source, Target};
-use kiroa_config::{ClientRole, Cluster, ClusterEditor, ClusterSpec};
+use kiroa_config::{Cluster, ClusterSpec};
 use kiroa_ledger::{ChainConfig, Ledger, RecordId};
 use kiroa_storage::{BASE_SNAPSHOT_NAME, FileDisk, Progress, Snapshot};
 use kiroa_types::{Hash, Header, NodeId, Partitioning, Runtime};
@@ -50,7 +49,6 @@ pub(crate) struct Import<'a> {
     directory: &'a Path,
     /// Without its base and runtime.
     spec: ClusterSpec,
-    clients: BTreeMap<String, ClientRole>,
     /// Holds the snapshot, if that is not needed once the nodes have their parts.
     assembly_directory: Option<PathBuf>,
 }
@@ -68,15 +66,22 @@ impl NewCluster {
         let ClusterSettings {
             mut tuning,
             clients,
+            rules,
         } = self.settings.select_settings(read_settings)?;
         tuning.apply_overrides(spec.tuning);
         spec.tuning = tuning;
+        spec.clients = clients;
+        match self.layout.rules.clone().or(rules) {
+            Some(rules) => spec.rules = rules,
+            None => eprintln!(
+                "assuming rules 1 at every height; pass --rules if the chain has scheduled others"
+            ),
+        }
         kiroa_node::check_tuning(&spec.tuning)?;
         spec.check_preconditions(directory)?;
         Ok(Import {
             directory,
             spec,
-            clients,
             assembly_directory: None,
         })
     }
@@ -191,13 +196,6 @@ impl Import<'_> {
             result.context("pass the chain's schedule as --rules, or import the snapshot with a program that has the chain's rules")?;
         }
         self.write_cluster(&snapshot, report_progress)?;
-        if !self.clients.is_empty() {
-            let mut editor = ClusterEditor::open(self.directory)?;
-            for (name, &role) in &self.clients {
-                editor.add_client(name, role)?;
-            }
-            editor.commit_changes()?;
-        }
         summary.runtime = Some(self.spec.runtime);
         Ok(summary)
     }

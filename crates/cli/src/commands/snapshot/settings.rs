@@ -8,17 +8,20 @@ use std::{
 use anyhow::{Context, Result};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Tuning};
 use kiroa_harness::read_text;
+use kiroa_types::Rules;
 use serde::{Deserialize, Serialize};
 
 /// A halt precedes the export that goes back from a wrong block, and must not outlast it.
 const HALT_HEIGHT: &str = "coordinator.halt_height";
 
-/// The `settings` of a header file, or of a backup's base.
+/// The `settings` of a header file, or of a backup.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClusterSettings {
     pub(super) tuning: Tuning,
     /// The added clients that are not revoked.
     pub(super) clients: BTreeMap<String, ClientRole>,
+    /// The whole schedule. A state has only the part up to its height.
+    pub(super) rules: Option<Rules>,
 }
 
 /// A header file: the fields of `summary`, which all validators share, and the settings of one.
@@ -45,16 +48,17 @@ impl ClusterSettings {
         Self {
             tuning,
             clients: clients.collect(),
+            rules: Some(config.rules.clone()),
         }
     }
 }
 
 #[derive(Debug, clap::Args)]
 pub(super) struct SettingsArguments {
-    /// Take [tuning] and the added clients from this cluster directory
+    /// Take [tuning], the added clients and the rules from this cluster directory
     #[arg(long, value_name = "DIRECTORY")]
     settings_from: Option<PathBuf>,
-    /// Take neither from the header file or backup, as for another validator's
+    /// Take only the rules from the header file or backup, as for another validator's
     #[arg(long, conflicts_with = "settings_from")]
     default_settings: bool,
 }
@@ -66,12 +70,17 @@ impl SettingsArguments {
         read_settings: impl FnOnce() -> Result<Option<ClusterSettings>>,
     ) -> Result<ClusterSettings> {
         let settings = match &self.settings_from {
-            _ if self.default_settings => return Ok(ClusterSettings::default()),
             Some(directory) => Some(ClusterSettings::from_config(
                 &Cluster::open(directory)?.config,
             )),
             None => read_settings()?,
         };
+        if self.default_settings {
+            return Ok(ClusterSettings {
+                rules: settings.and_then(|it| it.rules),
+                ..ClusterSettings::default()
+            });
+        }
         let Some(settings) = settings else {
             eprintln!(
                 "warning: the exported cluster's [tuning] and added clients are unknown, so the new \

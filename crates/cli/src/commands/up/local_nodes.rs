@@ -166,6 +166,7 @@ mod tests {
             genesis_digest: Hash::ZERO,
             genesis_file: None,
             tuning: Tuning::default(),
+            clients: Default::default(),
         };
         let directory = TempDir::new().unwrap();
         let cluster = write_cluster(directory.path(), &spec, &|_, _| Ok(())).unwrap();
