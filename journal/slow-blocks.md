@@ -22,4 +22,10 @@ exact where two branches overlap, but would have to follow every change of the p
 A proposal's commit includes the wait for consensus, so its time counts from a new stage, `finalized`. Recording `received` again
 was the first idea; it would also have restarted the time of a resubmitted block, and hidden the slowest ones.
 
+The first version counted from the arrival that the committing coordinator had accepted. With every shard paused for 0.9 s, the
+client measured 897 ms, `kiroa trace` 58 ms, and nothing was logged: the failovers that matter most were invisible. A refused submission
+is now an event too, and the time counts from the first event on any node. A new leader cannot know whether a block was slow, so it
+collects the events of each block that arrived before its first commit. The start uses the latest time that a reply permits, or else
+a paused node's late reply would make a fast block slow.
+
 The stage names what the block waited for, which is not always the culprit: a paused replica shows as `prefetched` on a shard.

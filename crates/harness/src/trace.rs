@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use kiroa_client::Client;
-use kiroa_protocol::{CriticalPath, Stage, Step};
+use kiroa_protocol::{BlockEvent, CriticalPath, Stage, Step};
 use kiroa_types::NodeId;
 use serde::Serialize;
 
@@ -34,8 +34,8 @@ impl From<Step> for BlockStage {
     }
 }
 
-/// The stages of one block in the order of their completion, in milliseconds after its arrival at
-/// the coordinator that committed it, or after its finalization.
+/// The stages of one block in the order of their completion, in milliseconds after its first
+/// arrival at any node, or after its finalization.
 #[derive(Debug, Serialize)]
 pub struct BlockTrace {
     height: u64,
@@ -46,21 +46,19 @@ pub struct BlockTrace {
     silent_nodes: Vec<String>,
 }
 
-/// The times of a block on the coordinator that committed it.
-struct CommitTimes {
-    started_us: u64,
-    committed_us: u64,
+/// The commit of a block, on the coordinator that also recorded its arrival.
+struct Commit {
+    node: NodeId,
+    time_us: u64,
     clock_error_us: u64,
 }
 
-fn find_commit(history: &NodeHistory) -> Option<CommitTimes> {
-    let find_time = |stage| {
-        let event = history.events.iter().find(|event| event.stage == stage);
-        event.map(|event| event.unix_time_us)
-    };
-    Some(CommitTimes {
-        started_us: find_time(Stage::Finalized).or(find_time(Stage::Received))?,
-        committed_us: find_time(Stage::Committed)?,
+fn find_commit(node: NodeId, history: &NodeHistory) -> Option<Commit> {
+    let find_event = |stage| history.events.iter().find(|event| event.stage == stage);
+    find_event(Stage::Received)?;
+    Some(Commit {
+        node,
+        time_us: find_event(Stage::Committed)?.unix_time_us,
         clock_error_us: history.get_clock_error_us(),
     })
 }
@@ -80,7 +78,10 @@ impl BlockTrace {
         let histories = join_all(nodes.iter().map(|&it| fetch_events(client, it, height))).await;
         let silent_nodes = nodes.iter().zip(&histories).filter(|it| it.1.is_none());
         let silent_nodes = Vec::from_iter(silent_nodes.map(|(node, _)| node.to_string()));
-        let commit = histories.iter().flatten().find_map(find_commit);
+        let answers = nodes.iter().zip(&histories);
+        let answers = answers.filter_map(|(&node, history)| Some((node, history.as_ref()?)));
+        let commits = (answers.clone()).filter_map(|(node, history)| find_commit(node, history));
+        let commit = commits.min_by_key(|it| it.time_us);
         let commit = commit.with_context(|| {
             format!(
                 "no coordinator has the arrival and the commit of height {height}: it is not committed, \
@@ -89,22 +90,29 @@ impl BlockTrace {
                 nodes.len()
             )
         })?;
-        let convert_time = |time_us: u64| (time_us as f64 - commit.started_us as f64) / 1e3;
-        let mut path = CriticalPath::default();
-        for (&node, history) in nodes.iter().zip(&histories) {
-            let Some(history) = history else { continue };
+        let convert_time = |time_us: u64| (time_us as f64 - commit.time_us as f64).min(0.0) / 1e3;
+        let mut events = Vec::new();
+        for (node, history) in answers {
             // An event that the commit awaited can appear to follow it, by the error of two clocks.
-            let error_us = commit.clock_error_us + history.get_clock_error_us();
+            let error_us = match node == commit.node {
+                true => 0,
+                false => commit.clock_error_us + history.get_clock_error_us(),
+            };
             for event in &history.events {
-                if event.unix_time_us <= commit.committed_us + error_us {
-                    let time_us = event.unix_time_us.min(commit.committed_us);
-                    path.add_event(node, event.stage, convert_time(time_us));
+                if event.unix_time_us <= commit.time_us + error_us {
+                    events.push(BlockEvent {
+                        node,
+                        stage: event.stage,
+                        time_ms: convert_time(event.unix_time_us),
+                        max_time_ms: convert_time(event.unix_time_us + error_us),
+                    });
                 }
             }
         }
+        let (path, latency_ms) = CriticalPath::from_events(&events);
         Ok(Self {
             height,
-            latency_ms: convert_time(commit.committed_us),
+            latency_ms,
             longest_step: path.find_longest_step().map(Into::into),
             stages: path.list_steps().into_iter().map(Into::into).collect(),
             silent_nodes,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiroa_api::format_stage;
-use kiroa_protocol::{CriticalPath, Frame, Stage, TraceMessage};
+use kiroa_protocol::{BlockEvent, CriticalPath, Frame, Stage, TraceMessage};
 use kiroa_types::NodeId;
 use parking_lot::Mutex;
 
@@ -20,42 +20,49 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 const BURST_COUNT: u32 = 8;
 
-/// A slow block whose stages are being collected.
+/// A block that may have been slow, whose stages are being collected.
 struct PendingTrace {
     height: u64,
-    latency: Duration,
-    /// The time from the block's start to the requests.
-    requested_after: Duration,
-    path: CriticalPath,
+    committed_at: Instant,
+    requested_at: Instant,
+    events: Vec<BlockEvent>,
     silent_nodes: BTreeSet<NodeId>,
-    skipped_count: u64,
 }
 
 impl PendingTrace {
-    /// The transit time of the request makes the events appear earlier, never later, so the cutoff
-    /// removes none that preceded the commit.
+    /// `node` measured `ages` between the request and now. Counted from the request, they make the
+    /// events appear earlier, never later, so the cutoff removes none that preceded the commit.
     fn add_ages(&mut self, node: NodeId, ages: Vec<(Stage, Duration)>) {
-        for (stage, age) in ages {
-            let time_ms = convert_to_ms(self.requested_after) - convert_to_ms(age);
-            if time_ms <= convert_to_ms(self.latency) {
-                self.path.add_event(node, stage, time_ms);
-            }
-        }
+        let request_ms = convert_to_ms(self.requested_at - self.committed_at);
+        let reply_ms = convert_to_ms(self.committed_at.elapsed());
+        let events = ages.into_iter().map(|(stage, age)| BlockEvent {
+            node,
+            stage,
+            time_ms: request_ms - convert_to_ms(age),
+            max_time_ms: reply_ms - convert_to_ms(age),
+        });
+        self.events.extend(events.filter(|it| it.time_ms <= 0.0));
     }
 
-    fn write_log_line(&self) {
-        let step = (self.path.find_longest_step()).expect("the path has the commit");
+    /// Logs the block if it was slow, and returns whether it was.
+    fn write_log_line(&self, skipped_count: u64) -> bool {
+        let (path, latency_ms) = CriticalPath::from_events(&self.events);
+        if latency_ms <= convert_to_ms(SLOW_COMMIT_TIME) {
+            return false;
+        }
+        let step = path.find_longest_step().expect("the path has the commit");
         let silent_nodes = Vec::from_iter(self.silent_nodes.iter().map(NodeId::to_string));
         tracing::warn!(
             height = self.height,
-            latency_ms = self.latency.as_millis() as u64,
+            latency_ms = latency_ms as u64,
             stage = format_stage(step.span.stage),
             stage_node = %step.span.last_node,
             stage_ms = step.duration_ms as u64,
             silent_nodes = (!silent_nodes.is_empty()).then(|| silent_nodes.join(",")),
-            skipped_count = (self.skipped_count > 0).then_some(self.skipped_count),
+            skipped_count = (skipped_count > 0).then_some(skipped_count),
             "slow block"
         );
+        true
     }
 }
 
@@ -81,11 +88,25 @@ impl RateLimiter {
         self.full_at = Some(full_at);
         Some(std::mem::take(&mut self.skipped_count))
     }
+
+    /// Reverts the call of [`Self::take_token`] that returned `skipped_count`.
+    fn return_token(&mut self, skipped_count: u64) {
+        self.full_at = self.full_at.map(|it| it - LOG_INTERVAL);
+        self.skipped_count += skipped_count;
+    }
+}
+
+/// This coordinator's latest commits of consecutive heights.
+#[derive(Clone, Copy)]
+struct CommitRun {
+    started_at: Instant,
+    last_height: u64,
 }
 
 pub(crate) struct SlowBlockLog {
     node: NodeId,
     limiter: Mutex<RateLimiter>,
+    run: Mutex<Option<CommitRun>>,
     /// By request identifier. The limiter bounds their number.
     traces: Mutex<BTreeMap<u64, PendingTrace>>,
 }
@@ -95,8 +116,21 @@ impl SlowBlockLog {
         Self {
             node,
             limiter: Mutex::default(),
+            run: Mutex::default(),
             traces: Mutex::default(),
         }
+    }
+
+    /// Records the commit of `height`, and returns when its run of commits began.
+    fn extend_run(&self, height: u64, committed_at: Instant) -> Instant {
+        let mut run = self.run.lock();
+        let continued = run.filter(|it| it.last_height + 1 >= height);
+        let started_at = continued.map_or(committed_at, |it| it.started_at);
+        *run = Some(CommitRun {
+            started_at,
+            last_height: continued.map_or(height, |it| it.last_height.max(height)),
+        });
+        started_at
     }
 }
 
@@ -108,38 +142,47 @@ fn create_frame(message: TraceMessage) -> Frame {
 }
 
 impl Resources {
-    /// Logs the block of `height` in the background, if its `latency` is too high.
+    /// Logs the block of `height` in the background if it was slow. `latency` is its time on this
+    /// coordinator. A block that arrived around a takeover may have spent more under the last leader.
     pub(crate) fn observe_commit(
         self: &Arc<Self>,
         height: u64,
         committed_at: Instant,
         latency: Duration,
     ) {
-        if latency > SLOW_COMMIT_TIME
-            && let Some(skipped_count) = self.slow_blocks.limiter.lock().take_token(committed_at)
+        let log = &self.slow_blocks;
+        let is_inherited = committed_at - latency <= log.extend_run(height, committed_at);
+        if (latency > SLOW_COMMIT_TIME || is_inherited)
+            && let Some(skipped_count) = log.limiter.lock().take_token(committed_at)
         {
-            let (started_at, resources) = (committed_at - latency, self.clone());
-            let trace = PendingTrace {
-                height,
-                latency,
-                requested_after: latency,
-                path: CriticalPath::default(),
-                silent_nodes: BTreeSet::new(),
-                skipped_count,
-            };
-            self.io_runtime
-                .spawn(resources.collect_trace(trace, started_at));
+            let resources = self.clone();
+            self.io_runtime.spawn(async move {
+                let trace = resources.collect_trace(height, committed_at).await;
+                if !trace.write_log_line(skipped_count) {
+                    let limiter = &resources.slow_blocks.limiter;
+                    limiter.lock().return_token(skipped_count);
+                }
+            });
         }
     }
 
-    async fn collect_trace(self: Arc<Self>, mut trace: PendingTrace, started_at: Instant) {
-        let (log, id, height) = (&self.slow_blocks, rand::random(), trace.height);
+    async fn collect_trace(&self, height: u64, committed_at: Instant) -> PendingTrace {
+        let (log, id) = (&self.slow_blocks, rand::random());
         let peers = self.transport.list_peers();
-        trace.requested_after = started_at.elapsed();
-        trace.silent_nodes.extend(&peers);
+        let commit = BlockEvent {
+            node: log.node,
+            stage: Stage::Committed,
+            time_ms: 0.0,
+            max_time_ms: 0.0,
+        };
+        let mut trace = PendingTrace {
+            height,
+            committed_at,
+            requested_at: Instant::now(),
+            events: vec![commit],
+            silent_nodes: peers.iter().copied().collect(),
+        };
         trace.add_ages(log.node, self.telemetry.list_stage_ages(height));
-        let commit_ms = convert_to_ms(trace.latency);
-        trace.path.add_event(log.node, Stage::Committed, commit_ms);
         log.traces.lock().insert(id, trace);
         {
             let mut batch = self.transport.begin_batch();
@@ -149,7 +192,7 @@ impl Resources {
         }
         tokio::time::sleep(REPLY_TIMEOUT).await;
         let trace = log.traces.lock().remove(&id);
-        trace.iter().for_each(PendingTrace::write_log_line);
+        trace.expect("only this task removes it")
     }
 
     /// Answers a coordinator's request, or adds the first reply of `peer` to its trace.
@@ -177,11 +220,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn run_of_commits_restarts_after_heights_of_another_leader() {
+        let (log, start) = (SlowBlockLog::new(NodeId::Coordinator(0)), Instant::now());
+        let get_time = |height| start + Duration::from_secs(height);
+        for (height, first_height) in [(4, 4), (5, 4), (5, 4), (7, 7), (8, 7)] {
+            assert_eq!(
+                log.extend_run(height, get_time(height)),
+                get_time(first_height)
+            );
+        }
+    }
+
+    #[test]
     fn limiter_admits_a_burst_and_then_counts_the_skipped_blocks() {
         let (mut limiter, start) = (RateLimiter::default(), Instant::now());
         let admitted = (0..20).filter_map(|_| limiter.take_token(start));
         assert!(admitted.eq([0; 8]));
         assert_eq!(limiter.take_token(start + LOG_INTERVAL), Some(12));
         assert_eq!(limiter.take_token(start + LOG_INTERVAL), None);
+        limiter.return_token(12);
+        assert_eq!(limiter.take_token(start + LOG_INTERVAL), Some(13));
     }
 }

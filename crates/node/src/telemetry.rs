@@ -44,6 +44,8 @@ struct Traces {
     next_index: u64,
     /// When each recent session reached the first stage of this node's role.
     session_starts: VecDeque<(SessionId, Instant)>,
+    /// When a block of each recent height was first submitted, even if it was refused.
+    submissions: VecDeque<(u64, Instant)>,
     /// When each recent proposal became final.
     finalizations: VecDeque<(SessionId, Instant)>,
     /// Events without a start. Threads record concurrently, so the start may still follow.
@@ -52,6 +54,30 @@ struct Traces {
 }
 
 impl Traces {
+    fn add_event(&mut self, height: u64, stage: Stage, time: Instant) {
+        let unix_time = (SystemTime::now() - time.elapsed())
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
+        let event = TraceEvent {
+            height,
+            stage,
+            unix_time_us: unix_time.as_micros() as u64,
+        };
+        push_bounded(&mut self.events, event, MAX_TRACE_EVENTS);
+        self.next_index += 1;
+    }
+
+    /// Returns the time from the block's finalization, or else from its first arrival, to `time`.
+    fn measure_latency(&self, session: SessionId, time: Instant) -> Option<Duration> {
+        let finalization = self.finalizations.iter().rfind(|it| it.0 == session);
+        let submission = self.submissions.iter().rfind(|it| it.0 == session.height);
+        let acceptance = self.session_starts.iter().rfind(|it| it.0 == session);
+        let start = (finalization.map(|it| it.1))
+            .or(submission.map(|it| it.1))
+            .or(acceptance.map(|it| it.1))?;
+        Some(time.saturating_duration_since(start))
+    }
+
     fn observe_stage(&mut self, stage: Stage, elapsed: Duration) {
         let create_histogram = || {
             let mut bounds = Vec::from_iter(exponential_buckets(0.000_125, 2.0, 17));
@@ -115,6 +141,15 @@ impl Telemetry {
         }
     }
 
+    /// Records the first submission of `height` as [`Stage::Received`], whether or not it is accepted.
+    pub(crate) fn record_submission(&self, height: u64) {
+        let (mut traces, now) = (self.traces.lock(), Instant::now());
+        if traces.submissions.iter().all(|it| it.0 != height) {
+            push_bounded(&mut traces.submissions, (height, now), MAX_TIMED_SESSIONS);
+            traces.add_event(height, Stage::Received, now);
+        }
+    }
+
     /// For [`Stage::Committed`], returns the time since the block arrived or was finalized.
     pub(crate) fn record_stage(
         &self,
@@ -122,17 +157,8 @@ impl Telemetry {
         stage: Stage,
         time: Instant,
     ) -> Option<Duration> {
-        let unix_time = (SystemTime::now() - time.elapsed())
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default();
         let mut traces = self.traces.lock();
-        let event = TraceEvent {
-            height: session.height,
-            stage,
-            unix_time_us: unix_time.as_micros() as u64,
-        };
-        push_bounded(&mut traces.events, event, MAX_TRACE_EVENTS);
-        traces.next_index += 1;
+        traces.add_event(session.height, stage, time);
         let elapsed = traces.time_stage(session, stage, time);
         if stage == Stage::Finalized {
             push_bounded(
@@ -141,12 +167,9 @@ impl Telemetry {
                 MAX_TIMED_SESSIONS,
             );
         }
-        let commit_latency = elapsed
-            .filter(|_| stage == Stage::Committed)
-            .map(|elapsed| {
-                let finalization = traces.finalizations.iter().rfind(|it| it.0 == session);
-                finalization.map_or(elapsed, |it| time.saturating_duration_since(it.1))
-            });
+        let commit_latency = (stage == Stage::Committed)
+            .then(|| traces.measure_latency(session, time))
+            .flatten();
         drop(traces);
         tracing::debug!(
             height = session.height,
@@ -159,7 +182,7 @@ impl Telemetry {
         commit_latency
     }
 
-    /// Lists the time since this node last reached each stage of `height`.
+    /// Lists the time since each of this node's events of `height`.
     pub(crate) fn list_stage_ages(&self, height: u64) -> Vec<(Stage, Duration)> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let get_age = |event: &TraceEvent| {
@@ -168,7 +191,7 @@ impl Telemetry {
         };
         let traces = self.traces.lock();
         let events = traces.events.iter().filter(|event| event.height == height);
-        Vec::from_iter(BTreeMap::from_iter(events.map(get_age)))
+        events.map(get_age).collect()
     }
 
     /// Builds the diagnostics with the retained events from `trace_index` on.

@@ -53,4 +53,4 @@ pub use shard_status::{
     Build, PartitionReplicas, PathProbe, ShardStatus, SliceProgress, SliceReport,
 };
 pub use timing::{Backoff, LatencyEstimator, TimerLag};
-pub use trace::{CriticalPath, StageSpan, Step, TraceMessage};
+pub use trace::{BlockEvent, CriticalPath, StageSpan, Step, TraceMessage};

@@ -21,7 +21,7 @@ pub enum TraceMessage {
     Reply {
         /// That of the request.
         id: u64,
-        /// The time since the node last reached each stage. Ages need no common clock.
+        /// The time since each of the node's events. Ages need no common clock.
         ages: Vec<(Stage, Duration)>,
     },
 }
@@ -48,6 +48,19 @@ pub struct Step {
     pub duration_ms: f64,
 }
 
+/// An event of one block on any node, in milliseconds after the block's commit.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockEvent {
+    /// The node that recorded it.
+    pub node: NodeId,
+    /// The stage.
+    pub stage: Stage,
+    /// The estimated time.
+    pub time_ms: f64,
+    /// The latest time that the uncertainty of the node's clock permits.
+    pub max_time_ms: f64,
+}
+
 /// The stages of one block. The caller leaves out events after the commit, which did not delay it.
 #[derive(Clone, Debug, Default)]
 pub struct CriticalPath {
@@ -55,6 +68,19 @@ pub struct CriticalPath {
 }
 
 impl CriticalPath {
+    /// Returns the path of `events`, and the block's latency in milliseconds. The path's origin is
+    /// the block's first finalization, or else its first event, under whichever leader.
+    pub fn from_events(events: &[BlockEvent]) -> (Self, f64) {
+        let is_proposal = events.iter().any(|it| it.stage == Stage::Finalized);
+        let starts = (events.iter()).filter(|it| !is_proposal || it.stage == Stage::Finalized);
+        let latency_ms = starts.map(|it| -it.max_time_ms).fold(0.0, f64::max);
+        let mut path = Self::default();
+        for event in events {
+            path.add_event(event.node, event.stage, event.time_ms + latency_ms);
+        }
+        (path, latency_ms)
+    }
+
     /// Records that `node` reached `stage` at `time_ms` after the origin.
     pub fn add_event(&mut self, node: NodeId, stage: Stage, time_ms: f64) {
         let span = self.spans.entry(stage).or_insert(StageSpan {
@@ -93,6 +119,24 @@ impl CriticalPath {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn latency_counts_from_the_first_certain_event_or_from_the_finalization() {
+        let create_event = |stage, time_ms, max_time_ms| BlockEvent {
+            node: NodeId::Coordinator(0),
+            stage,
+            time_ms,
+            max_time_ms,
+        };
+        let mut events = vec![
+            create_event(Stage::Received, -50.0, -50.0),
+            create_event(Stage::Assigned, -900.0, -700.0),
+            create_event(Stage::Committed, 0.0, 0.0),
+        ];
+        assert_eq!(CriticalPath::from_events(&events).1, 700.0);
+        events.push(create_event(Stage::Finalized, -20.0, -20.0));
+        assert_eq!(CriticalPath::from_events(&events).1, 20.0);
+    }
 
     #[test]
     fn longest_step_names_the_last_node_and_excludes_work_before_the_origin() {

@@ -1,12 +1,13 @@
 //! The log line of a slow block, and `kiroa trace`.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use kiroa_types::NodeId;
 use serde_json::json;
+use tokio::{runtime::Handle, task::block_in_place};
 
 use crate::{
-    fixture::{assert_refused, parse_lines, run_successfully, wait_until},
+    fixture::{Fixture, assert_refused, parse_lines, run_successfully, wait_until},
     uploads::start_cluster_with_blocks,
 };
 
@@ -70,4 +71,43 @@ fn slow_verification_is_logged_once_and_traced_to_its_shard() {
     ] {
         assert!(lines[0].contains(field), "{field}: {log}");
     }
+}
+
+/// It bounds the latency only from below, so a busy machine cannot fail it.
+#[tokio::test(flavor = "multi_thread")]
+async fn time_of_a_refused_block_counts_from_its_first_submission() {
+    let layout = "--shards 1 --partitions 1 --replicas 1 --coordinators 1";
+    let mut fixture = Fixture::start("tiny", layout);
+    let (client, coordinator) = (fixture.open_client(), NodeId::Coordinator(0));
+    let replica = "state-0-0".parse().unwrap();
+    let mut submit = fixture.start_piped_submit();
+    submit.write_bytes(fixture.vector.blocks[0].as_bytes());
+    submit.read_line();
+    fixture.supervisor.kill_node(replica).unwrap();
+    wait_until("the cluster refuses blocks", || {
+        let output = fixture.create_command("status").output().unwrap();
+        !output.status.success()
+    });
+    submit.write_bytes(fixture.vector.blocks[1].as_bytes());
+    wait_until("the coordinator has seen the block", || {
+        let call = client.get_diagnostics(coordinator, Some(0));
+        let result = block_in_place(|| Handle::current().block_on(call));
+        result.is_ok_and(|it| it.trace_events.iter().any(|event| event.height == 2))
+    });
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fixture.supervisor.start_node(replica).unwrap();
+    fixture.vector.assert_line(&submit.read_line(), 2);
+
+    wait_until("the trace includes the refusal", || {
+        let mut command = fixture.create_command("trace --json --height 2");
+        let lines = parse_lines(&command.output().unwrap().stdout);
+        lines
+            .iter()
+            .any(|it| it["latency_ms"].as_f64() >= Some(1e3))
+    });
+    let log_path = fixture.supervisor.get_log_path(coordinator).unwrap();
+    wait_until("the block is logged", || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.contains("slow block height=2 ")
+    });
 }

@@ -68,15 +68,19 @@ impl Role for Coordinator {
                 if let Ok(Ok(api::Response::Status(status))) = &answer {
                     (service.driver.resources.first_commit).start_write(status.committed.version);
                 }
-                let health = match answer {
-                    Ok(Ok(api::Response::Status(status))) if status.problem.is_none() => {
-                        ServingStatus::Serving
-                    }
-                    _ => ServingStatus::NotServing,
+                let cause = match answer {
+                    Ok(Ok(api::Response::Status(status))) => status.problem,
+                    Ok(Err(error)) => Some(error),
+                    _ => Some(ApiError::NotActive),
+                };
+                let health = match cause {
+                    None => ServingStatus::Serving,
+                    Some(_) => ServingStatus::NotServing,
                 };
                 if previous.replace(health) != Some(health) {
                     tracing::info!(
                         can_take_blocks = health == ServingStatus::Serving,
+                        cause = cause.as_ref().map(ToString::to_string),
                         "health changed"
                     );
                     reporter
@@ -113,6 +117,8 @@ impl Service<Coordinator> {
             block,
             byte_count,
         } = received;
+        let telemetry = &self.driver.resources.telemetry;
+        telemetry.record_submission(block.context.height);
         let request = api::Request::Submit {
             block,
             acknowledged_height: message.acknowledged_height,

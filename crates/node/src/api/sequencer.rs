@@ -131,6 +131,7 @@ impl Service<Coordinator> {
         let is_due = (timeout(PREDECESSOR_TIMEOUT, turn).await)
             .map_err(|_| encode_status(ApiError::Timeout))??;
         let resources = self.driver.resources.clone();
+        resources.telemetry.record_submission(height);
         let request = Request::Submit {
             block,
             acknowledged_height,
