@@ -70,3 +70,17 @@ keys that were partly paged, it took 218 MB. Larger states, logs of hours, and t
 - A join asked each replica for its heights once, for 1 s, as an export does beside a leader. On a loaded machine it then failed at once. It now waits, as every other call does, and so does `--once` for a leader.
 - Checking the leader's partitions before each log object did not suffice for a split: a base that was being read asked the retired parents for the whole timeout, and the log
   stood still for 36 s. The export's source now fails as soon as every replica has failed once and the children lead.
+
+## The rules schedule
+
+A state stores the rules only up to its height, so the first version made the operator repeat `--rules`, and refused a state of other
+rules. We thought that this refusal made a mistake harmless. It did not cover a change scheduled above the restored height: a chain with
+`1,2@15`, restored at 10 as the manual says, acknowledged blocks 15 to 20 with other roots.
+
+| option | result |
+|---|---|
+| default to the state's rules | Rejected: it has the same hole, and a program would adopt rules that it may implement differently. |
+| the whole schedule in each base's settings | Not enough: a base can be a day older than the schedule. |
+| the settings also in `head`, which every log interval rewrites (chosen) | A restore has the current schedule, tuning and clients. |
+
+`kiroa join` takes no settings from its untrusted sources, because no header hash covers future heights. It says which rules it assumes.
