@@ -77,7 +77,8 @@ On four cores, 100 unpaced blocks of 2,000 transfers among a million keys took 3
 
 [The manual](../docs/scale.md#state-on-disk) has the figures. The question for separate machines was whether two cores and their virtual disk can carry a sixteenth of each load.
 
-- The disk is the limit, not the engine: `fio` gets 105,000 to 120,000 reads a second with 1, 4 or 16 jobs. The guess that 16 rings of depth 128 overfill the queue and lose
+- The disk limits sustained load, but explains base load only in part. With 16 partitions (`a6a99058`, one run), sustained load reached 164,000 of 300,000 a
+  second. Base load took p50 260 and p99 457 ms, against 110 and 161 for one partition, although a replica's 4,200 reads need only 40 ms. `fio` gets 105,000 to 120,000 reads a second with 1, 4 or 16 jobs. The guess that 16 rings of depth 128 overfill the queue and lose
   throughput was wrong, and the scheduler `none` gains about 5%. Blocks reach 70,000 to 85,000, because a call hashes between its reads and merges share the disk.
 - So only fewer reads help. A filter for absent keys would save one of four on the reading replica, which is a quarter with one replica and a tenth with three. It was not built,
   because an answer from a filter is not checked against the tree.
