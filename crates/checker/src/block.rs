@@ -1,4 +1,4 @@
-//! The encodings of block files, blocks and transactions.
+//! The encodings of block files and blocks.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -9,28 +9,27 @@ use crate::trie::{Hash, hash_parts};
 pub(crate) const FILE_MAGIC: &[u8; 8] = b"KIROABK1";
 const MAX_BLOCK_BYTES: usize = 64 << 20;
 
-struct Cursor<'a>(&'a [u8]);
+pub(crate) struct Cursor<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Cursor<'a> {
-    fn read_array<const LENGTH: usize>(&mut self) -> Option<[u8; LENGTH]> {
+    pub(crate) fn read_array<const LENGTH: usize>(&mut self) -> Option<[u8; LENGTH]> {
         self.0.split_off(..LENGTH)?.try_into().ok()
     }
 
-    fn read_u32(&mut self) -> Option<u32> {
+    pub(crate) fn read_u8(&mut self) -> Option<u8> {
+        self.read_array().map(u8::from_le_bytes)
+    }
+
+    pub(crate) fn read_u16(&mut self) -> Option<u16> {
+        self.read_array().map(u16::from_le_bytes)
+    }
+
+    pub(crate) fn read_u32(&mut self) -> Option<u32> {
         self.read_array().map(u32::from_le_bytes)
     }
 
-    fn read_u64(&mut self) -> Option<u64> {
+    pub(crate) fn read_u64(&mut self) -> Option<u64> {
         self.read_array().map(u64::from_le_bytes)
-    }
-
-    fn read_amount(&mut self) -> Option<u64> {
-        self.read_u64().filter(|amount| *amount > 0)
-    }
-
-    fn read_flag(&mut self) -> Option<bool> {
-        self.read_array()
-            .and_then(|[flag]| (flag <= 1).then_some(flag == 1))
     }
 
     /// Reads a count, then that many byte strings with their lengths.
@@ -42,6 +41,16 @@ impl<'a> Cursor<'a> {
         };
         (0..count).map(read_item).collect()
     }
+}
+
+/// The inverse of [`Cursor::read_list`].
+pub(crate) fn encode_list(items: &[Vec<u8>]) -> Vec<u8> {
+    let mut bytes = (items.len() as u32).to_le_bytes().to_vec();
+    for item in items {
+        bytes.extend((item.len() as u32).to_le_bytes());
+        bytes.extend(item);
+    }
+    bytes
 }
 
 #[derive(Clone)]
@@ -93,79 +102,6 @@ pub(crate) fn build_rival(block: &[u8]) -> Bytes {
     let mut rival = block.to_vec();
     rival[8] ^= 1;
     rival.into()
-}
-
-pub(crate) enum Operation {
-    Transfer(Vec<(Hash, u64)>),
-    Sweep(Hash),
-    Mint(Hash, u64),
-    Burn(u64),
-    SetFrozen(Hash, bool),
-}
-
-pub(crate) struct Transaction<'a> {
-    pub(crate) chain_id: u32,
-    pub(crate) asset: u32,
-    pub(crate) nonce: u64,
-    pub(crate) expiry_height: u64,
-    pub(crate) fee: u64,
-    pub(crate) sender: Hash,
-    pub(crate) payer: Hash,
-    pub(crate) operation: Operation,
-    pub(crate) body: &'a [u8],
-    pub(crate) signatures: Vec<(Hash, [u8; 64])>,
-}
-
-impl<'a> Transaction<'a> {
-    /// Returns `None` if `bytes` are malformed.
-    pub(crate) fn decode(bytes: &'a [u8]) -> Option<Self> {
-        let mut cursor = Cursor(bytes);
-        let ([kind], has_payer) = (cursor.read_array()?, cursor.read_flag()?);
-        let (chain_id, asset) = (cursor.read_u32()?, cursor.read_u32()?);
-        let (nonce, expiry_height, fee) =
-            (cursor.read_u64()?, cursor.read_u64()?, cursor.read_u64()?);
-        let sender = cursor.read_array()?;
-        let payer = if has_payer {
-            cursor.read_array()?
-        } else {
-            sender
-        };
-        let [memo_length] = cursor.read_array()?;
-        cursor.0.split_off(..usize::from(memo_length))?;
-        let operation = match kind {
-            0 => {
-                let count = cursor
-                    .read_array()
-                    .map(u16::from_le_bytes)
-                    .filter(|count| (1..=256).contains(count))?;
-                let outputs =
-                    (0..count).map(|_| Some((cursor.read_array()?, cursor.read_amount()?)));
-                Operation::Transfer(outputs.collect::<Option<_>>()?)
-            }
-            1 => Operation::Sweep(cursor.read_array()?),
-            2 => Operation::Mint(cursor.read_array()?, cursor.read_amount()?),
-            3 => Operation::Burn(cursor.read_amount()?),
-            4 => Operation::SetFrozen(cursor.read_array()?, cursor.read_flag()?),
-            _ => return None,
-        };
-        let body = &bytes[..bytes.len() - cursor.0.len()];
-        let mut signatures = vec![(sender, cursor.read_array()?)];
-        if has_payer {
-            signatures.push((payer, cursor.read_array()?));
-        }
-        cursor.0.is_empty().then_some(Self {
-            chain_id,
-            asset,
-            nonce,
-            expiry_height,
-            fee,
-            sender,
-            payer,
-            operation,
-            body,
-            signatures,
-        })
-    }
 }
 
 /// Reads the encoded blocks of a block file or pipe.

@@ -48,6 +48,10 @@ impl Expectation {
             _ => None,
         };
         let partitions: BTreeSet<_> = history.iter().filter_map(get_partition).collect();
+        let get_rules = |entry: &Entry| match entry.event {
+            Event::Rules { schedule } => Some(schedule),
+            _ => None,
+        };
         let mut change_digests = BTreeMap::new();
         let genesis = fs::read_to_string(directory.join("genesis.json"))
             .await
@@ -56,7 +60,7 @@ impl Expectation {
             .await
             .context("cannot read blocks.bin")?;
         let (mut model, mut reader) = (
-            Model::load_genesis(&genesis)?,
+            Model::load_genesis(&genesis, history.iter().find_map(get_rules))?,
             BlockReader::open(blocks).await?,
         );
         let (mut outcomes, mut rivals) = (vec![model.get_genesis_outcome()], BTreeMap::new());
@@ -70,7 +74,7 @@ impl Expectation {
                     "expected block {height}, found {}",
                     block.height
                 );
-                Ok(model.execute_block(&block))
+                Ok(model.execute_block(&block)?.outcome)
             };
             if rival_heights.contains(&height) {
                 rivals.insert(
@@ -339,7 +343,8 @@ impl Checker<'_> {
                 });
             }
             Event::ProgressRequired { limit_ms } => self.check_progress(entry, *limit_ms),
-            Event::Submission { .. }
+            Event::Rules { .. }
+            | Event::Submission { .. }
             | Event::Status { .. }
             | Event::Fault { .. }
             | Event::StatusRequired => {}
@@ -347,9 +352,14 @@ impl Checker<'_> {
     }
 
     fn check_outcome(&mut self, entry: &Entry, actual: &Outcome, expected: Option<&Outcome>) {
-        // Only some responses carry the lineage and the receipts. Genesis has no receipts.
+        // Only some responses carry the optional fields. Genesis has no receipts.
         let expected = expected.map(|expected| Outcome {
             lineage: actual.lineage.as_ref().and(expected.lineage.clone()),
+            header_hash: actual
+                .header_hash
+                .as_ref()
+                .and(expected.header_hash.clone()),
+            commitment: actual.commitment.as_ref().and(expected.commitment.clone()),
             receipts: actual
                 .receipts
                 .as_ref()

@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     history::{Event, Recorder},
+    model::Rules,
     proxy::{Direction, Effect, Proxy},
 };
 
@@ -133,6 +134,7 @@ impl Cluster {
         program: &Path,
         directory: &Path,
         layout: Layout,
+        rules: Rules,
         is_feed_enabled: bool,
         recorder: Arc<Recorder>,
     ) -> Result<Self> {
@@ -151,6 +153,7 @@ impl Cluster {
             base_port,
         } = layout;
         command.args(format!("--coordinators {coordinators} --shards {shards} --partitions {partitions} --replicas {replicas}").split(' '));
+        command.args(["--rules", &rules.to_string()]);
         if is_feed_enabled {
             command.args(["--set", "storage.is_feed_enabled=true"]);
         }

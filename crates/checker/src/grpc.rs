@@ -162,13 +162,14 @@ pub(crate) fn convert_header(header: Option<proto::Header>) -> Outcome {
         state_root: hex::encode(header.state_root),
         receipts_root: hex::encode(header.receipts_root),
         lineage: Some(hex::encode(version.lineage)),
-        receipts: None,
+        ..Outcome::default()
     }
 }
 
 pub(crate) fn convert_result(result: proto::BlockResult) -> Outcome {
     Outcome {
         receipts: result.receipts.map(hex::encode),
+        header_hash: Some(hex::encode(result.header_hash)),
         ..convert_header(result.header)
     }
 }

@@ -11,10 +11,12 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::model::Rules;
+
 const FORMAT_LINE: &str = r#"{"format":"kiroa-checker-history","version":1}"#;
 
 /// A block's header and receipts, in hex. A line of `kiroa submit --json` decodes as one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Outcome {
     pub(crate) height: u64,
     pub(crate) block_hash: String,
@@ -22,6 +24,8 @@ pub(crate) struct Outcome {
     pub(crate) receipts_root: String,
     pub(crate) lineage: Option<String>,
     pub(crate) receipts: Option<String>,
+    pub(crate) header_hash: Option<String>,
+    pub(crate) commitment: Option<String>,
 }
 
 /// A record with its proof, in hex. `leaf` is a key and a value hash.
@@ -43,6 +47,8 @@ pub(crate) struct Partition {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(crate) enum Event {
+    /// The chain was created with this schedule, instead of that of its genesis.
+    Rules { schedule: Rules },
     /// The block of `height` was due for submission.
     Submission { height: u64 },
     /// The submitting client received a block's result.

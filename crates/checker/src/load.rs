@@ -20,12 +20,13 @@ use tokio::{
 };
 
 use crate::{
-    block::{Block, BlockReader, FILE_MAGIC, Transaction, build_rival},
+    block::{Block, BlockReader, FILE_MAGIC, build_rival},
     cluster::open_log,
     grpc::{Coordinator, await_call, convert_result, record_refusal},
     history::Event,
-    model::{get_balance_key, get_nonce_key},
+    model::RecordId,
     observer::{Aborted, Observer, POLL_INTERVAL},
+    transaction::Transaction,
 };
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -126,9 +127,18 @@ impl<'a> Load<'a> {
                 let transactions = block
                     .transactions
                     .iter()
-                    .filter_map(|bytes| Transaction::decode(bytes));
-                let list_keys = |Transaction { asset, sender, .. }| {
-                    [get_nonce_key(&sender), get_balance_key(asset, &sender)]
+                    .filter_map(|bytes| Transaction::decode(bytes, 2));
+                let list_keys = |Transaction {
+                                     asset,
+                                     sender,
+                                     lane,
+                                     ..
+                                 }| {
+                    [
+                        RecordId::Nonce(sender, lane),
+                        RecordId::Balance(asset, sender),
+                    ]
+                    .map(RecordId::derive_key)
                 };
                 observer.set_query_keys(transactions.take(2).flat_map(list_keys).collect());
                 height = block.height;

@@ -4,7 +4,9 @@
 mod block;
 mod check;
 mod cluster;
+mod comparison;
 mod feed;
+mod generator;
 mod grpc;
 mod history;
 mod load;
@@ -13,6 +15,7 @@ mod observer;
 mod proxy;
 mod run;
 mod schedule;
+mod transaction;
 mod trie;
 
 use std::{
@@ -26,6 +29,7 @@ use clap::Parser;
 
 use crate::{
     check::{Expectation, check_history},
+    comparison::ComparisonArguments,
     history::{Recorder, read_history},
     observer::Aborted,
     run::{RecordArguments, RunArguments},
@@ -55,6 +59,8 @@ enum Command {
     Record(RecordArguments),
     /// Check a directory with history.jsonl, genesis.json and blocks.bin
     Check { directory: PathBuf },
+    /// Compare `kiroa reference` and `kiroa verify` with the checker's ledger on adversarial chains
+    Ledger(ComparisonArguments),
 }
 
 async fn check_directory(directory: &Path) -> Result<()> {
@@ -78,10 +84,10 @@ async fn check_directory(directory: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Lets `record` write a history to the output directory, and checks it.
-async fn record_and_check(
+/// Lets `run` write to the output directory. A temporary one remains only after a failure.
+async fn use_output_directory(
     arguments: &Arguments,
-    record: impl AsyncFnOnce(&Path, &Path, Arc<Recorder>) -> Result<()>,
+    run: impl AsyncFnOnce(&Path) -> Result<()>,
 ) -> Result<()> {
     let directory = match &arguments.output_directory {
         Some(directory) => {
@@ -92,15 +98,26 @@ async fn record_and_check(
         None => tempfile::tempdir()?.keep(),
     };
     eprintln!("recording in {}", directory.display());
-    let recorder = Recorder::create(&directory.join(HISTORY_FILE))?;
-    match record(&arguments.program, &directory, Arc::new(recorder)).await {
-        Err(error) if !error.is::<Aborted>() => return Err(error),
-        _ => check_directory(&directory).await?,
-    }
+    run(&directory).await?;
     if arguments.output_directory.is_none() {
         fs::remove_dir_all(directory)?;
     }
     Ok(())
+}
+
+/// Lets `record` write a history to the output directory, and checks it.
+async fn record_and_check(
+    arguments: &Arguments,
+    record: impl AsyncFnOnce(&Path, &Path, Arc<Recorder>) -> Result<()>,
+) -> Result<()> {
+    use_output_directory(arguments, async |directory| {
+        let recorder = Recorder::create(&directory.join(HISTORY_FILE))?;
+        match record(&arguments.program, directory, Arc::new(recorder)).await {
+            Err(error) if !error.is::<Aborted>() => Err(error),
+            _ => check_directory(directory).await,
+        }
+    })
+    .await
 }
 
 #[tokio::main]
@@ -120,5 +137,11 @@ async fn main() -> Result<()> {
             .await
         }
         Command::Check { directory } => check_directory(directory).await,
+        Command::Ledger(comparison) => {
+            use_output_directory(&arguments, async |directory| {
+                comparison.compare_chains(&arguments.program, directory)
+            })
+            .await
+        }
     }
 }

@@ -9,20 +9,25 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
-use tokio::time::sleep;
+use futures::{executor::block_on, future::try_join_all};
+use tokio::{io::AsyncWriteExt, process::Child, time::sleep};
 
 use crate::{
-    block::BlockReader,
+    block::{BlockReader, FILE_MAGIC},
     cluster::{CLIENT, Cluster, Layout, create_command, run_command},
+    generator::Generator,
     history::{Event, Recorder},
     load::{Client, Load},
+    model::Rules,
     observer::Observer,
     schedule::{Schedule, TimedFault},
 };
 
 /// Covers the restart of a voter that every commit needs.
 const DEGRADED_LATENCY_LIMIT: Duration = Duration::from_secs(3);
+/// The name of the workload that [`Generator`] writes.
+const OWN_WORKLOAD: &str = "checker";
+const GENERATOR_BUFFER_BYTES: usize = 8 << 20;
 
 #[derive(clap::Args)]
 struct ClientArguments {
@@ -43,10 +48,13 @@ pub(crate) struct RunArguments {
     /// The number of episodes [default: 5 for short, status, restarts, degraded and interruptions, otherwise 20]
     #[arg(long)]
     episodes: Option<u64>,
-    /// A workload of `kiroa generate`
+    /// A workload of `kiroa generate`, or `checker` for that of the `ledger` command
     #[arg(long, default_value = "adversarial")]
     workload: String,
-    /// The number of accounts
+    /// The ledger's rules: 1, 2 or 1,2@HEIGHT
+    #[arg(long, default_value = "1")]
+    rules: Rules,
+    /// The number of accounts, except with the workload `checker`
     #[arg(long, default_value_t = 2000)]
     accounts: u64,
     /// The number of transactions in each block
@@ -72,6 +80,9 @@ pub(crate) struct RecordArguments {
     /// The cluster's genesis file
     #[arg(long)]
     genesis: PathBuf,
+    /// The schedule of a chain that changes its rules, such as 1,2@1000 [default: that of the genesis]
+    #[arg(long)]
+    rules: Option<Rules>,
     /// The block file or pipe, which is submitted to its end
     #[arg(long)]
     blocks: PathBuf,
@@ -127,6 +138,9 @@ impl RecordArguments {
     ) -> Result<()> {
         fs::copy(&self.genesis, directory.join("genesis.json"))
             .with_context(|| format!("cannot copy {}", self.genesis.display()))?;
+        if let Some(schedule) = self.rules {
+            recorder.record_event(Instant::now(), Event::Rules { schedule })?;
+        }
         let blocks = tokio::fs::File::open(&self.blocks)
             .await
             .with_context(|| format!("cannot read {}", self.blocks.display()))?;
@@ -172,46 +186,24 @@ impl RunArguments {
         directory: &Path,
         recorder: Arc<Recorder>,
     ) -> Result<()> {
-        let Self {
-            seed,
-            accounts,
-            transactions,
-            ..
-        } = self;
-        let create_generator = || {
-            let mut command = create_command(program);
-            command.args(
-                format!(
-                    "generate --seed {seed} --accounts {accounts} --transactions {transactions}"
-                )
-                .split(' '),
-            );
-            command.args(["--batches", "4", "--workload", &self.workload]);
-            command
+        let schedule = self.rules;
+        recorder.record_event(Instant::now(), Event::Rules { schedule })?;
+        let genesis_path = directory.join("genesis.json");
+        let (reader, _generator) = match self.workload.as_str() {
+            OWN_WORKLOAD => (self.start_own_generator(&genesis_path).await?, None),
+            _ => {
+                let mut process = self.start_generate_command(program, &genesis_path).await?;
+                let pipe = process.stdout.take();
+                let pipe = pipe.context("`kiroa generate` has no pipe")?;
+                (BlockReader::open(pipe).await?, Some(process))
+            }
         };
-        run_command(
-            create_generator()
-                .arg("--genesis")
-                .arg(directory.join("genesis.json")),
-        )
-        .await?;
-        let mut generator = create_generator()
-            .args(["--blocks", "-", "--block-count", "1000000"])
-            .stdout(Stdio::piped())
-            .stderr(Stdio::null())
-            .spawn()?;
-        let reader = BlockReader::open(
-            generator
-                .stdout
-                .take()
-                .context("`kiroa generate` has no pipe")?,
-        )
-        .await?;
         let is_feed_enabled = self.clients.is_feed_enabled;
         let cluster = Cluster::start(
             program,
             directory,
             self.layout,
+            self.rules,
             is_feed_enabled,
             recorder.clone(),
         )
@@ -222,6 +214,47 @@ impl RunArguments {
         let result = observe_script(&observer, self.run_episodes(&cluster, &observer, load)).await;
         cluster.stop_nodes().await?;
         result
+    }
+
+    /// Writes the genesis, and returns a process that writes blocks to its standard output.
+    async fn start_generate_command(&self, program: &Path, genesis_path: &Path) -> Result<Child> {
+        let Self {
+            seed,
+            accounts,
+            transactions,
+            rules,
+            ..
+        } = self;
+        let flags = format!(
+            "--seed {seed} --accounts {accounts} --transactions {transactions} --rules {rules}"
+        );
+        let create_generator = || {
+            let mut command = create_command(program);
+            command.arg("generate").args(flags.split(' '));
+            command.args(["--batches", "4", "--workload", &self.workload]);
+            command
+        };
+        run_command(create_generator().arg("--genesis").arg(genesis_path)).await?;
+        Ok(create_generator()
+            .args(["--blocks", "-", "--block-count", "1000000"])
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()?)
+    }
+
+    /// Writes the genesis, and generates blocks until the returned reader is dropped.
+    async fn start_own_generator(&self, genesis_path: &Path) -> Result<BlockReader> {
+        let (mut generator, genesis) = Generator::create_chain(self.seed, self.rules)?;
+        fs::write(genesis_path, genesis)?;
+        let (reader, mut writer) = tokio::io::duplex(GENERATOR_BUFFER_BYTES);
+        let transaction_count = self.transactions as usize;
+        std::thread::spawn(move || {
+            let mut bytes = FILE_MAGIC.to_vec();
+            while block_on(writer.write_all(&bytes)).is_ok() {
+                bytes = generator.generate_block(transaction_count);
+            }
+        });
+        BlockReader::open(reader).await
     }
 
     async fn run_episodes(

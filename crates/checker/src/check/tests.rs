@@ -42,7 +42,7 @@ async fn prove_config(directory: &Path) -> Result<ProvenRecord> {
     let [chain_id, min_fee] =
         ["chain_id", "min_fee"].map(|name| genesis[name].as_u64().unwrap().to_le_bytes());
     let (key, value) = (hash_parts(&[&[0]]), [&chain_id[..4], &min_fee].concat());
-    let (mut leaves, mut siblings) = (Model::load_genesis(&text)?.list_leaves(), Vec::new());
+    let (mut leaves, mut siblings) = (Model::load_genesis(&text, None)?.list_leaves(), Vec::new());
     while leaves.len() > 1 {
         let (depth, others): (_, Vec<_>);
         depth = siblings.len();
@@ -173,6 +173,11 @@ async fn each_planted_error_violates_exactly_its_rule() -> Result<()> {
             "result",
             3000,
             alter_result(|outcome, other| outcome.lineage = other.lineage),
+        ),
+        (
+            "result",
+            3000,
+            alter_result(|outcome, other| outcome.header_hash = other.header_hash),
         ),
         ("result", 3000, return_result(1, rival.clone())),
         ("result", 3000, propose(false, rival.clone())),
