@@ -1,15 +1,16 @@
 //! The index of the committed blocks, in `fjall` databases.
 //!
 //! Entries are only added, and each names its height. A reader passes the height that it knows to
-//! be complete and ignores later entries, so it needs no snapshot, and indexing a block again after
-//! a crash is harmless. Blocks are not synced, because the block file can supply them again.
+//! be complete and ignores later entries, and indexing a block again after a crash is harmless.
+//! Blocks are not synced, because the block file can supply them again.
 
 mod layout;
 mod recent;
+mod store;
 
 use std::{path::Path, sync::Arc};
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, compaction::Leveled};
+use fjall::PersistMode;
 use kiroa_client::BlockChanges;
 use kiroa_ledger::{Address, Envelope, GenesisRecords, Status};
 use kiroa_types::{Block, GenesisSource, Hash, Key, Partitioning, StateVersion, Value};
@@ -22,19 +23,17 @@ use self::layout::{
 };
 pub(crate) use self::layout::{Position, Receipt, StoredResult};
 pub(crate) use self::recent::RecentBlock;
-use self::recent::RecentBlocks;
+use self::{
+    recent::RecentBlocks,
+    store::{Entry, Store},
+};
 use crate::ErrorDetail;
 
 /// A database has one writer at a time, which is too slow for the base load (journal/gateway.md).
 const STRIPE_COUNT: usize = 16;
-/// A database stalls during each of its syncs. This many blocks can wait for that.
+/// The writes of a database stall during each of its syncs. This many blocks can wait for that.
 pub(crate) const MAX_UNWRITTEN_BLOCKS: usize = 32;
 const MEMTABLE_BYTES: u64 = 16 << 20;
-/// With these, the tables of level 0 are as large as level 1, which each of their merges rewrites.
-const LEVEL_0_TABLE_COUNT: u8 = 8;
-const TABLE_BYTES: u64 = 16 << 20;
-const LEVEL_RATIO: f32 = 5.0;
-const CACHE_BYTES: u64 = 128 << 20;
 
 /// A failure of the index.
 #[derive(Debug, thiserror::Error)]
@@ -55,57 +54,6 @@ pub enum IndexError {
 pub(crate) enum ListKey {
     Party(Address),
     Memo(Vec<u8>),
-}
-
-/// One database. It has a single keyspace, so that a crash leaves a prefix of its writes.
-struct Store {
-    database: Database,
-    entries: Keyspace,
-}
-
-impl Store {
-    fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
-        let builder = Database::builder(path).cache_size(CACHE_BYTES);
-        // Of several workers, the first spins for as long as the others compact.
-        let database = builder.worker_threads(1).open()?;
-        let strategy = Leveled::default()
-            .with_l0_threshold(LEVEL_0_TABLE_COUNT)
-            .with_table_target_size(TABLE_BYTES)
-            .with_level_ratio_policy(vec![LEVEL_RATIO]);
-        let options = || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(memtable_bytes)
-                .compaction_strategy(Arc::new(strategy))
-        };
-        let entries = database.keyspace("entries", options)?;
-        Ok(Self { database, entries })
-    }
-
-    /// Writes `entries` atomically. They survive the end of the process in any `mode`.
-    fn write_entries(&self, mut entries: Vec<Entry>, mode: PersistMode) -> Result<(), IndexError> {
-        // Neighbouring insertions into the skip list share most of their path.
-        entries.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        entries.dedup_by(|left, right| left.key == right.key);
-        let mut batch = self.database.batch().durability(Some(mode));
-        for Entry { key, value } in entries {
-            batch.insert(&self.entries, key, value);
-        }
-        Ok(batch.commit()?)
-    }
-}
-
-struct Entry {
-    key: fjall::Slice,
-    value: fjall::Slice,
-}
-
-impl Entry {
-    fn new(key: &[u8], value: &[u8]) -> Self {
-        Self {
-            key: key.into(),
-            value: value.into(),
-        }
-    }
 }
 
 type StripeEntries = [Vec<Entry>; STRIPE_COUNT];
@@ -155,7 +103,7 @@ impl Index {
     pub(crate) fn read_progress(&self) -> Result<Vec<IndexedChain>, IndexError> {
         let mut chains = Vec::new();
         for stripe in &self.stripes {
-            let Some(bytes) = stripe.entries.get(PROGRESS_KEY)? else {
+            let Some(bytes) = stripe.read_value(&PROGRESS_KEY)? else {
                 return Ok(Vec::new());
             };
             let format_version = decode_value(&bytes)?;
@@ -301,14 +249,19 @@ impl Index {
             .list_blocks(start_height, end_height)
     }
 
+    /// Returns the receipt of `id` if a block in memory has it.
+    pub(crate) fn find_recent_receipt(&self, id: &Hash) -> Option<Receipt> {
+        self.recent_blocks.lock().find_receipt(id)
+    }
+
     /// Returns the receipt of `id` if it used its nonce at or below `height`.
     pub(crate) fn find_receipt(
         &self,
         id: &Hash,
         height: u64,
     ) -> Result<Option<Receipt>, IndexError> {
-        let entries = &self.stripes[find_stripe(id)].entries;
-        let bytes = entries.get(encode_key(Table::Transactions, id))?;
+        let bytes =
+            self.stripes[find_stripe(id)].read_value(&encode_key(Table::Transactions, id))?;
         let receipt: Option<Receipt> = bytes.map(|it| decode_value(&it)).transpose()?;
         Ok(receipt.filter(|receipt| receipt.position.height <= height))
     }
@@ -316,16 +269,15 @@ impl Index {
     /// Returns the result of the block of `height`, which must be indexed.
     pub(crate) fn read_result(&self, height: u64) -> Result<StoredResult, IndexError> {
         let hash = Hash::digest(&height.to_le_bytes());
-        let entries = &self.stripes[find_stripe(&hash)].entries;
-        let bytes = entries.get(encode_key(Table::Results, &hash))?;
+        let bytes =
+            self.stripes[find_stripe(&hash)].read_value(&encode_key(Table::Results, &hash))?;
         decode_value(&bytes.ok_or(IndexError::InvalidValue)?)
     }
 
     /// Returns the value of the record `key` after the block of `height`.
     pub(crate) fn read_record(&self, key: &Key, height: u64) -> Result<Value, IndexError> {
         let range = encode_record_key(key, height)..=encode_record_key(key, 0);
-        let newest = self.stripes[find_stripe(key)].entries.range(range).next();
-        let bytes = newest.map(|entry| entry.value()).transpose()?;
+        let bytes = self.stripes[find_stripe(key)].read_values(range, 1)?.pop();
         Value::new(bytes.as_deref().unwrap_or_default()).ok_or(IndexError::InvalidValue)
     }
 
@@ -351,13 +303,12 @@ impl Index {
             index: 0,
         };
         let range = encode_list_key(table, &hash, newest)..=encode_list_key(table, &hash, oldest);
-        let entries = self.stripes[find_stripe(&hash)].entries.range(range);
-        let receipts = entries.map(|entry| decode_value(&entry.value()?));
-        receipts.take(count).collect()
+        let values = self.stripes[find_stripe(&hash)].read_values(range, count)?;
+        values.iter().map(|bytes| decode_value(bytes)).collect()
     }
 
     pub(crate) fn find_rejection(&self, id: &Hash) -> Result<Option<ErrorDetail>, IndexError> {
-        let bytes = self.rejections.entries.get(id.0)?;
+        let bytes = self.rejections.read_value(&id.0)?;
         bytes.map(|it| decode_value(&it)).transpose()
     }
 

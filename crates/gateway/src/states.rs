@@ -74,7 +74,7 @@ pub(crate) fn read_config(index: &Index, height: u64) -> Result<ChainConfig, Ind
     ChainConfig::decode(value.as_bytes()).ok_or(IndexError::InvalidValue)
 }
 
-fn report_commit(id: Hash, receipt: &Receipt) -> TransactionReport {
+pub(crate) fn report_commit(id: Hash, receipt: &Receipt) -> TransactionReport {
     TransactionReport {
         height: Some(receipt.position.height),
         index: Some(receipt.position.index),

@@ -29,6 +29,10 @@ impl RecentBlocks {
         self.0.truncate(RECENT_BLOCK_COUNT);
     }
 
+    pub(super) fn find_receipt(&self, id: &Hash) -> Option<Receipt> {
+        self.0.iter().find_map(|it| it.receipts.get(id)).copied()
+    }
+
     /// Returns every block above `start_height` and up to `end_height`, unless one is missing.
     pub(super) fn list_blocks(
         &self,

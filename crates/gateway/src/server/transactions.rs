@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{Gateway, HttpError};
 use crate::{
     ErrorDetail, TransactionReport, TransactionState,
-    states::{Subject, follow_pending},
+    states::{Subject, follow_pending, report_commit},
 };
 
 /// A subject with its latest report.
@@ -139,6 +139,12 @@ impl Gateway {
     ) -> Result<TransactionReport, HttpError> {
         let deadline = Instant::now() + wait;
         let height = self.get_chain()?.version.height;
+        // A later request waits for the databases to reach `received`, but for no later block.
+        let received_height = *self.heights.received.borrow();
+        let receipt = self.index.find_recent_receipt(&id);
+        if let Some(receipt) = receipt.filter(|it| it.position.height <= received_height) {
+            return Ok(report_commit(id, &receipt));
+        }
         let mut inquiries = vec![Inquiry::new(self.resolver.find_subject(id))];
         self.update_reports(inquiries.iter_mut().collect(), height)
             .await?;

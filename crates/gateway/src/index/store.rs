@@ -1,0 +1,168 @@
+//! One `fjall` database, whose reads never wait for its writes, flushes or compactions.
+//!
+//! `fjall` syncs and deletes files while it holds the lock of its list of memtables and tables, and
+//! each of its own reads takes that lock. So every write here keeps a copy of that list, and reads
+//! use the copy (journal/gateway.md). Only undocumented functions of `lsm-tree` allow that.
+
+use std::{ops::RangeInclusive, path::Path, sync::Arc};
+
+use fjall::{
+    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
+    compaction::Leveled,
+};
+use lsm_tree::{SeqNo, Tree};
+use parking_lot::Mutex;
+
+use super::IndexError;
+
+/// With these, the tables of level 0 are as large as level 1, which each of their merges rewrites.
+const LEVEL_0_TABLE_COUNT: u8 = 8;
+const TABLE_BYTES: u64 = 16 << 20;
+const LEVEL_RATIO: f32 = 5.0;
+const CACHE_BYTES: u64 = 128 << 20;
+
+type KeyRange = RangeInclusive<Vec<u8>>;
+/// Returns up to a number of values. It is a closure because `lsm-tree` does not export the type of
+/// the list that it owns.
+type Snapshot = Arc<dyn Fn(KeyRange, usize) -> lsm_tree::Result<Vec<Slice>> + Send + Sync>;
+
+pub(super) struct Entry {
+    key: Slice,
+    value: Slice,
+}
+
+impl Entry {
+    pub(super) fn new(key: &[u8], value: &[u8]) -> Self {
+        Self {
+            key: key.into(),
+            value: value.into(),
+        }
+    }
+}
+
+/// It has a single keyspace, so that a crash leaves a prefix of its writes.
+pub(super) struct Store {
+    /// Has the entries of every write that has returned.
+    snapshot: Mutex<Snapshot>,
+    /// Held while a snapshot is taken and stored, so that an older one never replaces a newer one.
+    refresh_lock: Mutex<()>,
+    database: Database,
+    entries: Keyspace,
+}
+
+fn take_snapshot(entries: &Keyspace) -> Snapshot {
+    let version = entries.tree.get_version_history_lock().latest_version();
+    Arc::new(move |range, count| {
+        let entries = Tree::create_internal_range(version.clone(), &range, SeqNo::MAX, None);
+        entries.take(count).map(|entry| Ok(entry?.value)).collect()
+    })
+}
+
+impl Store {
+    pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
+        let builder = Database::builder(path).cache_size(CACHE_BYTES);
+        // Of several workers, the first spins for as long as the others compact.
+        let database = builder.worker_threads(1).open()?;
+        let strategy = Leveled::default()
+            .with_l0_threshold(LEVEL_0_TABLE_COUNT)
+            .with_table_target_size(TABLE_BYTES)
+            .with_level_ratio_policy(vec![LEVEL_RATIO]);
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(memtable_bytes)
+                .compaction_strategy(Arc::new(strategy))
+        };
+        let entries = database.keyspace("entries", options)?;
+        Ok(Self {
+            snapshot: Mutex::new(take_snapshot(&entries)),
+            refresh_lock: Mutex::default(),
+            database,
+            entries,
+        })
+    }
+
+    /// Writes `entries` atomically. They survive the end of the process in any `mode`.
+    pub(super) fn write_entries(
+        &self,
+        mut entries: Vec<Entry>,
+        mode: PersistMode,
+    ) -> Result<(), IndexError> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        // Neighbouring insertions into the skip list share most of their path.
+        entries.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        entries.dedup_by(|left, right| left.key == right.key);
+        let mut batch = self.database.batch().durability(Some(mode));
+        for Entry { key, value } in entries {
+            batch.insert(&self.entries, key, value);
+        }
+        batch.commit()?;
+        let _guard = self.refresh_lock.lock();
+        let snapshot = take_snapshot(&self.entries);
+        let previous = std::mem::replace(&mut *self.snapshot.lock(), snapshot);
+        // This may free a memtable and delete tables, so it follows the release of `self.snapshot`.
+        drop(previous);
+        Ok(())
+    }
+
+    /// Returns the values of the first `count` keys in `range`.
+    pub(super) fn read_values(
+        &self,
+        range: KeyRange,
+        count: usize,
+    ) -> Result<Vec<Slice>, IndexError> {
+        let snapshot = self.snapshot.lock().clone();
+        Ok(snapshot(range, count).map_err(fjall::Error::from)?)
+    }
+
+    pub(super) fn read_value(&self, key: &[u8]) -> Result<Option<Slice>, IndexError> {
+        Ok(self.read_values(key.to_vec()..=key.to_vec(), 1)?.pop())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, thread, time::Duration};
+
+    use super::*;
+
+    fn write_byte(store: &Store, byte: u8) {
+        let entries = vec![Entry::new(&[byte], &[byte])];
+        store.write_entries(entries, PersistMode::Buffer).unwrap();
+    }
+
+    fn read_bytes(store: &Store) -> Vec<u8> {
+        let values = store.read_values(vec![0]..=vec![255], 256).unwrap();
+        values.iter().map(|value| value[0]).collect()
+    }
+
+    #[test]
+    fn reads_have_every_write_across_flushes_compactions_and_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), 1 << 20).unwrap();
+        for byte in 0..4 {
+            write_byte(&store, byte);
+            assert_eq!(read_bytes(&store), Vec::from_iter(0..=byte));
+            store.entries.rotate_memtable_and_wait().unwrap();
+            store.entries.major_compact().unwrap();
+            assert_eq!(read_bytes(&store), Vec::from_iter(0..=byte));
+        }
+        write_byte(&store, 4);
+        drop(store);
+        let store = Store::open(directory.path(), 1 << 20).unwrap();
+        assert_eq!(read_bytes(&store), [0, 1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn read_ends_while_the_database_installs_a_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Arc::new(Store::open(directory.path(), 1 << 20).unwrap());
+        write_byte(&store, 7);
+        let _guard = store.entries.tree.get_version_history_lock();
+        let ((sender, receiver), reader) = (mpsc::channel(), store.clone());
+        thread::spawn(move || sender.send(reader.read_value(&[7]).unwrap()));
+        let value = receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert_eq!(value.as_deref(), Some(&[7][..]));
+    }
+}
