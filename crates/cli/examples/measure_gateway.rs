@@ -3,7 +3,7 @@
 //! `benchmarks/gateway.sh` runs it. Payment `index` is a function of the genesis, so a run continues
 //! an earlier one. Every latency counts from the scheduled time, and every answer is checked.
 
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{ops::Range, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -121,15 +121,27 @@ async fn send_payments(
     Ok(latency)
 }
 
-async fn look_up_payment(client: GatewayClient, id: Hash, due_at: Instant) -> Result<Duration> {
-    sleep_until(due_at).await;
-    check_report(&client.get_transaction(&id, Duration::ZERO).await?, id)?;
-    Ok(due_at.elapsed())
+/// Starts a look-up of each of `ids` at its time, with a client that shares no thread and no
+/// connection with the payments. It blocks the thread, because Tokio's timer is up to 2 ms late.
+fn look_up_payments(url: &str, ids: Vec<(Hash, Instant)>) -> Result<Vec<Result<Duration>>> {
+    kiroa_node::make_thread_urgent();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).enable_all().build()?;
+    let (client, mut lookups) = (GatewayClient::new(url)?, JoinSet::new());
+    for (id, due_at) in ids {
+        thread::sleep(due_at.saturating_duration_since(Instant::now()));
+        let client = client.clone();
+        let lookup = async move {
+            check_report(&client.get_transaction(&id, Duration::ZERO).await?, id)?;
+            Ok(due_at.elapsed())
+        };
+        lookups.spawn_on(lookup, runtime.handle());
+    }
+    Ok(runtime.block_on(lookups.join_all()))
 }
 
-async fn summarize_latencies(tasks: JoinSet<Result<Duration>>) -> Result<String> {
-    let latencies = tasks.join_all().await.into_iter();
-    let mut latencies = latencies.collect::<Result<Vec<_>>>()?;
+fn summarize_latencies(results: Vec<Result<Duration>>) -> Result<String> {
+    let mut latencies = results.into_iter().collect::<Result<Vec<_>>>()?;
     latencies.sort_unstable();
     let [p50, p99, max] = [50, 99, 100].map(|percent| {
         let latency = latencies.get((latencies.len() * percent).div_ceil(100).max(1) - 1);
@@ -153,10 +165,22 @@ async fn main() -> Result<()> {
     let permits = Arc::new(Semaphore::new(
         arguments.max_requests + (arguments.rate / 2 / arguments.request_size) as usize,
     ));
-    let (mut requests, mut lookups) = (JoinSet::new(), JoinSet::new());
-    let (start, first_index) = (Instant::now() + SIGNING_LEAD, arguments.first_index);
+    let first_index = arguments.first_index;
+    let lookup_count = arguments.count * arguments.lookup_rate / arguments.rate;
+    let draw_id = |number: u64| {
+        let index = draw_number(!(first_index + number)).checked_rem(first_index)?;
+        Some(compute_id(&payments.sign_payment(index)))
+    };
+    let ids: Vec<_> = (0..lookup_count)
+        .into_par_iter()
+        .filter_map(draw_id)
+        .collect();
+    let (mut requests, start) = (JoinSet::new(), Instant::now() + SIGNING_LEAD);
     let schedule =
         |count: u64, rate: u64| start + Duration::from_secs_f64(count as f64 / rate as f64);
+    let due_times = (0..).map(|number| schedule(number, arguments.lookup_rate));
+    let (url, ids) = (arguments.gateway, ids.into_iter().zip(due_times).collect());
+    let lookups = thread::spawn(move || look_up_payments(&url, ids));
     for offset in (0..arguments.count).step_by(arguments.request_size as usize) {
         let due_at = schedule(offset, arguments.rate);
         sleep_until(due_at - SIGNING_LEAD).await;
@@ -165,19 +189,10 @@ async fn main() -> Result<()> {
         let indexes = first_index + offset..first_index + end;
         let request = send_payments(client.clone(), payments.clone(), indexes, due_at);
         requests.spawn(async move { (request.await, permit).0 });
-        while first_index > 0
-            && (lookups.len() as u64) < end * arguments.lookup_rate / arguments.rate
-        {
-            let number = lookups.len() as u64;
-            let index = draw_number(!(first_index + number)) % first_index;
-            let id = compute_id(&payments.sign_payment(index));
-            let due_at = schedule(number, arguments.lookup_rate);
-            lookups.spawn(look_up_payment(client.clone(), id, due_at));
-        }
     }
-    let commit_latencies = summarize_latencies(requests).await?;
+    let commit_latencies = summarize_latencies(requests.join_all().await)?;
     let rate = arguments.count as f64 / start.elapsed().as_secs_f64();
-    let lookup_latencies = summarize_latencies(lookups).await?;
+    let lookup_latencies = summarize_latencies(lookups.join().expect("no look-up panics")?)?;
     println!(
         "{} payments at {rate:.0}/s: committed {commit_latencies}; look-up among {first_index}: {lookup_latencies}",
         arguments.count

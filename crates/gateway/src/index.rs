@@ -103,7 +103,7 @@ impl Index {
     pub(crate) fn read_progress(&self) -> Result<Vec<IndexedChain>, IndexError> {
         let mut chains = Vec::new();
         for stripe in &self.stripes {
-            let Some(bytes) = stripe.read_value(&PROGRESS_KEY)? else {
+            let Some(bytes) = stripe.read_latest_value(&PROGRESS_KEY)? else {
                 return Ok(Vec::new());
             };
             let format_version = decode_value(&bytes)?;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use kiroa_ledger::{ChainConfig, Envelope, RecordId, Validity};
 use kiroa_types::Hash;
 use parking_lot::Mutex;
@@ -58,7 +58,6 @@ impl Subject {
 
 /// The recently submitted ids. With them, a look-up by id finds that a
 /// transaction has expired or was replaced. Forgetting one only makes it `unknown`.
-#[derive(Default)]
 struct Submissions {
     current: HashMap<Hash, Validity>,
     previous: HashMap<Hash, Validity>,
@@ -103,9 +102,11 @@ pub(crate) fn follow_pending(subject: &Subject, blocks: &[Arc<RecentBlock>]) -> 
 
 impl StateResolver {
     pub(crate) fn new(index: Arc<Index>) -> Self {
+        // Growing a map would hold the lock, which every look-up takes, for tens of milliseconds.
+        let [current, previous] = [(); 2].map(|()| HashMap::with_capacity(GENERATION_SIZE));
         Self {
             index,
-            submissions: Mutex::default(),
+            submissions: Mutex::new(Submissions { current, previous }),
         }
     }
 

@@ -58,6 +58,12 @@ impl Priority {
     }
 }
 
+/// Lets the calling thread preempt threads with the default time slice when it wakes. Its share of
+/// the processor stays the same.
+pub fn make_thread_urgent() {
+    Priority::Urgent(0).apply_to_thread();
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf};
 use anyhow::{Context, Result};
 use kiroa_client::ClientOptions;
 use kiroa_gateway::{GatewayOptions, RateLimits, run_gateway};
+use kiroa_node::make_thread_urgent;
 use tokio::net::TcpListener;
 
 use super::sequencer::{BLOCK_LOG_NAME, get_mempool_address};
@@ -49,8 +50,15 @@ pub(crate) struct Arguments {
     server: ServerArguments,
 }
 
-#[tokio::main]
-pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    // The runtime's threads answer requests. Those that write and compact the index are created by
+    // this thread, and keep the default time slice (journal/gateway.md).
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.enable_all().on_thread_start(make_thread_urgent);
+    builder.build()?.block_on(serve_requests(arguments))
+}
+
+async fn serve_requests(arguments: Arguments) -> Result<()> {
     let (directory, server) = (&arguments.directory, &arguments.server);
     let client = open_query_client(directory, ClientOptions::default())?;
     let cluster = client.cluster();

@@ -10,7 +10,7 @@ use fjall::{
     AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
     compaction::Leveled,
 };
-use lsm_tree::{SeqNo, Tree};
+use lsm_tree::{SeqNo, Tree, table::filter::standard_bloom::Builder as BloomBuilder};
 use parking_lot::Mutex;
 
 use super::IndexError;
@@ -22,9 +22,16 @@ const LEVEL_RATIO: f32 = 5.0;
 const CACHE_BYTES: u64 = 128 << 20;
 
 type KeyRange = RangeInclusive<Vec<u8>>;
-/// Returns up to a number of values. It is a closure because `lsm-tree` does not export the type of
-/// the list that it owns.
-type Snapshot = Arc<dyn Fn(KeyRange, usize) -> lsm_tree::Result<Vec<Slice>> + Send + Sync>;
+type RangeReader = dyn Fn(KeyRange, usize) -> lsm_tree::Result<Vec<Slice>> + Send + Sync;
+type TableReader = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Slice>> + Send + Sync;
+
+/// Its fields are closures, because `lsm-tree` does not export the types of the lists that they own.
+struct Snapshot {
+    /// Returns up to a number of values. It reads a block of every run of tables.
+    read_range: Box<RangeReader>,
+    /// Finds a key with the tables' Bloom filters, and ignores the memtables.
+    search_tables: Box<TableReader>,
+}
 
 pub(super) struct Entry {
     key: Slice,
@@ -43,18 +50,35 @@ impl Entry {
 /// It has a single keyspace, so that a crash leaves a prefix of its writes.
 pub(super) struct Store {
     /// Has the entries of every write that has returned.
-    snapshot: Mutex<Snapshot>,
+    snapshot: Mutex<Arc<Snapshot>>,
     /// Held while a snapshot is taken and stored, so that an older one never replaces a newer one.
     refresh_lock: Mutex<()>,
     database: Database,
     entries: Keyspace,
 }
 
-fn take_snapshot(entries: &Keyspace) -> Snapshot {
+fn take_snapshot(entries: &Keyspace) -> Arc<Snapshot> {
     let version = entries.tree.get_version_history_lock().latest_version();
-    Arc::new(move |range, count| {
+    let read_range = move |range: KeyRange, count| {
         let entries = Tree::create_internal_range(version.clone(), &range, SeqNo::MAX, None);
         entries.take(count).map(|entry| Ok(entry?.value)).collect()
+    };
+    let tables = entries.tree.current_version();
+    let search_tables = move |key: &[u8]| {
+        let (hash, runs) = (
+            BloomBuilder::get_hash(key),
+            tables.iter_levels().flat_map(|it| it.iter()),
+        );
+        for table in runs.filter_map(|run| run.get_for_key(key)) {
+            if let Some(entry) = table.get(key, SeqNo::MAX, hash)? {
+                return Ok(Some(entry.value));
+            }
+        }
+        Ok(None)
+    };
+    Arc::new(Snapshot {
+        read_range: Box::new(read_range),
+        search_tables: Box::new(search_tables),
     })
 }
 
@@ -113,10 +137,19 @@ impl Store {
         count: usize,
     ) -> Result<Vec<Slice>, IndexError> {
         let snapshot = self.snapshot.lock().clone();
-        Ok(snapshot(range, count).map_err(fjall::Error::from)?)
+        Ok((snapshot.read_range)(range, count).map_err(fjall::Error::from)?)
     }
 
+    /// Returns the value of `key`, or any of them if it was written more than once.
     pub(super) fn read_value(&self, key: &[u8]) -> Result<Option<Slice>, IndexError> {
+        let snapshot = self.snapshot.lock().clone();
+        match (snapshot.search_tables)(key).map_err(fjall::Error::from)? {
+            Some(value) => Ok(Some(value)),
+            None => self.read_latest_value(key),
+        }
+    }
+
+    pub(super) fn read_latest_value(&self, key: &[u8]) -> Result<Option<Slice>, IndexError> {
         Ok(self.read_values(key.to_vec()..=key.to_vec(), 1)?.pop())
     }
 }
@@ -134,6 +167,8 @@ mod tests {
 
     fn read_bytes(store: &Store) -> Vec<u8> {
         let values = store.read_values(vec![0]..=vec![255], 256).unwrap();
+        let point_values = (0..=255).filter_map(|byte| store.read_value(&[byte]).unwrap());
+        assert_eq!(Vec::from_iter(point_values), values);
         values.iter().map(|value| value[0]).collect()
     }
 
