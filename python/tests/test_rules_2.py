@@ -64,8 +64,11 @@ def test_board_creates_an_asset_pays_in_a_lane_and_replaces_itself(tmp_path, res
     def commit_operation(sender, keys, operation, **fields):
         fields = {"chain_id": 7, "asset": 3, "nonce": 0, "fee": 0, **fields}
         transaction = kiroa.Transaction(sender=sender.address, operation=operation, **fields)
-        signatures = {key.address: key.sign_body(transaction.encode_body()) for key in keys}
-        encoded = transaction.assemble(signatures, [board])
+        approvals = [
+            transaction.sign_for(board.address if key in members else key.address, key)
+            for key in keys
+        ]
+        encoded = transaction.assemble(approvals, [board])
         assert kiroa.Transaction.decode(encoded) == transaction
         [report] = gateway.commit_transactions([encoded], TIMEOUT_SECONDS)
         return report.status_name or report.error_code

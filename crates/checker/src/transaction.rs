@@ -104,6 +104,12 @@ pub(crate) fn build_message(body: &[u8]) -> Vec<u8> {
     [b"\x0bkiroa/tx/v1", body].concat()
 }
 
+/// Returns the message of the members of `account`, which is one of `signers`.
+pub(crate) fn build_member_message(body: &[u8], signers: &[Hash], account: &Hash) -> Vec<u8> {
+    let signer_index = signers.iter().take_while(|it| *it != account).count();
+    [&b"\x0fkiroa/member/v1"[..], &[signer_index as u8], body].concat()
+}
+
 /// Returns the value of a timestamp transaction.
 pub(crate) fn decode_timestamp(bytes: &[u8], rules_version: u32) -> Option<u64> {
     let value = bytes.strip_prefix(&[0xff]).filter(|_| rules_version == 2)?;
@@ -270,12 +276,14 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn verify_signatures(&self) -> bool {
         let message = build_message(self.body);
+        let signers = Vec::from_iter(self.authorizations.iter().map(|(signer, _)| *signer));
         let is_valid = |(signer, authorization): &(Hash, Authorization)| match authorization {
             Authorization::Single(signature) => verify_signature(signer, signature, &message),
             Authorization::Multisig {
                 members,
                 signatures,
             } => {
+                let message = build_member_message(self.body, &signers, signer);
                 derive_multisig_address(signatures.len() as u8, members) == *signer
                     && signatures.iter().all(|(index, signature)| {
                         verify_signature(&members[*index], signature, &message)

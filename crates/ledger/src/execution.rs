@@ -91,6 +91,16 @@ pub(crate) fn execute_instruction(
         is_exempt || u128::from(instruction.fee) >= u128::from(config.min_fee) * fee_units,
         Status::FeeTooLow,
     )?;
+    // Otherwise an exchange in one free asset would make the payments of every asset free.
+    if let (Action::Settle(action), 0) = (&instruction.action, config.min_fee) {
+        let default_slot = instruction
+            .has_default_config
+            .then_some(payer_balance_slot + 1);
+        require(
+            !action.has_priced_leg(first_slot, default_slot, state),
+            Status::FeeTooLow,
+        )?;
+    }
     require(instruction.is_verified, Status::InvalidSignature)?;
     require(
         read_counter(state, NONCE_SLOT) == instruction.nonce,

@@ -5,13 +5,34 @@ use std::collections::BTreeMap;
 use kiroa_ed25519::SignedMessage;
 use kiroa_types::Hash;
 
-use crate::{Address, SIGNATURE_DOMAIN, SigningKey, TransactionBody, transaction::take_array};
+use crate::{
+    Address, MAX_LEGS, SIGNATURE_DOMAIN, SigningKey, Transaction, TransactionBody,
+    transaction::take_array,
+};
 
 /// Maximum number of members of a [`Multisig`].
 pub const MAX_MEMBERS: usize = 16;
 const ADDRESS_DOMAIN: &[u8] = b"kiroa/multisig/v1";
 /// A member's index and its signature.
 type Approval = [u8; 65];
+
+/// What precedes the body in a member's message, by the index of its account among the signers.
+static MEMBER_DOMAINS: [[u8; 17]; 2 + MAX_LEGS] = {
+    let (mut domains, mut index) = ([*b"\x0fkiroa/member/v1\0"; 2 + MAX_LEGS], 0);
+    while index < domains.len() {
+        domains[index][16] = index as u8;
+        index += 1;
+    }
+    domains
+};
+
+/// Returns what precedes `body` in the message of a member of `account`, which must be a signer.
+/// It is specific to the account. Otherwise a member who signs in another role, such as that of a
+/// sponsor, would also approve a debit of the account.
+fn get_member_domain(body: &TransactionBody<'_>, account: &Address) -> &'static [u8] {
+    let index = body.iter_signers().position(|signer| signer == account);
+    &MEMBER_DOMAINS[index.expect("`account` is a signer of `body`")]
+}
 
 fn is_policy_valid(threshold: u8, members: &[Address]) -> bool {
     members.len() <= MAX_MEMBERS
@@ -43,6 +64,24 @@ pub enum SigningError {
     /// The key has no role in the transaction.
     #[error("{0} is not the sender, a payer or a member of either")]
     NotASigner(Hash),
+    /// The key is neither the account nor one of its members, or the account is not a signer.
+    #[error("{public_key} cannot sign this transaction for {account}")]
+    NotAMember {
+        /// The key that was to sign.
+        public_key: Hash,
+        /// The account for which it was to sign.
+        account: Hash,
+    },
+    /// The key can sign for several accounts, and none was selected.
+    #[error("{public_key} can sign for {first} and for {second}; select one account")]
+    SeveralAccounts {
+        /// The key that was to sign.
+        public_key: Hash,
+        /// One of the accounts.
+        first: Hash,
+        /// Another.
+        second: Hash,
+    },
     /// The signature does not verify.
     #[error("the signature of {0} is invalid for this body")]
     InvalidSignature(Hash),
@@ -132,22 +171,25 @@ impl<'a> Authorization<'a> {
     pub(crate) fn append_signatures(
         self,
         signer: &'a Address,
-        message: [&'a [u8]; 2],
+        transaction: &Transaction<'a>,
         signatures: &mut Vec<SignedMessage<'a>>,
     ) -> bool {
-        let describe = |public_key, signature| SignedMessage {
+        let describe = |public_key, signature, domain| SignedMessage {
             public_key,
             signature,
-            message,
+            message: [domain, transaction.body_bytes],
         };
         match self {
-            Self::Single(signature) => signatures.push(describe(signer, signature)),
+            Self::Single(signature) => {
+                signatures.push(describe(signer, signature, SIGNATURE_DOMAIN))
+            }
             Self::Multisig { members, approvals } => {
                 if derive_address(approvals.len() as u8, members) != *signer {
                     return false;
                 }
+                let domain = get_member_domain(&transaction.body, signer);
                 for [index, signature @ ..] in approvals {
-                    signatures.push(describe(&members[usize::from(*index)], signature));
+                    signatures.push(describe(&members[usize::from(*index)], signature, domain));
                 }
             }
         }
@@ -160,7 +202,7 @@ impl<'a> Authorization<'a> {
 pub struct PartialTransaction {
     body_bytes: Vec<u8>,
     accounts: Vec<Multisig>,
-    signatures: BTreeMap<Address, [u8; 64]>,
+    signatures: BTreeMap<(Address, Address), [u8; 64]>,
 }
 
 impl PartialTransaction {
@@ -189,8 +231,8 @@ impl PartialTransaction {
         &self.accounts
     }
 
-    /// Returns the signatures so far, by public key.
-    pub fn signatures(&self) -> &BTreeMap<Address, [u8; 64]> {
+    /// Returns the signatures so far, by account and public key.
+    pub fn signatures(&self) -> &BTreeMap<(Address, Address), [u8; 64]> {
         &self.signatures
     }
 
@@ -199,34 +241,76 @@ impl PartialTransaction {
         accounts.find(|account| account.derive_address() == *signer)
     }
 
-    /// Verifies and adds a result of [`SigningKey::sign_body`].
+    /// Lists the signers for which `public_key` can sign: itself, and those that have it as a member.
+    pub fn list_roles(&self, public_key: &Address) -> Vec<Address> {
+        let has_role = |signer: &&Address| match self.find_account(signer) {
+            Some(account) => account.members.contains(public_key),
+            None => *signer == public_key,
+        };
+        let mut roles = Vec::from_iter(self.decode_body().iter_signers().filter(has_role).copied());
+        // The fee payer may repeat the sender.
+        roles.dedup();
+        roles
+    }
+
+    /// Returns the two parts of the message with which `public_key` approves for `account`.
+    pub fn get_message(
+        &self,
+        account: &Address,
+        public_key: &Address,
+    ) -> Result<[&[u8]; 2], SigningError> {
+        if !self.list_roles(public_key).contains(account) {
+            return Err(SigningError::NotAMember {
+                public_key: Hash(*public_key),
+                account: Hash(*account),
+            });
+        }
+        let domain = match self.find_account(account) {
+            Some(_) => get_member_domain(&self.decode_body(), account),
+            None => SIGNATURE_DOMAIN,
+        };
+        Ok([domain, &self.body_bytes])
+    }
+
+    /// Verifies and adds a signature of [`Self::get_message`].
     pub fn add_signature(
         &mut self,
+        account: &Address,
         public_key: &Address,
         signature: &[u8; 64],
     ) -> Result<(), SigningError> {
-        let has_role = |signer: &Address| match self.find_account(signer) {
-            Some(account) => account.members.contains(public_key),
-            None => signer == public_key,
-        };
-        if !self.decode_body().iter_signers().any(has_role) {
-            return Err(SigningError::NotASigner(Hash(*public_key)));
-        }
         let signed = SignedMessage {
             public_key,
             signature,
-            message: [SIGNATURE_DOMAIN, &self.body_bytes],
+            message: self.get_message(account, public_key)?,
         };
         if kiroa_ed25519::verify_signatures(&[signed]) != [true] {
             return Err(SigningError::InvalidSignature(Hash(*public_key)));
         }
-        self.signatures.insert(*public_key, *signature);
+        self.signatures.insert((*account, *public_key), *signature);
         Ok(())
     }
 
-    /// Adds the signature of `key`.
-    pub fn sign(&mut self, key: &SigningKey) -> Result<(), SigningError> {
-        self.add_signature(key.address(), &key.sign_body(&self.body_bytes))
+    /// Adds the signature of `key` for `account`: its own address, or a k-of-n account.
+    pub fn sign_for(&mut self, account: &Address, key: &SigningKey) -> Result<(), SigningError> {
+        let signature = key.sign_message(self.get_message(account, key.address())?);
+        self.signatures
+            .insert((*account, *key.address()), signature);
+        Ok(())
+    }
+
+    /// Adds the signature of `key`, which must have exactly one role, and returns that account.
+    pub fn sign(&mut self, key: &SigningKey) -> Result<Address, SigningError> {
+        let public_key = Hash(*key.address());
+        match self.list_roles(key.address())[..] {
+            [] => Err(SigningError::NotASigner(public_key)),
+            [account] => self.sign_for(&account, key).map(|()| account),
+            [first, second, ..] => Err(SigningError::SeveralAccounts {
+                public_key,
+                first: Hash(first),
+                second: Hash(second),
+            }),
+        }
     }
 
     /// Returns the encoded transaction, or `None` while a signature is missing.
@@ -238,14 +322,15 @@ impl PartialTransaction {
         for signer in body.iter_signers() {
             let Some(account) = self.find_account(signer) else {
                 bytes.extend(has_multisig.then_some(0));
-                bytes.extend(self.signatures.get(signer)?);
+                bytes.extend(self.signatures.get(&(*signer, *signer))?);
                 continue;
             };
             bytes.extend([account.threshold, account.members.len() as u8]);
             bytes.extend(account.members.as_flattened());
             let members = (0..).zip(&account.members);
-            let mut approvals =
-                members.filter_map(|(index, member)| Some((index, self.signatures.get(member)?)));
+            let mut approvals = members.filter_map(|(index, member)| {
+                Some((index, self.signatures.get(&(*signer, *member))?))
+            });
             for _ in 0..account.threshold {
                 let (index, signature) = approvals.next()?;
                 bytes.push(index);

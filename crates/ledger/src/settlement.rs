@@ -3,12 +3,13 @@
 use kiroa_types::{AccessMode, SlotState};
 
 use crate::{
-    Address, AssetRecord, HoldId, HoldRecord, Leg, Operation, RecordId, Status, TransactionBody,
+    Address, AssetRecord, ChainConfig, HoldId, HoldRecord, Leg, Operation, RecordId, Status,
+    TransactionBody,
     execution::{SENDER_BALANCE_SLOT, debit_balance, is_absent, require},
 };
 
-/// The payer's flag and balance, then the recipient's balance.
-const SLOTS_PER_LEG: usize = 3;
+/// The payer's flag and balance, the recipient's balance, and the asset's config.
+const SLOTS_PER_LEG: usize = 4;
 
 /// An exchange, hold, capture or void in the block at `height`.
 #[derive(Clone, Copy)]
@@ -31,6 +32,7 @@ pub(crate) fn declare_slots(
                 declare(RecordId::Frozen(leg.asset(), &leg.payer), Read);
                 declare(RecordId::Balance(leg.asset(), &leg.payer), Write);
                 declare(RecordId::Balance(leg.asset(), &leg.recipient), Credit);
+                declare(RecordId::AssetConfig(leg.asset()), Read);
             }
         }
         Operation::Hold(..) => {
@@ -79,6 +81,27 @@ impl Settlement<'_> {
         matches!(self.operation, Operation::Void(_))
             && AssetRecord::decode(state.read_value(first_slot + 2).as_bytes())
                 .is_some_and(|asset| asset.issuer == *self.sender)
+    }
+
+    /// Returns whether the asset of a leg has a minimum fee above 0. `default_slot` has the config
+    /// of an asset without its own.
+    #[inline(never)]
+    pub(crate) fn has_priced_leg(
+        &self,
+        first_slot: usize,
+        default_slot: Option<usize>,
+        state: &mut SlotState<'_>,
+    ) -> bool {
+        let Operation::Exchange(legs) = self.operation else {
+            return false;
+        };
+        let mut read_config = |slot| ChainConfig::decode(state.read_value(slot).as_bytes());
+        let default_config = default_slot.and_then(&mut read_config);
+        (0..legs.len())
+            .filter_map(|index| {
+                read_config(first_slot + index * SLOTS_PER_LEG + 3).or(default_config)
+            })
+            .any(|config| config.min_fee > 0)
     }
 
     /// Applies the whole operation or none of it.

@@ -6,7 +6,7 @@ use kiroa_ed25519::SignedMessage;
 
 use crate::{Address, Transaction, TransactionBody, multisig::Authorization};
 
-/// The bytes that precede the body in the signed message.
+/// The bytes that precede the body in the message that a key signs for its own address.
 pub const SIGNATURE_DOMAIN: &[u8] = b"\x0bkiroa/tx/v1";
 
 /// An account's private key. Signing runs in constant time.
@@ -31,11 +31,13 @@ impl SigningKey {
         &self.address
     }
 
-    /// Signs an encoded transaction body.
+    /// Signs an encoded transaction body for the key's own address, and for no k-of-n account.
     pub fn sign_body(&self, body_bytes: &[u8]) -> [u8; 64] {
-        self.key
-            .sign(&[SIGNATURE_DOMAIN, body_bytes].concat())
-            .to_bytes()
+        self.sign_message([SIGNATURE_DOMAIN, body_bytes])
+    }
+
+    pub(crate) fn sign_message(&self, parts: [&[u8]; 2]) -> [u8; 64] {
+        self.key.sign(&parts.concat()).to_bytes()
     }
 }
 
@@ -82,7 +84,7 @@ pub(crate) fn append_signatures<'a>(
     let start = signatures.len();
     let append_signer = |signer| {
         Authorization::take(&mut rest)
-            .is_some_and(|it| it.append_signatures(signer, message, signatures))
+            .is_some_and(|it| it.append_signatures(signer, transaction, signatures))
     };
     if !signers.all(append_signer) {
         signatures.truncate(start);

@@ -72,15 +72,18 @@ fn any_two_members_sign_in_either_role_and_no_mutation_verifies() {
 #[test]
 fn one_member_can_neither_sign_twice_nor_lower_the_threshold() {
     let (account, key) = (create_account(2), &create_keys()[0]);
-    let body_bytes = create_partial(&account.derive_address(), None)
-        .body_bytes()
-        .to_vec();
+    let mut partial = create_partial(&account.derive_address(), None);
+    let address = partial.sign(key).unwrap();
+    let (body_bytes, signature) = (
+        partial.body_bytes(),
+        partial.signatures()[&(address, *key.address())],
+    );
     let index = account.members().binary_search(key.address()).unwrap() as u8;
-    let approval = [&[index][..], &key.sign_body(&body_bytes)].concat();
+    let approval = [&[index][..], &signature].concat();
     for threshold in [1, 2] {
         let approvals = approval.repeat(threshold.into());
         let bytes = [
-            &body_bytes[..],
+            body_bytes,
             &[threshold, 3],
             account.members().as_flattened(),
             &approvals,
@@ -89,6 +92,56 @@ fn one_member_can_neither_sign_twice_nor_lower_the_threshold() {
         assert_eq!(Transaction::parse(&bytes).is_some(), threshold == 1);
         assert!(!is_verified(&bytes));
     }
+}
+
+#[test]
+fn signature_of_a_sponsor_does_not_count_for_an_account_of_which_it_is_a_member() {
+    let (sponsor, account) = (&create_keys()[0], create_account(1));
+    let address = account.derive_address();
+    let body_bytes = create_partial(&address, Some(sponsor.address()))
+        .body_bytes()
+        .to_vec();
+    let signature = sponsor.sign_body(&body_bytes);
+    let index = account.members().binary_search(sponsor.address()).unwrap() as u8;
+    let members = account.members().as_flattened();
+    let copied = [
+        &body_bytes[..],
+        &[1, 3],
+        members,
+        &[index],
+        &signature,
+        &[0],
+        &signature,
+    ]
+    .concat();
+    assert!(Transaction::parse(&copied).is_some() && !is_verified(&copied));
+
+    let mut partial = PartialTransaction::new(body_bytes, vec![account]).unwrap();
+    assert!(matches!(
+        partial.sign(sponsor),
+        Err(SigningError::SeveralAccounts { .. })
+    ));
+    partial.sign_for(sponsor.address(), sponsor).unwrap();
+    assert_eq!(partial.assemble(), None);
+    partial.sign_for(&address, sponsor).unwrap();
+    assert!(is_verified(&partial.assemble().unwrap()));
+}
+
+#[test]
+fn signatures_for_one_account_do_not_count_for_another_with_the_same_members() {
+    let accounts = [1, 2].map(create_account);
+    let [sponsor, treasury] = accounts.each_ref().map(Multisig::derive_address);
+    let body_bytes = create_partial(&treasury, Some(&sponsor))
+        .body_bytes()
+        .to_vec();
+    let mut partial = PartialTransaction::new(body_bytes, accounts.into()).unwrap();
+    let key = &create_keys()[0];
+    partial.sign_for(&sponsor, key).unwrap();
+    let signature = partial.signatures()[&(sponsor, *key.address())];
+    assert_eq!(
+        partial.add_signature(&treasury, key.address(), &signature),
+        Err(SigningError::InvalidSignature(Hash(*key.address())))
+    );
 }
 
 #[test]
@@ -104,8 +157,11 @@ fn invalid_policies_and_signatures_are_refused() {
     }
     assert!(Multisig::new(16, members[..16].to_vec()).is_ok());
     let key = &create_keys()[0];
-    let result =
-        create_partial(key.address(), None).add_signature(key.address(), &key.sign_body(b"other"));
+    let result = create_partial(key.address(), None).add_signature(
+        key.address(),
+        key.address(),
+        &key.sign_body(b"other"),
+    );
     assert_eq!(
         result,
         Err(SigningError::InvalidSignature(Hash(*key.address())))

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Mutex};
 
 use kiroa_ledger::{
-    Genesis, HoldId, Ledger, Leg, Operation, Output, RecordId, SigningKey, Status, TransactionBody,
+    ChainConfig, Genesis, HoldId, Ledger, Leg, Operation, Output, RecordId, SigningKey, Status,
+    TransactionBody,
 };
 use kiroa_types::{
     AccessSets, BlockContext, Cells, GenesisSource, Hash, Key, Partitioning, Runtime,
@@ -143,6 +144,38 @@ fn exchange_needs_each_payers_signature_and_spends_nothing_that_it_receives() {
         chain.execute_operation(1, &[PAYER, SHOP], Operation::Exchange(&legs)),
         Status::PayerFrozen
     );
+}
+
+#[test]
+fn fee_in_a_free_asset_pays_only_for_legs_in_free_assets() {
+    let mut chain = Chain::new();
+    let [issuer, payer, shop] = [ISSUER, PAYER, SHOP].map(|index| chain.get_address(index));
+    assert_eq!(
+        chain.execute_operation(1, &[ISSUER], Operation::SetMinFee(0)),
+        Status::Success
+    );
+    let balance_key = RecordId::Balance(1, &payer).derive_key();
+    chain
+        .records
+        .insert(balance_key, Value::new(&5u64.to_le_bytes()).unwrap());
+    let legs = [Leg::new(payer, shop, 0, 1), Leg::new(payer, issuer, 1, 1)];
+    for (min_fee, expected) in [(1, Status::FeeTooLow), (0, Status::Success)] {
+        let config = Value::new(
+            &ChainConfig {
+                chain_id: 1,
+                min_fee,
+            }
+            .encode(),
+        )
+        .unwrap();
+        chain
+            .records
+            .insert(RecordId::AssetConfig(1).derive_key(), config);
+        assert_eq!(
+            chain.execute_operation(1, &[PAYER], Operation::Exchange(&legs)),
+            expected
+        );
+    }
 }
 
 #[test]

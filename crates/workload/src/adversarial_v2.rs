@@ -228,7 +228,14 @@ impl AdversaryV2 {
         let mut partial = partial.expect("every field is in its range");
         self.keys.shuffle(&mut self.rng);
         let mut keys = self.keys.iter();
-        let add_signature = |key| partial.sign(key).ok().and_then(|()| partial.assemble());
+        let add_signature = |key: &SigningKey| {
+            for account in partial.list_roles(key.address()) {
+                partial
+                    .sign_for(&account, key)
+                    .expect("the key has this role");
+            }
+            partial.assemble()
+        };
         keys.find_map(add_signature)
             .expect("the keys include every signer's")
     }

@@ -31,7 +31,7 @@ from kiroa._gateway import (
     TransactionReport,
 )
 from kiroa._keys import SigningKey
-from kiroa._multisig import Multisig
+from kiroa._multisig import Approval, Multisig
 from kiroa._proof import Leaf, Record, verify_records
 from kiroa._receipts import ProvenReceipt, encode_timestamp, verify_receipt
 from kiroa._records import (
@@ -80,6 +80,7 @@ __all__ = [
     "CONFIG_KEY",
     "Account",
     "ApiError",
+    "Approval",
     "Asset",
     "AssetStatus",
     "Block",

@@ -12,6 +12,7 @@ from kiroa._encoding import check_bytes32, parse_address
 from kiroa._errors import ConfigurationError
 
 _SIGNATURE_DOMAIN = b"\x0bkiroa/tx/v1"
+_MEMBER_DOMAIN = b"\x0fkiroa/member/v1"
 _KEY_FILE_VERSION = 1
 
 
@@ -97,5 +98,9 @@ class SigningKey:
                 os.close(descriptor)
 
     def sign_body(self, body: bytes) -> bytes:
-        """Returns the 64-byte signature of an encoded transaction body."""
+        """Returns the 64-byte signature of an encoded body, for the key's own address."""
         return crypto_sign(_SIGNATURE_DOMAIN + body, self._expanded_key)[:64]
+
+    def sign_as_member(self, body: bytes, signer_index: int) -> bytes:
+        """Returns the signature of an encoded body for the k-of-n signer of `signer_index`."""
+        return crypto_sign(_MEMBER_DOMAIN + bytes((signer_index,)) + body, self._expanded_key)[:64]

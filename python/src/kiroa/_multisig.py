@@ -1,7 +1,8 @@
 """The k-of-n accounts of rules 2."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from kiroa._encoding import check_bytes32, compute_digest
 
@@ -35,16 +36,25 @@ class Multisig:
         return compute_digest(b"kiroa/multisig/v1" + self._encode_policy())
 
 
+class Approval(NamedTuple):
+    """The `signature` of `public_key` for `account`: that key's own address, or a k-of-n one."""
+
+    account: bytes
+    public_key: bytes
+    signature: bytes
+
+
 def encode_signatures(
-    signers: Sequence[bytes], signatures: Mapping[bytes, bytes], accounts: Iterable[Multisig]
+    signers: Sequence[bytes], approvals: Sequence[Approval], accounts: Iterable[Multisig]
 ) -> bytes:
     """Returns what follows the body of a transaction of `signers`."""
-    if any(len(signature) != SIGNATURE_BYTES for signature in signatures.values()):
+    if any(len(approval.signature) != SIGNATURE_BYTES for approval in approvals):
         raise ValueError(f"each signature must have {SIGNATURE_BYTES} bytes")
     multisigs = {account.address: account for account in accounts if account.address in signers}
     parts = []
     for signer in signers:
         account = multisigs.get(signer)
+        signatures = {key: signature for address, key, signature in approvals if address == signer}
         members, threshold = (account.members, account.threshold) if account else ((signer,), 1)
         indexes = [index for index, member in enumerate(members) if member in signatures]
         if len(indexes) < threshold:

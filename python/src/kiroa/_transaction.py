@@ -1,7 +1,7 @@
 """Transactions: encoding, signing and decoding."""
 
 import struct
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import lru_cache
@@ -9,7 +9,7 @@ from typing import ClassVar, NamedTuple, Self
 
 from kiroa._encoding import MAX_U64, check_bytes32, compute_digest, encode_integer
 from kiroa._keys import SigningKey
-from kiroa._multisig import Multisig, check_signature_layout, encode_signatures
+from kiroa._multisig import Approval, Multisig, check_signature_layout, encode_signatures
 from kiroa._records import encode_hold_id
 
 _MAX_OUTPUTS = 256
@@ -373,14 +373,22 @@ class Transaction:
         signed = body + sender_key.sign_body(body)
         return signed if fee_payer_key is None else signed + fee_payer_key.sign_body(body)
 
-    def assemble(
-        self, signatures: Mapping[bytes, bytes], accounts: Iterable[Multisig] = ()
-    ) -> bytes:
-        """Returns the encoded transaction from `signatures`: results of `sign_body`, by public key.
+    def sign_for(self, account: bytes, key: SigningKey) -> Approval:
+        """Signs for one signer: the address of `key`, or a k-of-n account with that member."""
+        body, signers = self.encode_body(), self.list_signers()
+        if account not in signers:
+            raise ValueError(f"account {account.hex()} is not a signer of the transaction")
+        if account == key.address:
+            return Approval(account, key.address, key.sign_body(body))
+        return Approval(account, key.address, key.sign_as_member(body, signers.index(account)))
+
+    def assemble(self, approvals: Iterable[Approval], accounts: Iterable[Multisig] = ()) -> bytes:
+        """Returns the encoded transaction from `approvals`, the results of `sign_for`.
 
         `accounts` must include each k-of-n signer. Raises `ValueError` if a signature is missing.
         """
-        return self.encode_body() + encode_signatures(self.list_signers(), signatures, accounts)
+        signatures = encode_signatures(self.list_signers(), list(approvals), accounts)
+        return self.encode_body() + signatures
 
     @classmethod
     def decode(cls, encoded: bytes) -> Self:

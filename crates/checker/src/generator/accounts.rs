@@ -8,7 +8,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    transaction::{build_message, derive_multisig_address},
+    transaction::{build_member_message, build_message, derive_multisig_address},
     trie::Hash,
 };
 
@@ -117,6 +117,7 @@ impl Accounts {
     fn authorize_body(
         &self,
         signer: &Hash,
+        signers: &[Hash],
         body: &[u8],
         has_defect: bool,
         random: &mut ChaCha8Rng,
@@ -135,7 +136,7 @@ impl Accounts {
             };
             return [&[0], &self.sign_message(key, &message)[..]].concat();
         };
-        let defect = has_defect.then(|| random.random_range(0..7));
+        let defect = has_defect.then(|| random.random_range(0..9));
         match defect {
             Some(0) => multisig = self.multisigs.choose(random).unwrap().clone(),
             Some(1) => multisig.threshold -= 1,
@@ -157,6 +158,12 @@ impl Accounts {
             (Some(5), [.., last]) => *last = members.len(),
             _ => {}
         }
+        // A member's signature for itself or for another account must not count for this one.
+        let message = match defect {
+            Some(7) => message,
+            Some(8) => build_member_message(body, signers, signers.choose(random).unwrap()),
+            _ => build_member_message(body, signers, signer),
+        };
         let mut bytes = [&[threshold, members.len() as u8], members.as_flattened()].concat();
         for index in indexes {
             let member = match defect {
@@ -178,7 +185,7 @@ impl Accounts {
     ) -> Vec<u8> {
         let defect_index = random.random_range(0..25 * signers.len());
         let authorizations = Vec::from_iter(signers.iter().enumerate().map(|(index, signer)| {
-            self.authorize_body(signer, body, index == defect_index, random)
+            self.authorize_body(signer, signers, body, index == defect_index, random)
         }));
         // Tags without a k-of-n authorization are malformed.
         let has_tags = authorizations.iter().any(|it| it[0] > 0) || random.random_ratio(1, 200);

@@ -110,6 +110,13 @@ impl State {
         };
         let is_fee_sufficient = u128::from(fee) >= u128::from(config.min_fee) * fee_factor as u128;
         require_condition(is_exempt || is_fee_sufficient, Status::FeeTooLow)?;
+        if let (Operation::Exchange(legs), 0) = (operation, config.min_fee) {
+            let is_free = |leg: &Leg| match context.rules {
+                Rules::Native => self.find_config(leg.asset).is_none_or(|it| it.min_fee == 0),
+                _ => self.get_config(leg.asset).min_fee == 0,
+            };
+            require_condition(legs.iter().all(is_free), Status::FeeTooLow)?;
+        }
         require_condition(is_signed, Status::InvalidSignature)?;
         require_condition(
             transaction.nonce == self.get_nonce(sender, transaction.lane),

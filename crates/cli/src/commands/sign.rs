@@ -5,9 +5,9 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kiroa_harness::read_text;
-use kiroa_ledger::{Leg, Operation, Output, TransactionBody};
+use kiroa_ledger::{Leg, Operation, Output, SigningError, TransactionBody};
 use kiroa_types::Hash;
 
 use super::{
@@ -23,6 +23,10 @@ pub(crate) struct Arguments {
     /// The signer's key file.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// The account to sign for: the key's own address, or a k-of-n account that has it as a member.
+    /// Needed if the key could sign for several.
+    #[arg(long = "for", value_name = "ADDRESS")]
+    account: Option<Hash>,
     /// A file with one partial transaction on each line, or `-` for standard input.
     #[arg(default_value = "-")]
     file: PathBuf,
@@ -99,16 +103,22 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     {
         let sign_line = || -> Result<_> {
             let mut partial = parse_partial(line)?;
-            partial.sign(&key)?;
-            Ok(partial)
+            let account = match arguments.account {
+                Some(Hash(account)) => partial.sign_for(&account, &key).map(|()| account),
+                None => partial.sign(&key),
+            };
+            match account {
+                Err(error @ SigningError::SeveralAccounts { .. }) => bail!("{error} with --for"),
+                account => Ok((Hash(account?), partial)),
+            }
         };
         partials.push(sign_line().with_context(|| format!("{path}, line {line_number}"))?);
     }
     ensure!(!partials.is_empty(), "{path} has no transaction");
-    partials.iter().try_for_each(|partial| {
+    partials.iter().try_for_each(|(account, partial)| {
         writeln!(
             io::stderr(),
-            "signed: {}",
+            "signed for {account}: {}",
             describe_body(&partial.decode_body())
         )?;
         print_transaction(partial)

@@ -75,7 +75,8 @@ struct Defaults {
 struct PartialFile {
     body: String,
     accounts: Vec<MultisigFile>,
-    signatures: BTreeMap<Hash, String>,
+    /// By account, then by public key.
+    signatures: BTreeMap<Hash, BTreeMap<Hash, String>>,
 }
 
 pub(super) fn parse_partial(line: &str) -> Result<PartialTransaction> {
@@ -85,25 +86,30 @@ pub(super) fn parse_partial(line: &str) -> Result<PartialTransaction> {
     let accounts = file.accounts.iter().map(MultisigFile::to_multisig);
     let body_bytes = hex::decode(file.body).context("`body` is not hex")?;
     let mut partial = PartialTransaction::new(body_bytes, accounts.collect::<Result<_>>()?)?;
-    for (public_key, text) in file.signatures {
-        let mut signature = [0; 64];
-        hex::decode_to_slice(text, &mut signature).context("a signature is not 128 hex digits")?;
-        partial.add_signature(&public_key.0, &signature)?;
+    for (account, signatures) in file.signatures {
+        for (public_key, text) in signatures {
+            let mut signature = [0; 64];
+            hex::decode_to_slice(text, &mut signature)
+                .context("a signature is not 128 hex digits")?;
+            partial.add_signature(&account.0, &public_key.0, &signature)?;
+        }
     }
     Ok(partial)
 }
 
 /// Prints one line: the transaction in hex, or JSON while a signature is missing.
 pub(super) fn print_transaction(partial: &PartialTransaction) -> Result<()> {
-    let signatures = partial.signatures().iter();
+    let mut signatures = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (&(account, public_key), signature) in partial.signatures() {
+        let by_key = signatures.entry(Hash(account)).or_default();
+        by_key.insert(Hash(public_key), hex::encode(signature));
+    }
     let line = match partial.assemble() {
         Some(bytes) => hex::encode(bytes),
         None => serde_json::to_string(&PartialFile {
             body: hex::encode(partial.body_bytes()),
             accounts: partial.accounts().iter().map(MultisigFile::new).collect(),
-            signatures: signatures
-                .map(|(key, it)| (Hash(*key), hex::encode(it)))
-                .collect(),
+            signatures,
         })?,
     };
     Ok(writeln!(io::stdout(), "{line}")?)
@@ -238,7 +244,12 @@ impl BodyArguments {
             }
         }
         let mut partial = PartialTransaction::new(body.encode(), accounts)?;
-        keys.iter().try_for_each(|key| partial.sign(key))?;
+        for key in keys {
+            match [Some(sender_address), payer_address].contains(&Some(*key.address())) {
+                true => partial.sign_for(key.address(), &key)?,
+                false => partial.sign(&key).map(drop)?,
+            }
+        }
         Ok(partial)
     }
 }

@@ -460,6 +460,39 @@ async fn exchange_with_a_k_of_n_account_moves_both_assets_or_neither() {
 }
 
 #[tokio::test]
+async fn sponsor_that_is_a_member_of_the_sender_signs_for_one_account_at_a_time() {
+    let keys = KeyDirectory(TempDir::new().unwrap());
+    let [sponsor, other] =
+        ["sponsor", "other"].map(|name| keys.run_command(&format!("key new {name}")));
+    let fund = keys.run_command(&format!(
+        "key multisig fund --threshold 1 {sponsor} {other}"
+    ));
+    let devnet = start_market(&[&sponsor, &fund]);
+    let arguments = format!("pay --key fund --fee-payer {sponsor} --to {other} --amount 10");
+    let path = keys.0.path().join("partial");
+    fs::write(
+        &path,
+        keys.run_command(&format!("{arguments} --chain-id 1 --fee 1 --nonce 0")),
+    )
+    .unwrap();
+    assert_refused(
+        &mut keys.create_command("sign --key sponsor partial"),
+        "select one account with --for",
+    );
+    let roles = [&sponsor, &fund].map(|account| format!("sponsor --for {account}"));
+    let sponsored = keys.run_command(&format!("sign --key {} partial", roles[0]));
+    assert!(
+        sponsored.starts_with('{'),
+        "expected a partial transaction, found {sponsored}"
+    );
+    assert_eq!(
+        keys.submit_command(&devnet, &arguments, &[&roles[0], &roles[1]]),
+        "success"
+    );
+    assert_eq!(read_balances(&devnet, &fund).await, [0, 0, 100]);
+}
+
+#[tokio::test]
 async fn hold_is_captured_once_by_its_recipient_or_returns_to_its_payer() {
     let keys = KeyDirectory(TempDir::new().unwrap());
     let [customer, shop] =
