@@ -96,3 +96,39 @@ An exchange lists each signer once, so the fee payer's signature also authorized
 needs to check only `fee`, and such a sponsor could have lost every asset after an upgrade. An independent reading of the specification
 found that. Such an exchange is now malformed. A second signature by the same key was rejected: both would sign the same bytes, so the
 sender could copy the first.
+
+## A signature counts for one account
+
+The same cause remained for k-of-n accounts. Every signature covered one message, so it counted in every role of its key. A sponsor that
+was a member of a 1-of-2 account, and checked only `fee` and that it was not the sender, also approved any transfer from that account. The
+members of two accounts could not approve a leg of one without the other either. The account's address does not show its members.
+
+| option | verdict |
+|---|---|
+| a transaction is malformed if one key has two roles | the sender omits the other signature of a k-of-n sponsor, and a member could not sponsor its own account |
+| members sign the account's address and the body | a third part in every `SignedMessage`, on the hot path |
+| members sign the account's index among the signers, and the body | chosen: the body fixes the signers, and the 18 prefixes are a static table |
+
+`kiroa sign` signed every role that the partial transaction named, and its author chooses those. It now needs `--for` if there are several.
+
+## An exchange in a free asset
+
+An exchange pays the minimum of its fee asset for each leg. With one asset whose minimum is 0, an exchange of one leg was a free transfer of any other
+asset, even without a balance in the free one. That defeats a minimum for each asset.
+
+| option | verdict |
+|---|---|
+| the fee asset must be that of a leg | a leg of one unit evades it |
+| each leg pays its own asset's minimum from its amount | the authority could take signed amounts by raising a minimum |
+| a signed fee in each leg | a new encoding, and the mempool would have to reserve every payer's balance |
+| the fee asset's minimum must be the highest | amounts of different assets are not comparable |
+| a minimum of 0 pays only for legs whose minimum is 0 | chosen: one more read key for each leg |
+
+Minimums above 0 remain alternative prices, so the cheapest one bounds what an exchange costs. The authority sets them all.
+
+## The independent ledger
+
+The checker's ledger was extended from `docs/ledger.md` alone, before its author opened `crates/ledger`. At its first run it agreed with `70b27b13`, and then on
+1,022,977 transactions of 190 chains (`--seed 100`). Four sentences needed a guess, and each guess was right: whether a fee payer that is the sender signs twice, whether the
+balance "after the fee" includes the fee's credit, which receipts have an id, and whether `set_issuer` keeps the supply. The page now says so.
+Both finds above came from that reading. Their rules were added to the page, then to both ledgers, by the same author.
