@@ -1,7 +1,7 @@
 //! Test vectors, commands and clusters of child processes.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt::Display,
     fs::{self, File},
     io::{BufRead, BufReader, Lines, Write},
@@ -350,18 +350,39 @@ impl Fixture {
 }
 
 impl Drop for Fixture {
-    /// Shows the nodes' logs after a failure.
     fn drop(&mut self) {
-        for node in self
-            .list_nodes()
-            .into_iter()
-            .filter(|_| thread::panicking())
-        {
-            let log = self
-                .supervisor
-                .get_log_path(node)
-                .and_then(|path| fs::read_to_string(path).ok());
-            eprintln!("--- {node}\n{}", log.unwrap_or_default());
+        if thread::panicking() {
+            eprintln!("exits of nodes: {:?}", self.supervisor.collect_exits());
+            print_logs(&self.directory.path().join("logs"));
         }
+    }
+}
+
+/// Prints the logs in `directory`. A summary comes first, because CI truncates long output: the
+/// last lines that report an error or an exit, and the last line of each log.
+pub(crate) fn print_logs(directory: &Path) {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let logs = BTreeMap::from_iter(entries.map(|entry| {
+        let log = fs::read_to_string(entry.path()).unwrap_or_default();
+        (entry.file_name().display().to_string(), log)
+    }));
+    let markers = ["error: ", "ERROR", "panicked", "exited"];
+    for (name, log) in &logs {
+        let errors = log
+            .lines()
+            .rev()
+            .filter(|line| markers.iter().any(|it| line.contains(it)));
+        errors
+            .take(2)
+            .for_each(|line| eprintln!("{name}: {line:.300}"));
+    }
+    for (name, log) in &logs {
+        eprintln!(
+            "{name} ends with: {:.200}",
+            log.lines().last().unwrap_or_default()
+        );
+    }
+    for (name, log) in &logs {
+        eprintln!("--- {name}\n{log}");
     }
 }

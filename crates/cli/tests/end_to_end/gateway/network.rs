@@ -18,7 +18,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::fixture::{Process, THREAD_FLAGS, TIMEOUT, create_command, list_children, wait_until};
+use crate::fixture::{
+    Process, THREAD_FLAGS, TIMEOUT, create_command, list_children, print_logs, wait_until,
+};
 
 pub(super) const BALANCE: u64 = 1_000_000_000;
 const ACCOUNTS: SyntheticAccounts = SyntheticAccounts {
@@ -258,12 +260,9 @@ impl Devnet {
 }
 
 impl Drop for Devnet {
-    /// Shows the logs after a failure.
     fn drop(&mut self) {
-        let logs = fs::read_dir(self.get_path("logs")).into_iter().flatten();
-        for entry in logs.flatten().filter(|_| std::thread::panicking()) {
-            let log = fs::read_to_string(entry.path()).unwrap_or_default();
-            eprintln!("--- {}\n{log}", entry.path().display());
+        if std::thread::panicking() {
+            print_logs(&self.get_path("logs"));
         }
     }
 }
