@@ -5,10 +5,10 @@ mod local_nodes;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Display,
-    io,
-    path::PathBuf,
+    fs, io,
+    path::{Path, PathBuf},
     process::ExitStatus,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::ensure;
@@ -33,8 +33,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// Start every local node, each as its own process, and restart those that crash
 ///
 /// Ctrl-C, SIGTERM or the death of this process ends them all. So does an error in a node's first
-/// start, such as a port in use, unless other replicas can replace that node. Nodes restart from
-/// this process's binary, even if its file changes.
+/// start, such as a port in use, unless other replicas can replace that node or the directory has
+/// changed meanwhile. Nodes restart from this process's binary, even if its file changes.
 /// Nodes that are later added to this host are started too, and removed ones stop.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -107,9 +107,20 @@ impl Restart {
     }
 }
 
+/// Lists the modification times of `cluster.toml` and the credentials in `directory`.
+fn list_modification_times(directory: &Path) -> BTreeMap<PathBuf, Option<SystemTime>> {
+    let credentials = fs::read_dir(directory.join("credentials")).into_iter();
+    let paths = credentials.flatten().flatten().map(|entry| entry.path());
+    let read_time = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+    (paths.chain([directory.join("cluster.toml")]))
+        .map(|path| (path.clone(), read_time(&path)))
+        .collect()
+}
+
 async fn supervise_nodes(
     mut supervisor: Supervisor,
     mut local_nodes: LocalNodes,
+    is_directory_unchanged: impl Fn() -> bool,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -156,7 +167,8 @@ async fn supervise_nodes(
                     tracing::info!(%node, "a leaving replica exited; not restarting it");
                     continue;
                 }
-                if restart.is_failed_start(status) {
+                // A node that starts while a bundle is being copied may read an incomplete one.
+                if restart.is_failed_start(status) && is_directory_unchanged() {
                     // A recovery or a change that this host lacks may have left a replica out.
                     failed_nodes.insert(node);
                     ensure!(
@@ -179,6 +191,7 @@ async fn supervise_nodes(
 
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let initial_times = list_modification_times(&arguments.directory);
     let cluster = Cluster::open(&arguments.directory)?;
     kiroa_node::check_tuning(&cluster.config.tuning)?;
     let local_nodes = LocalNodes::new(cluster, arguments.host);
@@ -206,7 +219,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "starting nodes; Ctrl-C stops them"
     );
     let supervisor = Supervisor::new(&arguments.directory, options)?;
-    supervise_nodes(supervisor, local_nodes).await
+    let is_directory_unchanged = || list_modification_times(&arguments.directory) == initial_times;
+    supervise_nodes(supervisor, local_nodes, is_directory_unchanged).await
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use kiroa_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::fixture::{Fixture, PROGRAM, Process, assert_refused, wait_until};
+use crate::fixture::{Fixture, PROGRAM, Process, assert_refused, run_successfully, wait_until};
 
 const LAYOUT: &str = "--shards 1 --partitions 1";
 const NODE_COUNT: usize = 3;
@@ -100,6 +100,31 @@ fn up_exits_if_a_port_is_in_use() {
     let cause = format!("shard-0: cannot listen on {address}");
     assert_refused(&mut fixture.create_command("up"), &cause);
     assert_eq!(list_node_pids(&fixture.cluster.directory), []);
+}
+
+/// A named pipe holds the node in its read of the key until the copy is complete.
+#[test]
+fn up_restarts_a_node_that_started_during_a_copy_of_its_bundle() {
+    let mut fixture = Fixture::create("tiny", LAYOUT);
+    let path = fixture
+        .cluster
+        .get_credentials_directory()
+        .join("shard-0.key");
+    let complete_path = fixture.directory.path().join("shard-0.key");
+    fs::rename(&path, &complete_path).unwrap();
+    run_successfully(Command::new("mkfifo").arg(&path));
+    let mut up = Process(fixture.create_command("up").spawn().unwrap());
+    let writer = fs::File::options().write(true).open(&path).unwrap();
+    fs::rename(complete_path, path).unwrap();
+    drop(writer);
+    wait_until("the shard answers", || {
+        assert_eq!(up.0.try_wait().unwrap(), None);
+        fixture
+            .read_metric(NodeId::Shard(0), "config_revision")
+            .is_some()
+    });
+    fixture.wait_until_healthy();
+    fixture.submit_prefix(1);
 }
 
 #[test]

@@ -21,7 +21,7 @@ use tempfile::NamedTempFile;
 
 use crate::fixture::{
     Fixture, PipedSubmit, Process, Vector, create_command, encode_block_file, get_diagnostics,
-    parse_lines, run_successfully, wait_until,
+    list_children, parse_lines, run_successfully, wait_until,
 };
 
 const GENERATE: &str = "generate --accounts 200 --workload skewed --transactions 40";
@@ -128,15 +128,19 @@ impl Deployment {
         copy
     }
 
-    /// Runs `kiroa up` on a copy of the bundle of host `index`.
+    /// Runs `kiroa up` on a copy of the bundle of host `index`, and waits until it has read the copy.
     pub(super) fn install_host(&mut self, index: u8) {
         let host = self.format_host(index);
         let mut command = create_command(&format!("up {} --dir", self.up_arguments));
         command.arg(self.install_bundle(&format!("hosts/{host}")));
         let logs = self.fixture.directory.path().join("logs");
         command.stderr(File::create(logs.join(format!("{host}.log"))).unwrap());
-        command.arg("--log-dir").arg(logs);
-        (self.supervisors).insert(host, Process(command.spawn().unwrap()));
+        let mut up = Process(command.arg("--log-dir").arg(logs).spawn().unwrap());
+        wait_until("`kiroa up` starts a node", || {
+            assert_eq!(up.0.try_wait().unwrap(), None, "`kiroa up` on {host} ended");
+            !list_children(up.0.id()).is_empty()
+        });
+        self.supervisors.insert(host, up);
     }
 
     /// Kills every process of host `index`, which gets no further bundle.
@@ -154,7 +158,8 @@ impl Deployment {
         String::from_utf8(output).unwrap().trim().to_owned()
     }
 
-    /// Does what the `rsync` of docs/operations.md does, but one file at a time and not atomically.
+    /// Does what the `rsync --checksum` of docs/operations.md does, but overwrites each file that
+    /// differs in place instead of renaming a copy.
     pub(super) fn distribute_bundles(&self, is_selected: impl Fn(&str) -> bool) {
         for (bundle, copy) in self.copies.iter().filter(|(bundle, _)| is_selected(bundle)) {
             let source = self.fixture.cluster.directory.join("bundles").join(bundle);
@@ -169,7 +174,10 @@ impl Deployment {
                 .into_iter()
                 .chain(list_files(&source))
             {
-                fs::copy(source.join(&file), copy.join(file)).unwrap();
+                let [source, target] = [&source, copy].map(|it| it.join(&file));
+                if fs::read(&source).ok() != fs::read(&target).ok() {
+                    fs::copy(source, target).unwrap();
+                }
             }
         }
     }
