@@ -23,3 +23,21 @@ unfinished transfer.
 
 **Cost.** Two more messages between replicas, in protocol 5. A replica with a permanently unreadable sector waits
 for its peers. An unreadable `salvage` stops a single replica until the operator deletes that file.
+
+## The load is repeated in the process
+
+**Found by** seeds 96004382 and 96007789 at 70b27b13. A recovery's installation loads the disk again. A read error of
+39 ms then stopped a sole replica at once, and a replica whose peers were loading too after 10 s without another attempt.
+
+**Cause.** Only the supervisor repeated a load, although a running replica loads too. The simulator had hidden this: it
+ended all read failures at each request of a recovery, so only a fault that began after that request showed it.
+
+**Fix.** After a read error, every replica repeats its load every 500 ms until the 10 s have passed. The simulator no
+longer ends the failures. A test then showed a second defect: an installing replica moved its files aside because its
+peers had a state. In a recovery those states may be old, and the replica may be the only source. A detached replica now
+never moves files aside for a read error.
+
+**Tests.** `p5_load_is_repeated_until_a_read_error_ends`, `read_errors_during_an_installation_stop_no_replica`,
+`p3_read_error_during_an_installation_does_not_discard_its_only_source`.
+
+**Cost.** A sole replica with a permanent read error exits after 10 s instead of at once.

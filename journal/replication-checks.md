@@ -44,6 +44,7 @@ Each rule of replication matters only in a schedule of four or more coincidences
 | 90002403, 90003226, 90008601 | A submission gets `InvalidRequest`. | The simulator drops single requests of a stream, which gRPC does not. Dropping the rest too would test less. | That process must have missed the predecessor. |
 | 80002735 | An idle replica has a staged version. | Only a leader may remove a logged block, and a replica outside the record has none. | Exactly its logged blocks may stay. |
 | 90083954 | A quorum has a commit only from other builds. | No replica had yet reported the builds that a recovery installed. | They are read from the installed disks. |
+| 96017646 | A read by digest gets an empty list of values. | The request asked for no values, so the reply was right. The checker resolved the digest when the request was sent; the replica does so on arrival, and another shard had sent equal keys before a replay. | It resolves the digest at the reply, and only among the keys sent to that replica. |
 
 ## Sweeps
 

@@ -15,4 +15,10 @@
   reply. A peer that is only slow keeps its whole timeout.
 - **Wrong guess.** That the replica must vote first and fetch those blocks afterwards. That needs a list of missing
   blocks that no peer may have, and would report them as damage.
-- **Test.** `snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang`.
+- **Second case.** In seed 96017392 at 70b27b13 only the peer's background jobs hung. Its log worked, so it sent no
+  `Delayed`, and the stall returned. The report treated one reason for silence; the cause was that the poll was bounded in
+  rounds, whose duration the silent peer decides. It now also ends when one peer has repeated its denial over 2.5 s.
+  A message that is 2 s late still counts. The cost: a copy lacks the old blocks that only a peer retains which is
+  silent for longer. That peer keeps them, and no commit needs them.
+- **Tests.** `snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang`,
+  `snapshot_transfer_finishes_while_only_the_background_jobs_of_a_peer_hang`.

@@ -86,10 +86,10 @@ pub(crate) struct Checker {
     streams: Vec<BTreeMap<u64, ReceivedStream>>,
     /// The proposals that the client has not declared final, by block hash.
     speculative_versions: BTreeMap<Hash, StateVersion>,
-    /// The keys that shards have sent ahead, by digest.
-    stored_keys: HashMap<Hash, KeyList>,
+    /// The keys that shards have sent ahead, by replica and digest.
+    stored_keys: HashMap<(NodeId, Hash), KeyList>,
     /// The keys of every read request, by shard and replica.
-    read_keys: HashMap<ReadIdentity, Vec<KeyList>>,
+    read_keys: HashMap<ReadIdentity, Vec<RequestedKeys>>,
     pub(crate) replicas: BTreeMap<NodeId, ObservedReplica>,
     /// For each coordinator, the epoch that its running process last led; 0 if none. The old
     /// process of a moved one has the index of its slot.
@@ -102,6 +102,17 @@ pub(crate) struct Checker {
     /// Whether a shard has restarted or an unexpected message was injected.
     pub(crate) may_fail_slices: bool,
     pub(crate) coverage: Coverage,
+}
+
+/// The keys of a read request.
+#[derive(PartialEq)]
+enum RequestedKeys {
+    Listed(KeyList),
+    /// The replica resolves `digest` when the request arrives, so any shard may send its keys later.
+    Stored {
+        digest: Hash,
+        read_count: u32,
+    },
 }
 
 /// The shard, replica, session, attempt, slice, retry and version of a read.

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
 
 use kiroa_ledger::Genesis;
 use kiroa_protocol::{
-    Connection, Frame, JobClass, RequestId, Timestamp,
+    Connection, Frame, JobClass, Message, RequestId, Timestamp,
     api::{Request, Response},
 };
 use kiroa_shard::ShardRequest;
@@ -177,6 +177,10 @@ pub(crate) struct World<'a> {
     /// When the client is replaced, while its runs are lost.
     client_restart_at: Option<Timestamp>,
     has_corrupted_frame: bool,
+    /// The messages of corrupted frames that differ from their originals.
+    corrupted_messages: Vec<Message>,
+    /// Whether the current input is one of `corrupted_messages`.
+    is_input_corrupted: bool,
     /// The faults that wait for their trigger.
     armed_faults: Vec<Fault>,
     instant_event_count: u64,
@@ -249,6 +253,8 @@ impl<'a> World<'a> {
             is_client_stopped: false,
             client_restart_at: None,
             has_corrupted_frame: false,
+            corrupted_messages: Vec::new(),
+            is_input_corrupted: false,
             armed_faults: Vec::new(),
             instant_event_count: 0,
             block_latencies: Vec::new(),
@@ -452,6 +458,8 @@ impl<'a> World<'a> {
             NodeInput::Frame { bytes, .. } => {
                 let frame = Frame::decode(&bytes)
                     .map_err(|error| violation!("P5", "{sender_id} sent a {error}"))?;
+                self.is_input_corrupted = (frame.message.as_ref())
+                    .is_some_and(|message| self.corrupted_messages.contains(message));
                 process.handle_frame(local_time, sender_id, frame);
             }
             NodeInput::Stop => {
@@ -495,7 +503,9 @@ impl<'a> World<'a> {
         for line in crate::node_log::take_log().lines() {
             self.trace_node(index, format_args!("logs {}", line.trim_start()));
         }
-        self.perform_effects(index)
+        let result = self.perform_effects(index);
+        self.is_input_corrupted = false;
+        result
     }
 
     /// Does the checks of the transport and of the API, which refuse another history.
@@ -518,3 +528,6 @@ impl<'a> World<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

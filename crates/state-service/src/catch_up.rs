@@ -89,7 +89,7 @@ pub(crate) struct CatchUp {
     parent_peers: Vec<NodeId>,
     /// Whether the last leader commits its blocks in the parent, which is then the source.
     is_pending: bool,
-    /// The indexes in `repair_peers` for the next request for headers, for blocks and for a segment.
+    /// The index of the peer for the next request for headers, for blocks and for a segment.
     repair_indexes: [usize; 3],
     /// Moving average of the time by which late outputs followed their block's commit.
     lateness: Duration,
@@ -404,7 +404,7 @@ impl CatchUp {
             Ok(Reply::Piece(piece)) => {
                 if !self
                     .transfer
-                    .push_piece(peer, self.peers.count_sources(), piece)
+                    .push_piece(now, peer, self.peers.count_sources(), piece)
                 {
                     self.peers.fail_request(now, false);
                 }
@@ -499,15 +499,19 @@ impl CatchUp {
     /// Sends `request` to the next peer, which answers if its log holds `target`. Each kind of
     /// request has its own rotation, because the kinds may alternate.
     pub(crate) fn request_repair(&mut self, request: TransferRequest, target: StateVersion) {
-        let index = &mut self.repair_indexes[match request {
-            TransferRequest::Blocks { .. } => 1,
-            TransferRequest::Range { .. } => 2,
-            _ => 0,
-        }];
-        let Some(&peer) = self.repair_peers.get(*index) else {
+        // The parent has the records of a pending child, which may have no other replica.
+        let (kind_index, parent_peers) = match request {
+            TransferRequest::Blocks { .. } => (1, &[][..]),
+            TransferRequest::Range { .. } if self.is_pending => (2, &self.parent_peers[..]),
+            TransferRequest::Range { .. } => (2, &[][..]),
+            _ => (0, &[][..]),
+        };
+        let peers = [&self.repair_peers[..], parent_peers].concat();
+        let index = &mut self.repair_indexes[kind_index];
+        let Some(&peer) = peers.get(*index).or(peers.first()) else {
             return;
         };
-        *index = (*index + 1) % self.repair_peers.len();
+        *index = (*index + 1) % peers.len();
         let (id, body) = (self.repair_id, Request::Piece(request));
         let message = CatchUpMessage::Request {
             id,

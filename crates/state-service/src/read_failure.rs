@@ -1,4 +1,4 @@
-//! Deciding whether a state that the device failed to read may be discarded.
+//! Repeating a load that the device failed, and deciding whether its state may be discarded.
 //!
 //! Unlike a wrong checksum, a read error can be transient and can affect several replicas at once.
 //! So the files stay unless the other replicas hold every committed block and can elect a leader.
@@ -6,22 +6,43 @@
 
 use std::{sync::Arc, time::Duration};
 
+use kiroa_protocol::Timestamp;
 use kiroa_storage::StorageError;
 use kiroa_types::{GenesisSource, VoterSet};
 
-use crate::{error::ReplicaError, survey::PeerSurvey};
+use crate::{deadlines::Deadlines, error::ReplicaError, survey::PeerSurvey};
 
-/// Time after which the node exits with the read error, so that its supervisor repeats the load.
+/// Time after which the node exits with the read error, so that its supervisor reports it.
 pub(crate) const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time from a load that failed with a read error to the next one.
+const LOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// A load that failed with a read error or a sole voter's damage, in a partition with peers.
+/// A load that failed with a read error, or with the damage of a sole voter that has peers.
 pub(crate) struct ReadFailure {
-    pub(crate) error: StorageError,
+    error: StorageError,
     /// The genesis of the failed load, for its repetition.
     pub(crate) genesis: Option<Arc<dyn GenesisSource>>,
+    /// `None` until the first poll.
+    retry_at: Option<Timestamp>,
 }
 
 impl ReadFailure {
+    pub(crate) fn new(error: StorageError, genesis: Option<Arc<dyn GenesisSource>>) -> Self {
+        Self {
+            error,
+            genesis,
+            retry_at: None,
+        }
+    }
+
+    /// Returns whether to repeat the load. Damage is permanent, so only a read error is retried.
+    pub(crate) fn poll_retry(&mut self, deadlines: &mut Deadlines) -> bool {
+        let retry_at = *self
+            .retry_at
+            .get_or_insert(deadlines.now() + LOAD_RETRY_DELAY);
+        !self.error.is_damage() && deadlines.poll_deadline(retry_at)
+    }
+
     /// Returns the error with which the replica stops.
     pub(crate) fn into_error(self) -> ReplicaError {
         match self.error.is_damage() {

@@ -70,7 +70,7 @@ pub struct Replica {
     min_tolerance: u16,
     attachment: Attachment,
     slot: StateSlot,
-    /// The failed load whose files wait for a survey of the peers.
+    /// The failed load that waits for its repetition, or for a survey of the peers.
     read_failure: Option<ReadFailure>,
     epochs: Epochs,
     promisees: Promisees,
@@ -455,6 +455,10 @@ impl Replica {
                 return Ok(());
             }
         };
+        // The answers to the survey of a failed load must not decide a later stop.
+        if !self.stop.is_requested() {
+            self.catch_up.end_survey();
+        }
         if self.is_attached() && self.stored_history_id != self.configured_history_id {
             let history_id = self.stored_history_id;
             tracing::warn!(%history_id, "the data directory has a history that cluster.toml lacks; install the new cluster.toml, or run `kiroa recover` again");
@@ -518,9 +522,8 @@ impl Replica {
         if !self.stop.is_requested() {
             return;
         }
-        let is_verified = self.get_voting_status() == VotingStatus::Voting;
-        let record = self.slot.get_durable_record();
-        let record = record.filter(|it| is_verified && it.phase != LayoutPhase::Pending);
+        let record = self.slot.get_verified_record();
+        let record = record.filter(|it| it.phase != LayoutPhase::Pending);
         let survey = self.catch_up.advance_survey(deadlines);
         if let Some(id) = self
             .stop
@@ -543,16 +546,19 @@ impl Replica {
         deadlines: &mut Deadlines,
         outbox: &mut Outbox<Self>,
     ) -> Result {
-        let Some(failure) = self.read_failure.take() else {
+        let Some(mut failure) = self.read_failure.take() else {
             return Ok(());
         };
+        // A recovery may depend on these files, whatever states the peers have.
+        let is_attached = self.is_attached();
         let survey = self.catch_up.advance_survey(deadlines);
-        if is_state_redundant(survey, self.identity.replica) {
-            self.catch_up.end_survey();
-            let load = self.slot.repeat_load(failure);
-            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
-        } else if survey.poll_elapsed(deadlines, READ_FAILURE_TIMEOUT) {
+        let is_redundant = is_attached && is_state_redundant(survey, self.identity.replica);
+        if !is_redundant && survey.poll_elapsed(deadlines, READ_FAILURE_TIMEOUT) {
             return Err(failure.into_error());
+        }
+        if is_redundant || failure.poll_retry(deadlines) {
+            let load = self.slot.repeat_load(failure, is_redundant);
+            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
         } else {
             self.read_failure = Some(failure);
         }

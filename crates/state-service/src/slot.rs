@@ -23,18 +23,32 @@ enum Content {
     Loaded(Box<LoadedState>),
 }
 
+/// A replacement that a verified replica is installing, after which it votes again.
+struct VotingReplacement {
+    version: StateVersion,
+    record: Option<MembershipRecord>,
+}
+
 /// Holds the replica's state, if it has one.
 pub(crate) struct StateSlot {
     loader: Loader,
     options: ReplicaOptions,
     content: Content,
     load_count: u64,
-    /// The version of the replacement that a voter is installing.
-    voting_replacement: Option<StateVersion>,
+    voting_replacement: Option<VotingReplacement>,
     /// The height at the last replacement or reload. No commit relies on a higher block of an earlier state.
     replaced_height: u64,
     /// The last height of a replay that failed.
     unreplayable_height: u64,
+}
+
+/// Loads the directory of `state` again. The jobs of `state` outlive it, and share its handle, which
+/// must not write to the files of the next one (P3).
+fn reload_state(state: Box<LoadedState>, loader: &Loader) -> Result<Loaded> {
+    let storage = state.storage();
+    storage.close_handle("the state is being loaded again")?;
+    drop(state);
+    loader.load_directory(None, false)
 }
 
 impl StateSlot {
@@ -97,6 +111,16 @@ impl StateSlot {
         self.get_loaded()?.log().durable_record()
     }
 
+    /// Returns the durable record of a verified replica, also while it installs a replacement.
+    pub(crate) fn get_verified_record(&self) -> Option<&MembershipRecord> {
+        match &self.voting_replacement {
+            Some(replacement) => replacement.record.as_ref(),
+            None => self
+                .get_durable_record()
+                .filter(|_| self.get_voting_status() == VotingStatus::Voting),
+        }
+    }
+
     pub(crate) fn get_readable_chain(&self) -> Option<&Chain> {
         self.get_readable().map(LoadedState::chain)
     }
@@ -111,13 +135,15 @@ impl StateSlot {
         Some(move || loader.load_directory(genesis, false))
     }
 
-    /// Returns the job that repeats the load of `failure`, and moves the files aside if it fails again.
+    /// Returns the job that repeats the load of `failure`. If that fails too, it moves the files
+    /// aside only with `is_state_redundant`.
     pub(crate) fn repeat_load(
         &self,
         failure: ReadFailure,
+        is_state_redundant: bool,
     ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
         let loader = self.loader.clone();
-        move || loader.load_directory(failure.genesis, true)
+        move || loader.load_directory(failure.genesis, is_state_redundant)
     }
 
     /// Returns the job that frees the memory of the state and installs the one of `receiver`. The
@@ -128,7 +154,10 @@ impl StateSlot {
     ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
         let state = self.take_state();
         let version = receiver.get_final_version();
-        self.voting_replacement = version.filter(|_| state.is_voting());
+        let record = state.log().durable_record().cloned();
+        self.voting_replacement = version
+            .filter(|_| state.is_voting())
+            .map(|version| VotingReplacement { version, record });
         self.replaced_height = (self.replaced_height).max(version.map_or(0, |it| it.height));
         let loader = self.loader.clone();
         move || {
@@ -145,13 +174,7 @@ impl StateSlot {
         let state = self.take_state();
         self.replaced_height = (self.replaced_height).max(state.chain().durable_height());
         let loader = self.loader.clone();
-        Some(move || {
-            state
-                .storage()
-                .close_handle("the state is being loaded again")?;
-            drop(state);
-            loader.load_directory(None, false)
-        })
+        Some(move || reload_state(state, &loader))
     }
 
     /// Returns the job that frees the state, moves the disk to `history_id` together with `entries`
@@ -167,8 +190,7 @@ impl StateSlot {
             state
                 .storage()
                 .install_history(history_id, &entries, record)?;
-            drop(state);
-            loader.load_directory(None, false)
+            reload_state(state, &loader)
         }
     }
 
@@ -192,7 +214,7 @@ impl StateSlot {
             self.options,
         );
         // A failed installation loads the old files, whose watermark is another version.
-        if self.voting_replacement.take() == Some(version) {
+        if self.voting_replacement.take().map(|it| it.version) == Some(version) {
             state.resume_voting();
         }
         self.content = Content::Loaded(state.into());

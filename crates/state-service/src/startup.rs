@@ -118,13 +118,16 @@ impl Loader {
         is_state_redundant: bool,
     ) -> Result<Loaded> {
         let loaded = match self.open_directory(genesis.as_deref()) {
-            Err(error) if error.is_unreadable() && self.has_peers => {
+            Err(error) if error.is_damage() && !self.has_peers => {
+                return Err(ReplicaError::DamagedWithoutPeer(error));
+            }
+            Err(error) if error.is_unreadable() => {
                 if !is_state_redundant
                     && (!error.is_damage()
                         || kiroa_storage::may_be_sole_voter(self.disk.clone(), &self.config)?)
                 {
                     tracing::error!(%error, "keeping the unreadable files unless the other replicas hold every committed block");
-                    return Ok(Loaded::Unreadable(ReadFailure { error, genesis }));
+                    return Ok(Loaded::Unreadable(ReadFailure::new(error, genesis)));
                 }
                 tracing::error!(%error, "moving the damaged files aside to copy a peer's state");
                 self.quarantine_count.fetch_add(1, Ordering::Relaxed);
@@ -143,7 +146,6 @@ impl Loader {
                     kiroa_storage::open_without_base(disk, &self.config, &self.options)?.into(),
                 )
             }
-            Err(error) if error.is_damage() => return Err(ReplicaError::DamagedWithoutPeer(error)),
             result => result?,
         };
         match &loaded {

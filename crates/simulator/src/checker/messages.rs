@@ -8,7 +8,7 @@ use kiroa_types::{
     Hash, KeyList, LayoutPhase, NodeId, PartitionId, ValueList, limits::MAX_LIVE_SESSIONS,
 };
 
-use super::{Checker, Epoch, get_partition, identify_read};
+use super::{Checker, Epoch, RequestedKeys, get_partition, identify_read};
 use crate::{
     Trigger,
     report::{CheckResult, require},
@@ -29,7 +29,7 @@ impl Checker {
             (_, Message::Session(envelope)) => self.check_envelope(from, to, envelope),
             (_, Message::StoreKeys(keys)) => {
                 self.stored_keys
-                    .insert(Hash::digest(keys.as_bytes()), keys.clone());
+                    .insert((to, Hash::digest(keys.as_bytes())), keys.clone());
                 Ok(())
             }
             (_, Message::ShardHeartbeat { live_attempts, .. }) => {
@@ -49,26 +49,35 @@ impl Checker {
     pub(crate) fn record_read_request(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
         let (tag, body) = envelope.inspect_content();
         let (id, version, keys) = match body {
-            Body::ReadRequest { id, version, keys } => (id, version, Some(keys.clone())),
+            Body::ReadRequest { id, version, keys } => {
+                (id, version, RequestedKeys::Listed(keys.clone()))
+            }
             Body::StoredReadRequest {
                 id,
                 version,
                 digest,
                 read_count,
             } => {
-                let stored = self.stored_keys.get(digest);
-                (
-                    id,
-                    version,
-                    stored.and_then(|keys| keys.get_prefix(*read_count as usize)),
-                )
+                let (digest, read_count) = (*digest, *read_count);
+                (id, version, RequestedKeys::Stored { digest, read_count })
             }
             _ => return,
         };
         let read = identify_read(from, to, tag, *id, *version);
         let requests = self.read_keys.entry(read).or_default();
-        if let Some(keys) = keys.filter(|keys| !requests.contains(keys)) {
+        if !requests.contains(&keys) {
             requests.push(keys);
+        }
+    }
+
+    /// Returns the keys that `replica` must read; `None` if it must refuse the request.
+    fn resolve_keys(&self, replica: NodeId, keys: &RequestedKeys) -> Option<KeyList> {
+        match *keys {
+            RequestedKeys::Listed(ref keys) => Some(keys.clone()),
+            RequestedKeys::Stored { digest, read_count } => {
+                let stored = self.stored_keys.get(&(replica, digest))?;
+                stored.get_prefix(read_count as usize)
+            }
         }
     }
 
@@ -127,6 +136,9 @@ impl Checker {
         if self.confirmed_results.is_some() {
             return Ok(());
         }
+        let read = identify_read(to, from, tag, *id, *version);
+        let requests = self.read_keys.get(&read).into_iter().flatten();
+        let requests = Vec::from_iter(requests.filter_map(|keys| self.resolve_keys(from, keys)));
         let state = &self.oracle.get_version(base_version)?.state;
         let is_answer = |keys: &KeyList, values: &ValueList| {
             keys.len() == values.len()
@@ -136,10 +148,6 @@ impl Checker {
                     .zip(values.iter())
                     .all(|(key, value)| state.get_value(key).as_bytes() == value)
         };
-        let requests = self
-            .read_keys
-            .get(&identify_read(to, from, tag, *id, *version))
-            .map_or(&[][..], Vec::as_slice);
         require!(
             requests.iter().any(|keys| is_answer(keys, values)),
             "P2",

@@ -252,6 +252,9 @@ impl World<'_> {
         );
         self.checker.coverage.count_event(counter);
         (self.has_corrupted_frame, self.checker.is_beyond_tolerance) = (true, true);
+        if decoded.message != frame.message {
+            self.corrupted_messages.extend(decoded.message);
+        }
         Ok(mutated)
     }
 

@@ -379,8 +379,8 @@ impl World<'_> {
         let (id, has_disk_error) = (node.id, node.disk_error.is_some() || has_unfinished_repair);
         let is_removal = error == ReplicaError::Removed.to_string();
         // Nodes are assumed not to lie, so one that is told of its removal, or of a commit under other
-        // rules, must exit. A corrupted frame can say either.
-        if self.has_corrupted_frame && (is_removal || error.contains(FOREIGN_RULES_ADVICE)) {
+        // rules, must exit. A corrupted message can say either, but excuses no exit at another input.
+        if self.is_input_corrupted && (is_removal || error.contains(FOREIGN_RULES_ADVICE)) {
             self.checker.coverage.count_event("stop.corrupted_frame");
             self.crash_node(index, DiskOutcome::Intact, millis(10));
             return Ok(());

@@ -125,8 +125,6 @@ impl World<'_> {
                 let request = requests
                     .remove(&node)
                     .unwrap_or(RecoveryRequest::GetEvidence);
-                // An installation loads the disk again, which ends these faults as a restart does.
-                self.end_read_failures(index, Timestamp::MAX);
                 let time = self.now + self.network.draw_latency(&mut self.random);
                 self.schedule_arrival(time, index, NodeInput::Recovery(round, request));
             }

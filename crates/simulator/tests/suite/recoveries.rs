@@ -150,3 +150,18 @@ fn replica_that_copies_a_replaced_history_stops_again_and_joins_the_latest() {
     // Replica 2 stops once in each run.
     assert!(coverage.get_count("stop.foreign_disk") > 2 * SEED_COUNT);
 }
+
+/// An installation loads the disk again, and no peer has a state meanwhile.
+#[test]
+fn read_errors_during_an_installation_stop_no_replica() {
+    for replica_count in [1, 3] {
+        let faults = vec![
+            create_fault(100..900, NodeSet::Replicas, FaultKind::FailSegmentReads),
+            create_fault(100..2000, NodeSet::All, FaultKind::Recover),
+        ];
+        let topology = build_topology(1, 1, 1, replica_count);
+        let scenario = build_scenario(topology, millis(2000), faults);
+        let counters = ["disk.failed_segment_reads", "recovery.published"];
+        assert_scenario_passes(scenario, &counters);
+    }
+}

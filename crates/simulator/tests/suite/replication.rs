@@ -525,3 +525,22 @@ fn snapshot_transfer_finishes_while_the_jobs_of_a_peer_hang() {
     scenario.phases.last_mut().unwrap().required_block_count = 10;
     assert_scenario_passes(scenario, &["check.progress_under_faults"]);
 }
+
+/// Commits need replica 0, which needs a snapshot. The log of replica 3 works, so it reports no delay,
+/// but it serves no request.
+#[test]
+fn snapshot_transfer_finishes_while_only_the_background_jobs_of_a_peer_hang() {
+    let isolation = FaultKind::isolate_nodes();
+    let stall = FaultKind::StallJobs(Some(JobClass::Background));
+    let crash = FaultKind::Crash(DiskOutcome::PowerLoss);
+    let crashed_nodes = [name_replica(0, 1), name_replica(0, 2)];
+    let faults = vec![
+        Fault::new(millis(0), millis(1500), name_replica(0, 0), isolation),
+        Fault::new(millis(1500), Fault::WHOLE_PHASE, crashed_nodes, crash),
+        Fault::new(millis(1500), Fault::WHOLE_PHASE, name_replica(0, 3), stall),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 5), millis(2100), faults);
+    scenario.phases.last_mut().unwrap().required_block_count = 10;
+    let counters = ["check.progress_under_faults", "node.catch_up_snapshots"];
+    assert_scenario_passes(scenario, &counters);
+}

@@ -6,7 +6,7 @@ use kiroa_types::NodeId;
 
 use crate::support::{
     SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
-    name_replica,
+    name_replica, page_records,
 };
 
 const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);
@@ -117,4 +117,24 @@ fn recovery_at_each_step_keeps_every_commit_and_the_split() {
         let counters = ["check.recovery_keeps_commits", "split.completed"];
         assert_scenario_passes(build_split(3, [fault]), &counters);
     }
+}
+
+/// The shards learn of the children late, so the reads of a child fail while it is pending. The fault
+/// ends only with the phase.
+#[test]
+fn sole_child_repairs_an_unreadable_segment_from_its_parent() {
+    let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
+    let children = [name_replica(0, 1000), name_replica(1, 1000)];
+    let faults = vec![
+        create_fault(0..3000, current_nodes, FaultKind::Split),
+        Fault::new(
+            millis(1000),
+            Fault::WHOLE_PHASE,
+            children,
+            FaultKind::FailSegmentReads,
+        ),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(2500), faults);
+    page_records(&mut scenario);
+    assert_scenario_passes(scenario, &["node.repaired_segments", "split.completed"]);
 }

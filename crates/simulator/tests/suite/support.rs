@@ -4,7 +4,7 @@ use std::{fs::File, io::BufWriter, ops::Range, path::PathBuf, time::Duration};
 
 use kiroa_ledger::Genesis;
 use kiroa_simulator::{
-    Coverage, Fault, FaultKind, NodeSet, Phase, Scenario, run_scenario, trace_scenario,
+    Coverage, Fault, FaultKind, NodeSet, Phase, Scenario, Workload, run_scenario, trace_scenario,
 };
 use kiroa_types::{Block, BlockReader, NodeId, Partitioning, Topology};
 
@@ -59,6 +59,17 @@ pub(crate) fn build_scenario(
         ..Phase::default()
     });
     scenario
+}
+
+/// Gives a scenario with one partition a memory limit at which all records are on disk.
+pub(crate) fn page_records(scenario: &mut Scenario) {
+    let Workload::Generated(traffic) = &mut scenario.workload else {
+        panic!("the scenario has fixed blocks");
+    };
+    traffic.idle_account_count = 600;
+    let storage = &mut scenario.options.replica.storage;
+    (storage.memory_bytes, storage.segment_count) = (10_000, Some(8));
+    storage.max_piece_bytes = 2 << 10;
 }
 
 /// Returns the scenario of `seed` without paging, client crashes and mixed rules, which are drawn separately.

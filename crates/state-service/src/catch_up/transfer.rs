@@ -5,8 +5,10 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
+use kiroa_protocol::Timestamp;
 use kiroa_storage::{
     AcceptOutcome, Storage, StorageError, TransferCursor, TransferPiece, TransferReceiver,
     TransferRequest,
@@ -21,6 +23,9 @@ const MAX_QUEUED_PIECES: usize = 2;
 /// Number of times that one peer may say that it lacks a block before the peers that give no answer
 /// are no longer waited for.
 const MAX_REPEATED_ANSWERS: usize = 8;
+/// Time over which it may do so. Each round waits for the timeout of a peer that hangs, which grows
+/// to seconds, while commits may need this replica. A message that is 2 s late still counts.
+const MAX_POLL_DURATION: Duration = Duration::from_millis(2500);
 
 pub(super) type TransferJob = Box<dyn FnOnce() -> Result<TransferStep, StorageError> + Send>;
 
@@ -43,13 +48,19 @@ enum Receiver {
     Busy,
 }
 
+/// One peer's answers in a [`RetentionPoll`].
+struct RetentionAnswers {
+    retained_height: u64,
+    count: usize,
+    first_received_at: Timestamp,
+}
+
 /// The peers' answers to a request for a block that they no longer retain. Their logs differ in
 /// length, for example after a repair, and the copy must have every block that any of them has.
 #[derive(Default)]
 struct RetentionPoll {
     first_height: u64,
-    /// Each peer's first retained height, and its number of answers.
-    answers: BTreeMap<NodeId, (u64, usize)>,
+    answers: BTreeMap<NodeId, RetentionAnswers>,
     /// Number of peers that did not answer an earlier poll.
     silent_count: usize,
 }
@@ -59,6 +70,7 @@ impl RetentionPoll {
     /// `peer_count` peers retains, once all have answered.
     fn record_answer(
         &mut self,
+        now: Timestamp,
         peer: NodeId,
         heights: Range<u64>,
         peer_count: usize,
@@ -66,16 +78,22 @@ impl RetentionPoll {
         if std::mem::replace(&mut self.first_height, heights.start) != heights.start {
             self.answers.clear();
         }
-        let (retained_height, answer_count) = self.answers.entry(peer).or_default();
-        (*retained_height, *answer_count) = (heights.end, *answer_count + 1);
-        if *answer_count >= MAX_REPEATED_ANSWERS {
+        let answers = self.answers.entry(peer).or_insert(RetentionAnswers {
+            retained_height: heights.end,
+            count: 0,
+            first_received_at: now,
+        });
+        (answers.retained_height, answers.count) = (heights.end, answers.count + 1);
+        if answers.count >= MAX_REPEATED_ANSWERS
+            || now >= answers.first_received_at + MAX_POLL_DURATION
+        {
             self.silent_count = peer_count.saturating_sub(self.answers.len());
         }
         if self.answers.len() + self.silent_count < peer_count {
             return None;
         }
         let answers = std::mem::take(&mut self.answers).into_values();
-        answers.map(|(retained_height, _)| retained_height).min()
+        answers.map(|answers| answers.retained_height).min()
     }
 }
 
@@ -128,6 +146,7 @@ impl Transfer {
     /// transfer can use it, or if the next peer must be asked first.
     pub(super) fn push_piece(
         &mut self,
+        now: Timestamp,
         peer: NodeId,
         peer_count: usize,
         mut piece: TransferPiece,
@@ -143,7 +162,10 @@ impl Transfer {
                 && first_height < retained_height
             {
                 let heights = *first_height..*retained_height;
-                match self.retention_poll.record_answer(peer, heights, peer_count) {
+                match self
+                    .retention_poll
+                    .record_answer(now, peer, heights, peer_count)
+                {
                     Some(lowest_height) => *retained_height = lowest_height,
                     None => return false,
                 }

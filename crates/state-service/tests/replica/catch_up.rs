@@ -1,6 +1,7 @@
 //! Replicas that lag, lose their disk or meet unhelpful peers.
 
 use kiroa_protocol::{JobClass, Message, Phase, VotingStatus};
+use kiroa_state_service::{ReplicaRequest, ReplicaResponse};
 use kiroa_types::{NodeId, UpdateListBuilder};
 
 use crate::leader::create_epoch;
@@ -272,6 +273,23 @@ fn create_installing_cluster(is_voting: bool) -> Cluster {
         run_deferred_jobs(&mut cluster, 1);
     }
     cluster
+}
+
+#[test]
+fn voter_that_installs_a_replacement_does_not_stop_before_a_silent_peer_is_demoted() {
+    let mut cluster = create_installing_cluster(true);
+    cluster.nodes[2].endpoint = None;
+    let now = cluster.now;
+    cluster
+        .get_endpoint(0)
+        .handle_request(now, 0, ReplicaRequest::Stop);
+    cluster.run_heartbeats(1000);
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(1000);
+    assert_eq!(cluster.nodes[0].responses, []);
+    assert!(cluster.probe_status(0).is_demotion_awaited);
+    cluster.run_heartbeats(2100);
+    assert_eq!(cluster.nodes[0].responses, [Ok(ReplicaResponse::Done)]);
 }
 
 #[test]

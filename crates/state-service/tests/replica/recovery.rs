@@ -1,5 +1,6 @@
 //! The installation of a new history.
 
+use kiroa_protocol::JobClass;
 use kiroa_state_service::{
     Installation, RecoveryRequest, ReplicaEvidence, ReplicaRequest, ReplicaResponse,
 };
@@ -70,6 +71,45 @@ fn history_is_installed_on_a_source_and_on_a_lagging_and_an_empty_replica() {
             assert!(evidence.is_detached);
         }
     }
+}
+
+#[test]
+fn p3_read_error_during_an_installation_does_not_discard_its_only_source() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(5);
+    let installation = create_installation(&mut cluster);
+    let disk = cluster.nodes[0].disk.clone();
+    disk.set_unreadable("manifest", 0, true);
+    install_history(&mut cluster, 0, &installation);
+    cluster.advance_time(2000);
+    disk.set_unreadable("manifest", 0, false);
+    cluster.advance_time(1000);
+    let evidence = send_step(&mut cluster, 0, RecoveryRequest::GetEvidence);
+    assert_eq!(evidence.history_id, installation.history_id);
+    assert_eq!(evidence.headers.last(), Some(&installation.target));
+}
+
+#[test]
+fn p3_checkpoint_step_from_before_an_installation_changes_no_file_after_it() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.storage.min_checkpoint_log_bytes = 1;
+    cluster.start_nodes();
+    cluster.run_heartbeats(1000);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Background];
+    cluster.commit_blocks(5);
+    cluster.run_heartbeats(1000);
+    cluster.nodes[0].deferred_classes.clear();
+    let step = cluster.nodes[0].deferred_jobs.pop().unwrap();
+    let installation = create_installation(&mut cluster);
+    install_history(&mut cluster, 0, &installation);
+    cluster.advance_time(2000);
+    let (files, now) = (cluster.nodes[0].disk.export_files(), cluster.now);
+    cluster.get_endpoint(0).handle_completion(now, step());
+    assert!(cluster.nodes[0].disk.export_files() == files);
+    cluster.restart_node(0);
+    let evidence = send_step(&mut cluster, 0, RecoveryRequest::GetEvidence);
+    assert_eq!(evidence.history_id, installation.history_id);
+    assert_eq!(evidence.headers.last(), Some(&installation.target));
 }
 
 #[test]

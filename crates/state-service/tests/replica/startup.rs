@@ -3,7 +3,10 @@
 use kiroa_protocol::{JobClass, ReadRefusal, VotingStatus};
 
 use crate::leader::create_epoch;
-use crate::{cluster::Cluster, leader::list_keys};
+use crate::{
+    cluster::{Cluster, Node},
+    leader::list_keys,
+};
 
 #[test]
 fn replica_reports_loading_and_refuses_reads_until_it_is_admitted() {
@@ -256,4 +259,60 @@ fn replica_with_an_invalid_base_snapshot_keeps_it_until_a_peer_supplies_the_stat
     cluster.run_heartbeats(300);
     cluster.assert_current(0);
     assert_eq!(find_files(&cluster), [false; 2]);
+}
+
+#[test]
+fn p5_load_is_repeated_until_a_read_error_ends() {
+    for replica_count in [1, 3] {
+        let mut cluster = Cluster::create_voting(replica_count);
+        cluster.commit_blocks(3);
+        for node in &mut cluster.nodes {
+            node.endpoint = None;
+            node.disk.set_unreadable("manifest", 0, true);
+        }
+        (0..replica_count).for_each(|index| cluster.restart_node(index));
+        cluster.advance_time(3000);
+        for node in &cluster.nodes {
+            node.disk.set_unreadable("manifest", 0, false);
+        }
+        cluster.advance_time(20_000);
+        for index in 0..replica_count {
+            assert_eq!(cluster.nodes[index].error, None);
+            assert_eq!(cluster.get_voting_status(index), VotingStatus::Unverified);
+            assert_eq!(cluster.get_metric(index, "found_damage"), 0);
+        }
+    }
+}
+
+#[test]
+fn sole_replica_with_a_permanent_read_error_stops_and_keeps_its_files() {
+    let mut cluster = Cluster::create_voting(1);
+    cluster.commit_blocks(3);
+    cluster.nodes[0].disk.set_unreadable("manifest", 0, true);
+    cluster.restart_node(0);
+    let files = cluster.nodes[0].disk.export_files();
+    cluster.advance_time(10_000);
+    cluster.assert_stopped(0, "cannot read memory/manifest");
+    assert!(files.contains_key("manifest") && cluster.nodes[0].disk.export_files() == files);
+}
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "known issue: every replica has moved its files aside")]
+fn replicas_that_start_with_different_damaged_segments_repair_each_other() {
+    let mut cluster = Cluster::create_stopped(2);
+    cluster.options.storage.segment_count = Some(2);
+    cluster.start_nodes();
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.endpoint = None;
+        node.disk.corrupt_bit(&format!("segment-{index:016x}"), 100);
+    }
+    (0..2).for_each(|index| cluster.restart_node(index));
+    cluster.run_heartbeats(3000);
+    let is_quarantined = |node: &Node| node.disk.export_files().contains_key("damaged.manifest");
+    assert!(
+        !cluster.nodes.iter().all(is_quarantined),
+        "known issue: every replica has moved its files aside"
+    );
+    (0..2).for_each(|index| cluster.assert_current(index));
 }
