@@ -207,3 +207,99 @@ with query credentials, and now are. The assertion on 512 MiB of runs cannot fai
 | `cargo run --release -- demo`, `4872e4c` | passes in 17 minutes, of which 16.5 are the build; passes again on `f441bb9` |
 | `cargo test`, `f441bb9` | passes in 19 minutes. The dependencies were built before, with 4 jobs, in 9.5 minutes. |
 | the tutorial, `4872e4c`, with another base port | prints what it shows. Its `cargo install`, run with 4 jobs, lacks `--locked` and chose other dependency versions. |
+
+## Fourth round: operations, changes of the replicas, splits and paged states
+
+A model that had written none of the code checked release builds of `70b27b13`, and later commits where a row names one. It had 4 of 32 shared cores at a
+load average of 130 to 470, so **no latency, throughput or cost was checked**. Its scripts are not in the repository. All nodes were separate processes on
+loopback addresses; no run used separate machines, and only one regression case a loss of unsynced writes.
+
+### Findings
+
+| finding | outcome |
+|---|---|
+| **Wrong roots.** A cluster with `rules = "1,2@15"` was backed up or exported at height 10. `restore` and `snapshot import` dropped the schedule without a message, and the new cluster acknowledged blocks 15 to 20 with other roots. A chain under rules 2 could not be restored with the manual's command. | Fixed by `7d473ab6`; all six cases pass on `56114a97`. `join` trusts no source and still needs `--rules`, which its procedure now says. |
+| A block that waited 0.9 s for an election or a refusing coordinator had no `slow block` line, and `kiroa trace` gave it 58 or 101 ms. | Fixed by `fe081b1c`; both now name the step `received`. |
+| An empty replica on a link of 1.6 Mbit/s received 20 MB for a state of 3.4 MB, in two of two runs. With pieces of 64 KiB it received 9 MB. | Open, in the known issues. The cause was not examined. |
+| A child's `GetSubtreeRoot` at a copied height fails with `OUT_OF_RANGE`, but without the trailers of `not_retained`. | Unchanged: the failure is documented, and the code is final. |
+| If a base loses its only part, the backup writes a new base, but `restore --list` still fails with the old one's damage. An interrupted `export --split` leaves an empty directory, which a repetition accepts. | Unchanged. |
+| The manual omitted that a backup's client must be published, and the byte order of a backup's checksums. | Corrected. |
+
+The first finding came from reading the default of `--rules` in `kiroa join --help` beside the procedure.
+
+### The manual's five tasks
+
+Three hosts ran from their own bundles, installed and published with the manual's `rsync` commands. A script ran each unit's `ExecStart` with a
+notification socket of its own, and accepted `READY=1` only from the main process. No real systemd ran them.
+
+| task | what was done | expectations met |
+|---|---|---|
+| readiness | `systemd-analyze verify` of 11 units; both probes and gRPC health; six rolling restarts; the loss of another host at the moment of `READY=1`, after a start with the same, a demoted or an empty disk; five owners and modes of a key, as another user | 27 of 27 on `56114a97`; on `70b27b13` all but one that was itself wrong |
+| slow blocks | a stalled disk, paused shards, a paused partition; 20 s of slow blocks gave 10 lines; `trace` with query credentials and with a host down | 9 of 13; 13 of 13 on `56114a97` |
+| upgrade | debug builds of protocols 6 and 7 under 1,000 transactions every 300 ms, with a running backup: forward, back, forward, three refused finalizations, the finalization, an old binary afterwards, a restore with each program | 29 of 29 |
+| backup, restore and join | five stops of the backup, killed hosts, a killed S3 server and a split under load; about 11 restored heights; 39 damaged, truncated, missing or foreign objects; four interrupted restores and six interrupted exports; joins from a store and from a validator, with wrong records under right checksums, interruptions and a lost source | SeaweedFS, with the feed: 97 of 97. A directory: 92 of 92 on `56114a97`. With a paged state, 83 of 87 in an earlier form of the script, which took three empty directories for files, queried Prometheus once without waiting, and did not correct the checksums |
+| a backup's limits | retention, a gap, a repair at a restart, old disks everywhere, a recovery | 12 of 12 on `56114a97`. `KiroaBackupStale` fired after 362 s and resolved |
+| recoveries | four with two of three hosts emptied, two of them during a split and some interrupted; `replace-host` while the old host returns; a spare | 41 of 41, both resident and paged |
+
+### Histories
+
+The promises are P1 to P5 and the rows of [the table](../docs/promises.md). An earlier tester's recorder and checker, with their own ledger and trie, were
+ported to protocol 6 and extended by changes of the replicas, splits, memory budgets that differ at each start, and a running backup.
+
+Twenty histories had 24,480 blocks and 388,498 events. Their faults were 368 kills, 378 clean stops, 204 pauses and 410 cut or slow links, with 52 empty and 16 old disks,
+during 16 changes of the replica count, 23 rounds of moves and 9 splits. Six histories read paged records, at least 150,431 times. No rule was broken.
+
+| promise | checks |
+|---|---|
+| P1, P4: the final chain equals a sequential execution, and has only submitted blocks | 24,500 headers |
+| P2: records are those of the height, and their proofs verify | 34,792 answers |
+| P3: every reported header is in the chain after a kill of all nodes; no later denial or older state | 494,088; 38,528 |
+| P5: no node exits; blocks commit and every node returns; a change completes | 20 runs; 309; 48 |
+| submissions and resubmissions; nothing commits after a refusal | 173,451; 22,749 |
+| proposals and finalizations | 7,754 |
+| results and retained receipts | 399,984 |
+| the feed | 762,956 |
+| each error has its kind, is true, and arrives in time | 271,813 |
+| a restored height has the chain's header | 40 |
+
+The checker was relaxed in two places, both for documented behaviour: a child's subtree root at a copied height, and old versions around a change of the replicas. Its rule on
+shutdown tokens, which no longer exist, was removed. It did not observe reads between nodes, credentials, or the gateway.
+
+`kiroa-checker` kept every rule in ten runs with 74 episodes, 323 faults and 111,250 checks of results: four of `random`, three of them with up to 128 pending blocks and one with five
+replicas, and one each of `restarts`, `interruptions`, `degraded`, `status`, `single` and `progress`.
+
+### Validators with different layouts
+
+Three validators ran one chain of 600 blocks of 600 transactions on 400,000 accounts, each with its own kills, pauses, cut-offs and empty disks. A new checker with its
+own ledger, trie and proof verifier compared every result, receipt, record and feed entry. It detected ten planted corruptions in each record.
+
+| validator | start | changes |
+|---|---|---|
+| paged, 224 MiB | 2 shards, 1 partition, 1 replica | 3 replicas, a split, a move, 2 replicas, a split, 1 replica |
+| partly paged, 240 MiB | 3 shards, 1 partition, 3 replicas | a move, a split, 5 replicas, 3 replicas, a move |
+| resident | 4 shards, 2 partitions, 3 replicas | 1 replica, a split, a move, 2 replicas |
+
+They had the same header hash at every height, with `skewed` on `70b27b13` (188 faults) and with `hot-accounts` on `0f16e9fc` (259 faults).
+
+### Regression cases
+
+140 of the 141 scripts for F1 to F86 pass, in one run each and without their controls. [F67](f67-large-output.md) passes all three, and [F77](f77-reused-log-files-never-shrink.md)
+peaks at 2,171 MB of a bound of 2,544.
+
+| script | result |
+|---|---|
+| F47 without a coordinator | Fails. The wait is [inherent](../docs/protocol.md#what-remains-inherent). |
+| F78, the threshold of `KiroaSlowCommits` | Counted as passing: its last two runs passed, at a p99 of 276 and 277 ms. In the first, the alert was pending at a p99 of 296 ms, which leaves out the slowest of 100 blocks; the second missed its target latency. |
+| a killed zone of 226 nodes, which is not among the 141 | Fails in one run: 1 of 28 blocks, against 22 in 14 s with the zone paused. It asks for five idle cores, and blocks took 9 s before any fault, so this neither confirms nor refutes [the fix](redial-backoff.md). |
+
+Most ports only name a block's parent, use segment files, or read a replica's state by other calls. These changed more, and have had no second review:
+
+| script | change |
+|---|---|
+| F5 with a lost disk; F46 during catch-up | The first waits for a demotion. The second now avoids one: unchanged, it stalls, because a replica that was paused for 5 s is a learner when a second one dies. |
+| F29 | It no longer requires a token file, and passes `--accept-data-loss`. |
+| F62 | Shards that know a later block now stop the election, so it runs the documented recovery. |
+| F1, F70 | A moved replica has a new name, and `replay` needs a trusted lineage. |
+
+The check's own mistakes: its ledger did not sum two balances of one address, its background processes ignored SIGINT, and it first ran on a binary of
+unknown origin. Those runs were discarded and repeated.
