@@ -243,7 +243,7 @@ notification socket of its own, and accepted `READY=1` only from the main proces
 
 ### Histories
 
-The promises are P1 to P5 and the rows of [the table](../docs/promises.md). An earlier tester's recorder and checker, with their own ledger and trie, were
+The promises are P1 to P5 and the rows of [the table](../docs/promises.md). The recorder and checker of an earlier check, with their own ledger and trie, were
 ported to protocol 6 and extended by changes of the replicas, splits, memory budgets that differ at each start, and a running backup.
 
 Twenty histories had 24,480 blocks and 388,498 events. Their faults were 368 kills, 378 clean stops, 204 pauses and 410 cut or slow links, with 52 empty and 16 old disks,

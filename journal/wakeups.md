@@ -41,7 +41,7 @@ probably with cold caches, so the cost follows the number of wakeups. Counting s
 5. `Verified`, and a heartbeat without live attempts, have no copy, since no block waits for them.
 
 Changes 2 and 3 made the simulator draw other timings, which exposed three delays: the later blocks of a burst each waited for their
-own backup, [prompt verifications displaced the samples of delays](failure-detector.md#prompt-verifications-displaced-the-samples-of-delays), and [a late block of a promotion](membership-records.md#the-late-block-of-a-promotion).
+own backup, prompt verifications displaced the samples of delays, and [a late block of a promotion](membership-records.md#the-late-block-of-a-promotion).
 
 System calls of all I/O threads for each block, with blocks of 4,200 every 300 ms; one run each. "After" has changes 1 to 4.
 

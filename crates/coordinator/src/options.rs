@@ -46,7 +46,8 @@ pub struct CoordinatorOptions {
     /// Lower bound of the adaptive timeout after which an attempt without progress is retried.
     /// Half of it is the lower bound of the delay before a backup slice.
     pub min_attempt_timeout: Duration,
-    /// Blocks and proposals above this height are refused.
+    /// Blocks and proposals above this height are refused. It is off because it stops the chain;
+    /// set it to go back from a wrong block (`journal/f70-halted-cluster-blocks-submitters.md`).
     pub halt_height: u64,
     /// Size of the probes that test a shard's bandwidth.
     pub probe_bytes: usize,

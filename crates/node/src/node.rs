@@ -54,7 +54,8 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct NodeOptions {
     /// Delays for the frames that the node receives.
     pub faults: Faults,
-    /// Whether an admin client may make the node discard peers' frames.
+    /// Whether an admin client may make the node discard peers' frames. It is off because that can
+    /// stop a cluster; turn it on only for fault tests (`journal/chaos.md`).
     pub is_fault_control_enabled: bool,
 }
 

@@ -17,7 +17,9 @@ pub struct Options {
     pub log_fill_bytes: usize,
     /// Number of committed blocks, with their receipts, that log truncation retains.
     pub retained_block_count: u64,
-    /// Log truncation also retains the segments that were written within this time.
+    /// Log truncation also retains the segments that were written within this time. It is off because
+    /// its disk space depends on the load; set it for subscribers of the feed that may be away for
+    /// longer than `retained_block_count` blocks. See `journal/change-feed.md`.
     pub retained_duration: Duration,
     /// Overrides `retained_block_count` and `retained_duration`: at most this much log is retained
     /// only for their sake.
