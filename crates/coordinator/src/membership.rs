@@ -53,20 +53,21 @@ pub(crate) fn is_removal_durable(partition: &Partition, index: u16, config_revis
 /// voter that it could demote. Without a leader, no other voter could then restart.
 pub(crate) fn is_change_pending(partition: &Partition, now: Timestamp) -> bool {
     let record = partition.record();
-    let is_responsive = |replica: &Replica| {
-        replica
-            .get_recent_status(now)
-            .is_some_and(|it| !it.is_log_stalled)
-    };
     let can_demote = |replica: &Replica| {
         let mut remainder = record.set.clone();
         remainder.voters.remove(&replica.index());
-        !is_responsive(replica) && remainder.is_valid()
+        !is_responsive(replica, now) && remainder.is_valid()
     };
-    partition.has_majority(is_responsive)
+    partition.has_majority(|it| is_responsive(it, now))
         && (record.next_set.is_some()
             || !is_record_durable(partition)
             || partition.iter_voters().any(can_demote))
+}
+
+/// Returns whether `replica` answers heartbeats and its log makes progress.
+fn is_responsive(replica: &Replica, now: Timestamp) -> bool {
+    let status = replica.get_recent_status(now);
+    status.is_some_and(|status| !status.is_log_stalled)
 }
 
 /// Returns whether `replica` delays a clean stop for a demotion.
@@ -99,6 +100,9 @@ pub(crate) struct Reconciler {
     /// For each configured replica, since when a majority of its partition has answered without
     /// interruption. An earlier silence may be the leader's own, or precede the replica's addition.
     observed_since: BTreeMap<NodeId, Timestamp>,
+    /// For each silent replica, the silence that was measured before its `observed_since`. It counts
+    /// towards its replacement, which interruptions of the majority could otherwise postpone for ever.
+    earlier_silence: BTreeMap<NodeId, Duration>,
     /// For each learner that shards send outputs to, the time since which they do.
     recipient_since: BTreeMap<NodeId, Timestamp>,
     /// Recent samples of the committed height, oldest first.
@@ -150,9 +154,14 @@ impl Reconciler {
                 true => drop(self.recipient_since.entry(replica.node()).or_insert(now)),
                 false => drop(self.recipient_since.remove(&replica.node())),
             }
-            let observed_since = self.observed_since.entry(replica.node()).or_insert(now);
+            self.observed_since.entry(replica.node()).or_insert(now);
             if !is_connected {
-                *observed_since = now;
+                let silence = self.measure_silence(partition, replica, now);
+                *self.earlier_silence.entry(replica.node()).or_default() += silence;
+                self.observed_since.insert(replica.node(), now);
+            }
+            if is_responsive(replica, now) {
+                self.earlier_silence.remove(&replica.node());
             }
         }
         let samples = &mut self.committed_heights;
@@ -218,14 +227,15 @@ impl Reconciler {
             .replicas()
             .iter()
             .partition(|it| members.contains(&it.index()));
-        let is_present =
-            |it: &&Replica| self.measure_silence(partition, it, now) < TIMING.replacement_timeout;
+        let is_present = |it: &&Replica| {
+            let earlier_silence = self.earlier_silence.get(&it.node()).copied();
+            earlier_silence.unwrap_or_default() + self.measure_silence(partition, it, now)
+                < TIMING.replacement_timeout
+        };
         let mut present =
             BTreeSet::from_iter(replicas.into_iter().filter(is_present).map(Replica::index));
-        let is_usable_spare = |it: &&Replica| {
-            let status = it.get_recent_status(now);
-            target.spares.contains(&it.index()) && status.is_some_and(|it| !it.is_log_stalled)
-        };
+        let is_usable_spare =
+            |it: &&Replica| target.spares.contains(&it.index()) && is_responsive(it, now);
         let spares = others
             .into_iter()
             .filter(is_usable_spare)

@@ -231,6 +231,30 @@ fn partition_is_not_stale_by_a_status_from_before_the_configuration() {
 }
 
 #[test]
+fn interruptions_of_the_majority_only_pause_the_60_seconds_of_a_silent_replica() {
+    let mut fixture = start_leader("vvv");
+    fixture.start_replicas("...e");
+    fixture.set_spares(&[3]);
+    let run_with_interruptions = |fixture: &mut Fixture, round_count| {
+        for _ in 0..round_count {
+            fixture.disconnected = [2].into();
+            fixture.run_milliseconds(11_000);
+            fixture.disconnected = [1, 2].into();
+            fixture.run_milliseconds(3000);
+        }
+    };
+    // An answer restarts the 60 s.
+    run_with_interruptions(&mut fixture, 3);
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(500);
+    run_with_interruptions(&mut fixture, 5);
+    assert_eq!(fixture.list_voters(), [0, 1]);
+    fixture.disconnected = [2].into();
+    fixture.run_milliseconds(11_000);
+    assert_eq!(fixture.list_voters(), [0, 1, 3]);
+}
+
+#[test]
 fn silent_spare_is_replaced_by_another() {
     let mut fixture = start_with_voting_spare();
     fixture.disconnected.insert(4);
