@@ -14,9 +14,9 @@ from pathlib import Path
 
 import grpc
 from blake3 import blake3
-from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 
 import kiroa
+from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("KIROA_PROGRAM", REPOSITORY / "target/debug/kiroa")).resolve()

@@ -12,13 +12,13 @@ from functools import partial
 
 import grpc
 import pytest
-from kiroa.v1.kiroa_pb2 import GetStatusRequest
-from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 from support import reserve_ports, run_command, wait_until
 
 import kiroa
 from kiroa._cluster import _CHANNEL_OPTIONS, ClusterDirectory
 from kiroa._keys import read_private_file
+from kiroa.v1.kiroa_pb2 import GetStatusRequest
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 
 def apply_change(cluster, command, *arguments):

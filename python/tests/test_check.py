@@ -3,11 +3,11 @@
 import json
 
 from blake3 import blake3
-from kiroa.v1 import kiroa_pb2 as proto
 
 import kiroa
 from kiroa import Status
 from kiroa._responses import parse_result
+from kiroa.v1 import kiroa_pb2 as proto
 
 
 def test_check_tells_a_stale_nonce_from_a_future_one_also_on_a_proposal(start_cluster, tmp_path):

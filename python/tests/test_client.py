@@ -20,7 +20,6 @@ from grpc_health.v1.health_pb2_grpc import HealthStub
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
-from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 from support import (
     REPOSITORY,
     TIMEOUT_SECONDS,
@@ -32,6 +31,7 @@ from support import (
 
 import kiroa
 from kiroa._cluster import _CHANNEL_OPTIONS
+from kiroa.v1 import kiroa_pb2, kiroa_pb2_grpc
 
 REPLICATED = "--coordinators 2 --replicas 3"
 FEE_RECIPIENT = b"\xfe" * 32

@@ -5,11 +5,11 @@ from contextlib import ExitStack
 import grpc
 import pytest
 from blake3 import blake3
-from kiroa.v1 import kiroa_pb2 as proto
-from kiroa.v1.kiroa_pb2_grpc import AdminStub, CoordinatorStub
 from support import Cluster, run_command, wait_until
 
 import kiroa
+from kiroa.v1 import kiroa_pb2 as proto
+from kiroa.v1.kiroa_pb2_grpc import AdminStub, CoordinatorStub
 
 
 class FaultControlCluster(Cluster):

@@ -10,8 +10,6 @@ from contextlib import closing
 from itertools import islice
 
 import pytest
-from kiroa.v1.kiroa_pb2 import SetFaultsRequest
-from kiroa.v1.kiroa_pb2_grpc import AdminStub
 from support import (
     PROGRAM,
     REPOSITORY,
@@ -24,6 +22,8 @@ from support import (
 )
 
 import kiroa
+from kiroa.v1.kiroa_pb2 import SetFaultsRequest
+from kiroa.v1.kiroa_pb2_grpc import AdminStub
 
 FEED = "--set storage.is_feed_enabled=true"
 # The log is truncated after every few blocks.

@@ -5,7 +5,6 @@ import json
 import os
 
 import pytest
-from kiroa.v1 import kiroa_pb2
 from support import Vector, derive_synthetic_key, run_command
 
 import kiroa
@@ -13,6 +12,7 @@ from kiroa import Status, Transaction
 from kiroa._feed import _iter_records
 from kiroa._keys import _is_private_file
 from kiroa._submitter import _encode_request
+from kiroa.v1 import kiroa_pb2
 
 KEY = kiroa.SigningKey(bytes(range(32)))
 RECIPIENT = b"\7" * 32

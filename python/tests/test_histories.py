@@ -8,11 +8,11 @@ from functools import partial
 
 import grpc
 import pytest
-from kiroa.v1.kiroa_pb2 import GetStatusRequest, StreamResultsRequest
-from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 from support import PROGRAM, REPOSITORY, TIMEOUT_SECONDS, wait_for_changes, wait_until
 
 import kiroa
+from kiroa.v1.kiroa_pb2 import GetStatusRequest, StreamResultsRequest
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 LAYOUT = "--shards 1 --partitions 1 --replicas 3"
 FLAGS = "--coordinators 2 --set storage.is_feed_enabled=true"

@@ -4,10 +4,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from blake3 import blake3
-from kiroa.v1 import kiroa_pb2 as proto
-from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 import kiroa
+from kiroa.v1 import kiroa_pb2 as proto
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 STREAM_COUNT, BLOCK_COUNT = 16, 128
 NICENESS_FLAGS = " ".join(f"--set threads.{it}_nice=0" for it in ("critical", "bulk", "background"))

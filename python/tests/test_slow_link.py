@@ -7,14 +7,14 @@ from pathlib import Path
 
 import grpc
 import pytest
-from kiroa.v1.kiroa_pb2 import GetChangesResponse, PartitionChanges
-from kiroa.v1.kiroa_pb2_grpc import StateStub
 from proxy import ProxiedBundle
 from support import TIMEOUT_SECONDS, run_command, wait_for_changes
 
 import kiroa
 from kiroa._feed_download import Download
 from kiroa._feed_selection import ReplicaSelection
+from kiroa.v1.kiroa_pb2 import GetChangesResponse, PartitionChanges
+from kiroa.v1.kiroa_pb2_grpc import StateStub
 
 BYTES_PER_SECOND = 100_000
 

@@ -5,13 +5,13 @@ import json
 
 import grpc
 import pytest
-from kiroa.v1.kiroa_pb2 import Placement, SubmitRequest, UploadRunRequest
-from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 from proxy import ProxiedBundle
 from support import run_command, wait_until
 
 import kiroa
 from kiroa._runs import RunScheduler, cut_runs, distribute_block
+from kiroa.v1.kiroa_pb2 import Placement, SubmitRequest, UploadRunRequest
+from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
 
 @pytest.fixture

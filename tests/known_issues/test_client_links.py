@@ -4,7 +4,6 @@ import time
 from itertools import islice
 
 import kiroa
-
 from expectation import check_goal, expect_known_issue
 
 

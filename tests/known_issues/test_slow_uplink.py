@@ -12,9 +12,9 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import kiroa
 from support import PROGRAM, Cluster, run_command, start_process, wait_until
 
+import kiroa
 from expectation import check_goal, expect_known_issue
 from processes import run_process_group
 
