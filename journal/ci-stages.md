@@ -25,3 +25,18 @@ The strict marks exposed two results that the blanket one had hidden.
 
 The overload test could also exceed its 150 s without any fault. On a busy host, the whole `bench` command took 308 s of processor time
 at `3e42cad` and 365 s at `b430d46`, on 2 cores, with no election or retry. That limit measured the machine, so only a hang now ends the run.
+
+## Stages that share no cores
+
+**Problem.** Two complete runs in a row failed, each in a test of real processes that had passed locally. [One cause](races-in-process-tests.md#a-host-that-started-during-a-copy) was a race. The search for others showed a risk in the schedule above: a node's job threads have a niceness of 10 to 19, and the simulator and storage tests beside them had 0. At nice 19 a thread gets 1.5% of a core that it shares with one such test.
+
+| option | result | kept |
+|---|---|---|
+| retries of failed tests | not tried: they would hide the product's races too | no |
+| longer timeouts in the tests' clusters | not tried: the tests would no longer run the defaults | no |
+| nextest phases: tests that only compute, then the random scenarios alone, then 10 tests with real timers at a time | no test computes beside a node; a test with `threads-required = "num-test-threads"` is the barrier, so one command still runs all | yes |
+| the Rust tests, the Python tests and the histories one after another | the same for the other stages | yes |
+
+Both changes lengthen the run. Their gain is not measured, because the failure rate is too low to compare two schedules.
+
+**Lints.** Ruff classified `kiroa.v1` as third-party in a checkout that had not generated it, so `ruff check --fix` there gave an order that CI refused. `known-first-party` now fixes the order.

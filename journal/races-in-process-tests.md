@@ -13,4 +13,23 @@ Found by repeating the suites with random delays in `fsync`, in `writev` and at 
 
 One test failed with `EAGAIN` when it created a thread, while other test runs shared the machine. With the thread pools of
 32 cores, 12 end-to-end tests have up to 8,700 threads, and 32 API tests have 44,000 memory mappings. The default limits are
-32,768 and 65,530, so CI runs at most 16 tests at once.
+32,768 and 65,530, so CI runs at most 10 such tests at once.
+
+## A host that started during a copy
+
+**Symptom.** In one CI run, the two nodes of a replacement host never listened, in `partitions_split_onto_the_same_hosts_and_onto_new_ones_while_a_host_is_lost_p1`. The fixture printed no log of `kiroa up`, and CI cut off the nodes' logs. It now prints the errors and the last line of every log first.
+
+**Cause.** The test started `kiroa up` and at once published the bundles. That rewrote every file in place, also the unchanged ones, which the manual's `rsync --checksum` skips. A node read an empty key and exited with status 78. `kiroa up` took that for a failed first start and ended the host. The other new hosts had only replicas, which it restarts.
+
+**Reproduction.** About 60 runs on overloaded cores all passed, because the nodes then start after the copy. With 30 ms between the truncation and the write of each of that host's files, 3 of 6 runs failed with the message of CI.
+
+**Wrong guess.** nextest's `LEAK` suggested an inherited descriptor. It only means that the load's `kiroa submit` outlived the panic.
+
+**Fix.** `kiroa up` ends its nodes after a failed first start only if `cluster.toml` and the credentials have the modification times of its own start. A real `rsync` needs that too, because a new certificate can arrive before its key. The fixture skips equal files, still overwrites the others in place, and waits until `kiroa up` has read its bundle.
+
+## Later failures under load
+
+| Test | Cause | Fix |
+|---|---|---|
+| `spare_replaces_a_silent_replica_which_is_then_removed` | In the product: each brief loss of one of the two remaining voters restarted the silent replica's 60 s. Two of them postponed the spare beyond the test's 120 s. | An interruption of the majority only pauses the 60 s. The 2 s before a demotion still restart. |
+| `test_waiting_streams_do_not_hold_back_their_predecessor` | Each block had to commit within the request timeout of 5 s, of which the test sleeps 2. | No request times out, so the defect is a deadlock. |
