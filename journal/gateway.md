@@ -65,5 +65,46 @@ These changes were measured only together, and the two versions in separate sand
 processor time fell from 102 to 110 µs a payment to 53 to 67. The second sandbox's processors waited for their host for 32 to 226 s in
 a run, against 5 to 12. The disk takes 100 to 300 MB/s.
 
-The p99 of a look-up misses 10 ms. The syncs under `fjall`'s lock remain the suspect, but no trace has confirmed that. Look-ups
-without the write load were not measured. The load generator rounds each look-up's start up to a millisecond, which the figures include.
+## Look-ups
+
+The p99 of a look-up was then 39 to 42 ms, against a goal of 10. Timers in the gateway counted the look-ups with a part of at least 10 ms, in three
+runs of 20,000 look-ups among 10 to 23 million payments:
+
+| part | through `fjall` | through a snapshot |
+|---|---|---|
+| waiting for the lock of the tree's version | 148, 172, 158; up to 155 ms | none |
+| the read, with that wait | 150, 174, 163 | 0, 0, 2 |
+| the handler | 161, 212, 197 | 28, 9, 21 |
+| the client's total | 392, 488, 406 | 274, 278, 368 |
+| p50, ms | 1.9, 1.9, 2.2 | 2.6, 2.6, 2.9 |
+| p99, ms | 23.9, 31.5, 29.3 | 11.0, 11.2, 11.9 |
+
+`fjall` holds that lock while it syncs a new version, deletes tables and frees memtables.
+
+| option | verdict |
+|---|---|
+| the ids in their own databases, which flush less often | moves the stalls above the 99th percentile, and keeps them. Not built. |
+| RocksDB or LMDB | a long C++ build, or a random page written for each payment. Not built. |
+| **each write keeps the list of memtables and tables, and reads use that** | Chosen. It needs undocumented functions of `lsm-tree`, whose version is therefore pinned. |
+
+The first snapshot had only range reads, which skip the Bloom filters and cost 0.7 ms more. Point reads now search the tables' filters first.
+
+The rest of the tail was mostly outside the handler, and the benchmark itself caused much of it. Its look-ups shared four threads with its payments,
+and Tokio's timer started 1% of them at least 5 ms late. They now have their own threads and connections, with a precise sleep and a time slice of 1 ms. That is
+a change of the measurement, not of the gateway. It was measured only together with the filters and with a map of submitted ids that no longer grows under its lock.
+The gateway of `70b27b13` was not measured with the new client, but the lock alone delayed 0.7 to 0.9% of its look-ups by at least 10 ms.
+
+Last, the threads that answer requests got the nodes' time slice of 1 ms, so that they preempt the index's writers. A lower priority for the writers was rejected,
+because busy programs would starve them ([K20](k20-starvation-by-niceness.md)). Alternating runs among 50 to 65 million payments:
+
+| time slice | look-up, p50 and p99, ms | to `committed`, p99, ms |
+|---|---|---|
+| default | 0.9, 6.3; 1.0, 6.7; 0.9, 5.8 | 269, 248, 257 |
+| **1 ms** | 0.8, 5.4; 0.8, 5.1; 0.8, 5.2 | 267, 240, 266 |
+
+The slowest look-up of a run still takes 28 to 57 ms, for an unknown reason.
+
+## Fuzzing
+
+With coverage guidance and a corpus of adversarial transactions of rules 2, `transaction` ran 2.7 million inputs in 5 minutes, `submission` 28 million in 5,
+`genesis` 8.7 million in 3 and `receipt_proof` 43 million in 2. None failed. A fuzzer cannot sign, so the operations are left to the checker's generator.
