@@ -13,6 +13,7 @@
 #   FAULT_COMMAND  this host runs it when the client starts `bench`
 #   FINAL_DISK     receives the data directories, for a later run's INITIAL_DISK
 #   KEEP_RUNNING   if set, the nodes are not stopped
+#   BREAKDOWN      if set, record the input of breakdown.py; needs `perf` and root
 #   BARRIER_PORT   a free port on the client                         7399
 set -euo pipefail
 layout=$1 host=$2 name=$3 workload=$4
@@ -42,6 +43,11 @@ wait_for_hosts() {
   read -ru 8
 }
 
+stop_recorder() {
+  [[ -z ${recorder:-} ]] || { kill "$recorder" && wait "$recorder"; } || true
+  recorder=
+}
+
 stop_roles() {
   run_role feeder stop
   [[ ${KEEP_RUNNING:-} ]] || run_role nodes stop
@@ -49,7 +55,7 @@ stop_roles() {
 
 [[ $host != "$client" ]] || python3 "$scripts/barrier.py" "$barrier_port" "$name" "${hosts[@]}" &
 until join_barrier 2>/dev/null; do sleep 0.5; done
-trap stop_roles EXIT
+trap 'stop_roles; stop_recorder' EXIT
 
 # shellcheck disable=SC2086
 [[ ! -d $layout/bundles/hosts/$host ]] || run_role nodes start "$layout" "$host" ${UP_FLAGS:-}
@@ -58,17 +64,23 @@ if line_number=$(grep -nxF "$host" "$feeders" | cut -d: -f1); then
     --feeder-count "$(wc -l <"$feeders")" --feeder-index $((line_number - 1))
 fi
 [[ $host != "$client" ]] || run_role client wait "$layout"
+if [[ ${BREAKDOWN:-} ]]; then
+  python3 "$scripts/record_activity.py" "$OUTPUT_DIRECTORY/activity-$host.csv.xz" 8>&- &
+  recorder=$!
+fi
 wait_for_hosts
 
 WORK_DIRECTORY=$work_directory/nodes bash -c "${FAULT_COMMAND:-}" 8>&-
 if [[ $host == "$client" ]]; then
   # shellcheck disable=SC2086
   run_role client bench "$layout" "$workload" report "$@" ${FEEDERS:+--external-feeders} \
+    ${BREAKDOWN:+--events "$OUTPUT_DIRECTORY/events.csv"} \
     ${BENCH_FLAGS:-} 2>"$OUTPUT_DIRECTORY/bench.log" | tee "$OUTPUT_DIRECTORY/summary.txt"
 fi
 wait_for_hosts
 
 stop_roles
+stop_recorder
 if [[ ${FINAL_DISK:-} ]] && grep -qxF "$host" "$layout/state.txt"; then
   mv -T "$work_directory/nodes/bundle/data" "$FINAL_DISK"
 fi

@@ -37,7 +37,8 @@ fn collect_chart_data(report: &Report, measurement: &Measurement) -> serde_json:
     let nodes: Vec<_> = measurement.nodes.keys().copied().collect();
     let mut stages = BTreeMap::<usize, Stage>::new();
     let mut timelines = select_heights(report);
-    for (node, record, stage, offset_ms) in measurement.iter_events() {
+    for (node, record, event, offset_ms) in measurement.iter_events() {
+        let stage = event.stage;
         if let Some(events) = timelines.get_mut(&record.get_height()) {
             let node_index = nodes.partition_point(|&other| other < node);
             stages.insert(stage as usize, stage);

@@ -28,7 +28,10 @@ pub(crate) type Series = (String, BTreeMap<String, String>);
 pub struct TraceEvent {
     pub height: u64,
     pub stage: Stage,
+    /// On this process's clock.
     pub unix_time_us: u64,
+    /// On the node's clock.
+    pub node_unix_time_us: u64,
 }
 
 /// A node's clock minus this process's, to within half the round trip of the poll that gave it.
@@ -196,6 +199,7 @@ impl NodeHistory {
                     height: event.height,
                     stage,
                     unix_time_us: self.convert_to_local_us(event.unix_time_us),
+                    node_unix_time_us: event.unix_time_us,
                 });
             }
         }

@@ -226,10 +226,10 @@ fn describe_setup(session: &Session) -> Setup {
 /// Returns the path of each block by its height, counted from its scheduled time.
 fn collect_paths(measurement: &Measurement) -> BTreeMap<u64, CriticalPath> {
     let mut paths = BTreeMap::<_, CriticalPath>::new();
-    for (node, record, stage, offset_ms) in measurement.iter_events() {
+    for (node, record, event, offset_ms) in measurement.iter_events() {
         if offset_ms <= convert_to_ms(record.get_latency()) {
             let path = paths.entry(record.get_height()).or_default();
-            path.add_event(node, stage, offset_ms);
+            path.add_event(node, event.stage, offset_ms);
         }
     }
     paths

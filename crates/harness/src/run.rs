@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use kiroa_client::Client;
-use kiroa_protocol::Stage;
 use kiroa_types::{Block, Header, NodeId};
 use kiroa_workload::WorkloadConfig;
 use rayon::prelude::*;
@@ -22,7 +21,7 @@ use crate::{
     TestCluster, convert_to_ms, create_progress_bar, drive_load,
     external_feeders::{derive_scheduled_times, observe_fed_blocks},
     html,
-    monitor::{Monitor, NodeHistory},
+    monitor::{Monitor, NodeHistory, TraceEvent},
     report::Report,
     run_blocking,
 };
@@ -36,6 +35,9 @@ pub struct RunArguments {
     /// Also write the report to this file, as a self-contained HTML page.
     #[arg(long, value_name = "FILE")]
     pub(crate) report: Option<PathBuf>,
+    /// Also write the time at which each node reached each stage of each block to this CSV file.
+    #[arg(long, value_name = "FILE")]
+    pub(crate) events: Option<PathBuf>,
     /// Leave this many initial blocks out of the latency and throughput figures.
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub(crate) warmup_blocks: u32,
@@ -75,7 +77,9 @@ pub struct Measurement {
 impl Measurement {
     /// Iterates over the trace events of the run's blocks, each with its node, its block and its
     /// time in milliseconds after the block's scheduled time.
-    pub(crate) fn iter_events(&self) -> impl Iterator<Item = (NodeId, &BlockRecord, Stage, f64)> {
+    pub(crate) fn iter_events(
+        &self,
+    ) -> impl Iterator<Item = (NodeId, &BlockRecord, TraceEvent, f64)> {
         let first_height = self.records.first().map_or(0, BlockRecord::get_height);
         self.nodes.iter().flat_map(move |(&node, history)| {
             history.events.iter().filter_map(move |event| {
@@ -85,9 +89,20 @@ impl Measurement {
                 let event_us = event.unix_time_us as f64;
                 let event_ms = (event_us - self.started_unix_time_us as f64) / 1e3;
                 let scheduled_ms = convert_to_ms(record.scheduled_at - self.started_at);
-                Some((node, record, event.stage, event_ms - scheduled_ms))
+                Some((node, record, *event, event_ms - scheduled_ms))
             })
         })
+    }
+
+    fn format_events(&self) -> String {
+        let lines = self.iter_events().map(|(node, _, event, time_ms)| {
+            let (height, stage) = (event.height, kiroa_api::format_stage(event.stage));
+            format!(
+                "{height},{node},{stage},{time_ms:.2},{}\n",
+                event.node_unix_time_us
+            )
+        });
+        "height,node,stage,time_ms,node_unix_time_us\n".to_owned() + &String::from_iter(lines)
     }
 }
 
@@ -308,6 +323,10 @@ impl Session {
         match self.arguments.json {
             true => writeln!(output, "{}", serde_json::to_string(report)?)?,
             false => write!(output, "{report}")?,
+        }
+        if let Some(path) = &self.arguments.events {
+            std::fs::write(path, measurement.format_events())
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         if let Some(path) = &self.arguments.report {
             std::fs::write(path, html::render_page(report, measurement))

@@ -50,7 +50,8 @@ fn assert_interrupt_ends_nodes(command: &mut Command, node_count: usize) {
 #[test]
 fn bench_verifies_every_root_and_reports_every_shard_with_and_without_its_cache() {
     let directory = TempDir::new().unwrap();
-    let arguments = "--workload skewed --blocks 5 --cache cache --report report.html";
+    let arguments =
+        "--workload skewed --blocks 5 --cache cache --report report.html --events events.csv";
     let state_roots = [(); 2].map(|()| {
         let output = run_successfully(&mut create_bench(directory.path(), arguments));
         let report = parse_lines(&output).remove(0);
@@ -71,6 +72,11 @@ fn bench_verifies_every_root_and_reports_every_shard_with_and_without_its_cache(
     assert_eq!(state_roots[0], state_roots[1]);
     let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
     assert!(page.contains("5 of 5 roots") && !page.contains("injected faults"));
+    let events = fs::read_to_string(directory.path().join("events.csv")).unwrap();
+    assert!(events.starts_with("height,node,stage,time_ms,node_unix_time_us\n"));
+    let is_reception =
+        |line: &str| line.starts_with("5,coordinator-") && line.contains(",received,");
+    assert!(events.lines().any(is_reception), "{events}");
 }
 
 /// A shard that is suspected during a whole run gets no work, so one run must use both.
