@@ -155,7 +155,8 @@ impl Client {
         Ok(reference)
     }
 
-    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`. A batch
+    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`, without
+    /// the slowest if eight or more others can verify their batches too. A batch
     /// that takes twice as long as half of the others is repeated on a second connection, and then
     /// sent to shards that have answered. If the block has over 256 batches or no shard takes one of
     /// them, the result submits the whole block.
@@ -175,8 +176,13 @@ impl Client {
                 )
             })
         };
-        // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
-        let first_index = (height as usize).wrapping_mul(batches.len()) % shards.len();
+        let fast_shards = self.select_batch_shards(&block, shards);
+        let shards = fast_shards.as_deref().unwrap_or(shards);
+        let first_index = match fast_shards.is_some() && batches.len() >= shards.len() {
+            true => 0,
+            // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
+            false => (height as usize).wrapping_mul(batches.len()) % shards.len(),
+        };
         let get_first_shard = |index| shards[(first_index + index) % shards.len()];
         let calls = (0..batches.len()).map(|index| start_call(index, get_first_shard(index), 0));
         let mut calls = FuturesUnordered::from_iter(calls);

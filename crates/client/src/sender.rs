@@ -306,6 +306,19 @@ impl Client {
         self.start_sender().map(list_shards).unwrap_or_default()
     }
 
+    /// See [`Placement::select_batch_shards`].
+    pub(crate) fn select_batch_shards(&self, block: &Block, shards: &[u16]) -> Option<Vec<u16>> {
+        let (batch_count, state) = (
+            block.iter_batches().len(),
+            self.start_sender()?.state.lock(),
+        );
+        (state.placement.as_ref()?).select_batch_shards(
+            shards,
+            batch_count,
+            block.transaction_count(),
+        )
+    }
+
     /// Returns whether `cause` only reports a run that this client is still uploading. The whole
     /// block would use the same link and arrive later.
     pub(crate) fn is_run_in_transit(&self, cause: &ClientError) -> bool {

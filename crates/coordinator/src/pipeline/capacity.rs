@@ -15,11 +15,22 @@ const AGING_WEIGHT: f64 = 1.0 / 64.0;
 const MAX_RATIO: f64 = 3.0;
 /// A slice's access sets, summary, plan and program take about this many round trips.
 const PLANNING_ROUND_TRIPS: f64 = 2.0;
+/// The serial executor moves if its shard needs this multiple of the median time. A move costs the
+/// next block the first touch of the executor's memory.
+const MAX_EXECUTOR_RATIO: f64 = 1.25;
+
+struct Estimate {
+    /// The seconds in which the shard verifies a transaction.
+    measured_time: f64,
+    /// `measured_time` with the aging since the last sample. The next sample discards the aging, so
+    /// a shard that is still slow gets only one slice.
+    aged_time: f64,
+}
 
 #[derive(Default)]
 pub(super) struct CapacityEstimator {
-    /// By shard, the seconds in which it verifies a transaction.
-    transaction_times: BTreeMap<u16, f64>,
+    /// By shard.
+    estimates: BTreeMap<u16, Estimate>,
     round_trip_seconds: Option<f64>,
 }
 
@@ -35,7 +46,16 @@ fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
 
 impl CapacityEstimator {
     fn find_median_time(&self) -> Option<f64> {
-        find_median(self.transaction_times.values().copied())
+        find_median(self.estimates.values().map(|it| it.aged_time))
+    }
+
+    /// Returns the fastest of `shards` if the serial executor on `executor` should move there.
+    pub(super) fn find_faster_executor(&self, executor: u16, shards: &[u16]) -> Option<u16> {
+        let get_time = |&shard: &u16| Some((shard, self.estimates.get(&shard)?.aged_time));
+        let is_slow = get_time(&executor)?.1 > self.find_median_time()? * MAX_EXECUTOR_RATIO;
+        let times = shards.iter().filter_map(get_time);
+        let fastest = times.min_by(|left, right| left.1.total_cmp(&right.1))?;
+        is_slow.then_some(fastest.0)
     }
 
     /// Records the time for one transaction that the hosts of a block reported, each above zero.
@@ -51,13 +71,17 @@ impl CapacityEstimator {
         );
         for (&shard, sample) in samples {
             // Shards count as equal until several samples show otherwise.
-            let time = self.transaction_times.entry(shard).or_insert(block_median);
-            add_sample(time, sample.as_secs_f64());
+            let estimate = self.estimates.entry(shard).or_insert(Estimate {
+                measured_time: block_median,
+                aged_time: block_median,
+            });
+            add_sample(&mut estimate.measured_time, sample.as_secs_f64());
+            estimate.aged_time = estimate.measured_time;
         }
         let median = self.find_median_time().expect("`samples` is not empty");
-        for (shard, time) in &mut self.transaction_times {
+        for (shard, estimate) in &mut self.estimates {
             if !samples.contains_key(shard) {
-                *time += (median - *time) * AGING_WEIGHT;
+                estimate.aged_time += (median - estimate.aged_time) * AGING_WEIGHT;
             }
         }
     }
@@ -65,23 +89,15 @@ impl CapacityEstimator {
     /// Returns the capacity of each of the usable `shards`, or none before the first sample. The
     /// others are forgotten, and count as the fastest when they return, so that they are measured.
     pub(super) fn update_capacities(&mut self, shards: &[u16]) -> Vec<(u16, u32)> {
-        self.transaction_times
-            .retain(|shard, _| shards.contains(shard));
+        self.estimates.retain(|shard, _| shards.contains(shard));
         let Some((median, round_trip)) = self.find_median_time().zip(self.round_trip_seconds)
         else {
             return Vec::new();
         };
-        let lowest = self
-            .transaction_times
-            .values()
-            .copied()
-            .fold(median, f64::min);
+        let times = self.estimates.values().map(|it| it.aged_time);
+        let lowest = times.fold(median, f64::min);
         let compute_capacity = |&shard: &u16| {
-            let time = self
-                .transaction_times
-                .get(&shard)
-                .copied()
-                .unwrap_or(lowest);
+            let time = self.estimates.get(&shard).map_or(lowest, |it| it.aged_time);
             let time = time.clamp(median / MAX_RATIO, median * MAX_RATIO);
             (
                 shard,
@@ -91,7 +107,7 @@ impl CapacityEstimator {
         // A sender takes shards of equal capacity in this order.
         let (known, unknown): (Vec<u16>, Vec<u16>) = shards
             .iter()
-            .partition(|it| self.transaction_times.contains_key(it));
+            .partition(|it| self.estimates.contains_key(it));
         unknown.iter().chain(&known).map(compute_capacity).collect()
     }
 }
@@ -145,6 +161,21 @@ mod tests {
             capacities[10] < 1700 && capacities[299] > 2950,
             "{capacities:?}"
         );
+    }
+
+    #[test]
+    fn one_sample_confirms_that_an_unused_shard_is_still_slow() {
+        let mut estimator = create_estimator(&[2, 2, 2, 4]);
+        (0..300).for_each(|_| drop(record_times(&mut estimator, &[2; 3])));
+        assert_eq!(record_times(&mut estimator, &[2, 2, 2, 4])[3], 1500);
+    }
+
+    #[test]
+    fn only_a_slow_executor_moves_to_the_fastest_usable_shard() {
+        let estimator = create_estimator(&[13, 10, 8, 12]);
+        let moves = SHARDS.map(|executor| estimator.find_faster_executor(executor, &SHARDS));
+        assert_eq!(moves, [Some(2), None, None, None]);
+        assert_eq!(estimator.find_faster_executor(0, &[0, 1, 3]), Some(1));
     }
 
     #[test]

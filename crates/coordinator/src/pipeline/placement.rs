@@ -24,7 +24,7 @@ const MIN_SHARDS_FOR_DEDICATED_EXECUTOR: usize = 8;
 #[derive(Default)]
 pub(super) struct Placer {
     scheduler: RunScheduler,
-    /// The serial executor stays while it is usable, so that its chain continues.
+    /// The serial executor stays while it is usable and has work, so that its chain continues.
     executor: Option<u16>,
     next_request_id: u64,
     capacity_estimator: CapacityEstimator,
@@ -69,6 +69,13 @@ impl Placer {
         options: &CoordinatorOptions,
     ) {
         let shard_count = selection.shards.len();
+        // Without a backlog, no chain continues.
+        if let Some(executor) = self.executor.as_mut().filter(|_| backlog == 0) {
+            let faster = self
+                .capacity_estimator
+                .find_faster_executor(*executor, &selection.shards);
+            *executor = faster.unwrap_or(*executor);
+        }
         let executor = self.select_executor(selection, options);
         // Signatures are most of a slice's work only if its transactions are cheap, and blocks that
         // overlap need all shards.

@@ -7,6 +7,11 @@ use kiroa_types::{Block, Hash, Run, RunCutter, limits::MAX_SLICES};
 /// A block is not concentrated on fewer shards. Their messages are a small part of its cost, and the
 /// failure detector needs several slices to compare.
 const MIN_SHARD_COUNT: usize = 8;
+/// A shard below this share of the median capacity is slow.
+const MIN_RELATIVE_CAPACITY: f64 = 7.0 / 8.0;
+/// A shard takes over the batches of slow ones up to this multiple of the median capacity. That is
+/// about 100 ms of verification, which must end before the block is ordered.
+const MAX_PRELOADED_CAPACITIES: usize = 16;
 
 /// What the active coordinator asks of the senders of runs. Each replaces all earlier ones, and all
 /// senders get the same.
@@ -66,6 +71,29 @@ impl Placement {
         });
         let runs = block.cut_runs_at(ends.take(shares.len() - 1));
         Some(shares.iter().map(|&(shard, _)| shard).zip(runs).collect())
+    }
+
+    /// Returns those of `shards` that should share `batch_count` preloaded batches with
+    /// `transaction_count` transactions in all, the fastest first. After ordering, a block waits four
+    /// times for its slowest shard, and hardly longer for one with two batches
+    /// (journal/peak-latency.md). It returns `None` unless some of `shards` are left out.
+    pub fn select_batch_shards(
+        &self,
+        shards: &[u16],
+        batch_count: usize,
+        transaction_count: usize,
+    ) -> Option<Vec<u16>> {
+        let find_capacity = |shard: &u16| self.capacities.iter().find(|it| it.0 == *shard);
+        let mut ranked = Option::<Vec<_>>::from_iter(shards.iter().map(find_capacity))?;
+        ranked.sort_by_key(|&&(_, capacity)| Reverse(capacity));
+        let median = ranked.get(ranked.len() / 2)?.1;
+        let is_fast =
+            |it: &&(u16, u32)| f64::from(it.1) >= f64::from(median) * MIN_RELATIVE_CAPACITY;
+        let shard_count = ranked.partition_point(is_fast).max(MIN_SHARD_COUNT);
+        let max_share =
+            batch_count.div_ceil(shard_count) * transaction_count.checked_div(batch_count)?;
+        (shard_count < ranked.len() && max_share <= median as usize * MAX_PRELOADED_CAPACITIES)
+            .then(|| ranked[..shard_count].iter().map(|it| it.0).collect())
     }
 
     /// Returns the shard and the number of transactions of each run.
@@ -164,6 +192,20 @@ mod tests {
             let shares = placement.divide_transactions(transaction_count, 1000);
             assert_eq!(shares, Some(expected));
         }
+    }
+
+    #[test]
+    fn batches_avoid_slow_shards_if_at_least_eight_others_verify_them_in_time() {
+        let capacities = [100, 50, 120, 100, 87, 100, 88, 100, 100, 100, 100];
+        let (placement, shards) = (create_placement(&capacities), Vec::from_iter(0..11));
+        let select = |shards, count: usize| placement.select_batch_shards(shards, 11, 11 * count);
+        assert_eq!(select(&shards, 800), Some(vec![2, 0, 3, 5, 7, 8, 9, 10, 6]));
+        assert_eq!(select(&shards, 801), None);
+        assert_eq!(select(&shards[..9], 1), Some(vec![2, 0, 3, 5, 7, 8, 6, 4]));
+        assert_eq!(select(&shards[..8], 1), None);
+        assert_eq!(select(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 99], 1), None);
+        let equal = create_placement(&[100; 11]);
+        assert_eq!(equal.select_batch_shards(&shards, 11, 11), None);
     }
 
     #[test]
