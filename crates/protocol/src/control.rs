@@ -426,8 +426,8 @@ pub struct VersionReport {
     /// The builds that are known to have produced this output; never empty. If `is_durable`, the
     /// log has each of them.
     pub builds: Vec<BuildId>,
-    /// The bytes that `outcome.receipts_root` digests. Present at most the first time that `outcome`
-    /// is reported to an incarnation of a coordinator, and on
+    /// The bytes that `outcome.receipts_root` digests. An incarnation of a coordinator gets them at
+    /// most once, with the first `outcome` or before it, and on
     /// [request](Leadership::requested_receipts).
     pub receipts: Option<Bytes>,
 }

@@ -11,6 +11,8 @@ use crate::error::{ReplicaError, Result};
 
 /// Bound on the builds that are recorded for one version.
 pub(crate) const MAX_VERSION_BUILDS: usize = 64;
+/// Receipts of this size would move a status from the control connection to the bulk connection.
+const MIN_LARGE_RECEIPT_BYTES: usize = 4 << 10;
 
 #[derive(Clone)]
 enum Changes {
@@ -80,6 +82,11 @@ impl BlockOutput {
 
     pub(crate) fn session(&self) -> SessionId {
         self.session
+    }
+
+    /// Returns whether the leader gets the receipts during hashing, so that they delay no vote.
+    pub(crate) fn has_large_receipts(&self) -> bool {
+        self.receipts.len() >= MIN_LARGE_RECEIPT_BYTES
     }
 
     pub(crate) fn receipts(&self) -> &Bytes {

@@ -354,6 +354,12 @@ impl LoadedState {
             Change::Staged => {
                 self.record_stage(version, Stage::Staged);
                 self.hashing.push_version(&self.chain, version);
+                let staged = self.chain.find_staged(version);
+                if staged.is_some_and(|it| it.output().has_large_receipts())
+                    && epochs.is_urgent(version.height)
+                {
+                    self.actions.push(StateAction::ReportProgress);
+                }
             }
             Change::Reproduced => self.report_progress(version, epochs, attempts),
         }

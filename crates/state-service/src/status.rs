@@ -56,7 +56,7 @@ struct Coordinator {
     is_status_due: bool,
     has_progress: bool,
     last_status_at: Timestamp,
-    /// The staging ids of the hashed versions in the last status to this incarnation.
+    /// The staging ids in the last status to this incarnation whose receipts were due.
     reported_stagings: BTreeSet<u64>,
     /// The version whose receipts the next status repeats.
     requested_receipts: Option<StateVersion>,
@@ -86,7 +86,7 @@ impl Coordinator {
         let previous_stagings = std::mem::take(&mut self.reported_stagings);
         for (version, staged) in chain.iter_staged() {
             let mut report = staged.create_report();
-            if report.outcome.is_some() {
+            if report.outcome.is_some() || (is_leader && staged.output().has_large_receipts()) {
                 self.reported_stagings.insert(staged.staging_id());
                 let is_first = !previous_stagings.contains(&staged.staging_id());
                 let is_required = requested == Some(version) || (is_first && is_leader);

@@ -29,6 +29,30 @@ fn receipts_are_sent_once_and_then_on_request() {
     }
 }
 
+#[test]
+fn only_large_receipts_precede_the_outcome_and_are_not_repeated_with_it() {
+    for (receipt_count, expected) in [
+        (4095, &[(true, true)][..]),
+        (4096, &[(true, false), (false, true)]),
+    ] {
+        let mut cluster = Cluster::create_voting(1);
+        let mut attempt = cluster
+            .leader
+            .add_attempt(cluster.leader.get_committed(), 0, true);
+        attempt.contributions[1].receipts = vec![(1, vec![0; receipt_count - 1].into())];
+        let live = cluster.leader.live_attempts.attempts.last_mut().unwrap();
+        live.transaction_count = receipt_count as u32;
+        cluster.publish_live_attempts();
+        cluster.take_statuses(0);
+        cluster.send_output(0, &attempt);
+        let mut statuses = cluster.take_statuses(0);
+        statuses.sort_by_key(|status| status.sequence);
+        let reports = statuses.into_iter().flat_map(|it| it.versions);
+        let contents = reports.map(|it| (it.receipts.is_some(), it.outcome.is_some()));
+        assert_eq!(Vec::from_iter(contents), expected);
+    }
+}
+
 /// Requests a status, and returns whether each of its versions has receipts.
 fn request_receipts(cluster: &mut Cluster, version: Option<StateVersion>) -> Vec<bool> {
     let mut leadership = cluster.create_leadership(0);
