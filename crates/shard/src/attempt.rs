@@ -12,7 +12,7 @@ use kiroa_protocol::{
     PartitionReplicas, ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag,
     Timestamp, get_epoch_owner,
 };
-use kiroa_types::{Hash, NodeId, Topology, ValueList};
+use kiroa_types::{Hash, KeyList, NodeId, Topology, ValueList};
 
 use crate::{
     ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, SliceContext, SliceExecutor,
@@ -82,14 +82,17 @@ impl Scope<'_> {
     }
 
     /// Sends `read` of `slice` to its next replica.
-    fn send_read(&mut self, slice: u16, read: &mut PartitionRead) {
+    fn hedge_read(&mut self, slice: u16, read: &mut PartitionRead) {
         let (unreachable, backlogs) = (&self.environment.unreachable, self.outbox.backlogs());
         if let Some((peer, retry)) = read.start_request(self.now, unreachable, backlogs) {
-            self.environment.counters.read_hedges += u64::from(retry > 0);
-            let (id, keys) = (ReadId { slice, retry }, read.keys.clone());
-            let version = self.live.read_version;
-            self.send_body(peer, Body::ReadRequest { id, version, keys });
+            self.environment.counters.read_hedges += 1;
+            self.send_read(peer, ReadId { slice, retry }, read);
         }
+    }
+
+    fn send_read(&mut self, peer: NodeId, id: ReadId, read: &PartitionRead) {
+        let (version, keys) = (self.live.read_version, read.keys.clone());
+        self.send_body(peer, Body::ReadRequest { id, version, keys });
     }
 
     /// Lets the subscribed replicas of `read` open `changed` while the slice executes, so that a
@@ -107,15 +110,36 @@ impl Scope<'_> {
         }
     }
 
-    /// Sends the first request of `read` by the digest of its `stored` keys, and asks the other
-    /// replicas to retain those for the output.
-    fn send_stored_read(&mut self, slice: u16, read: &mut PartitionRead, stored: &StoredKeys) {
-        let (unreachable, backlogs) = (&self.environment.unreachable, self.outbox.backlogs());
-        let reader = read.start_request(self.now, unreachable, backlogs);
+    /// Sends the initial requests of `read`, by digest if its keys are `stored`. The other replicas
+    /// are then asked to retain those for the output.
+    ///
+    /// If `is_parent_committed`, latency matters more than throughput, and two replicas are read. The
+    /// block then waits for no slow replica or late message, and a majority gets outputs with indexes
+    /// for keys. A paged replica has no disk reads to spare. See `journal/peak-latency.md`.
+    fn start_read(
+        &mut self,
+        slice: u16,
+        read: &mut PartitionRead,
+        stored: Option<&StoredKeys>,
+        is_parent_committed: bool,
+    ) {
+        let environment = &self.environment;
+        let is_paged = read
+            .iter_nodes()
+            .any(|it| environment.key_subscribers.contains(&it));
+        let is_duplicated = is_parent_committed && !is_paged;
+        let readers =
+            read.start_initial_requests(self.now, &environment.unreachable, is_duplicated);
+        let Some(stored) = stored else {
+            for (peer, retry) in readers {
+                self.send_read(peer, ReadId { slice, retry }, read);
+            }
+            return;
+        };
         for peer in read.iter_nodes() {
-            let (retry, read_count) = match reader {
-                Some((reader, retry)) if reader == peer => (retry, read.keys.len() as u32),
-                _ => (ReadId::RETENTION, 0),
+            let (retry, read_count) = match readers.iter().find(|it| it.0 == peer) {
+                Some(&(_, retry)) => (retry, read.keys.len() as u32),
+                None => (ReadId::RETENTION, 0),
             };
             let request = Body::StoredReadRequest {
                 id: ReadId { slice, retry },
@@ -140,8 +164,10 @@ pub(crate) struct SliceState {
     inputs: Vec<ExecutorInput>,
     /// `None` once the verdicts are an input.
     verification: Option<Arc<Verification>>,
-    /// One for each partition, from the summary until all values are an input.
+    /// One for each partition, from the summary on.
     reads: Vec<PartitionRead>,
+    /// Whether the values of `reads` are an input.
+    is_prefetched: bool,
     /// By partition, the keys that its replicas got ahead of ordering; empty if none did.
     stored_keys: Vec<Option<StoredKeys>>,
     /// The keys to which the output may refer.
@@ -172,8 +198,16 @@ impl SliceState {
             scope.send_body(scope.get_coordinator(), body);
             scope.record_stage(Stage::Verified);
         }
-        if !self.reads.is_empty() && self.reads.iter().all(|read| read.values.is_some()) {
-            let values = self.reads.drain(..).filter_map(|read| read.values);
+        if !self.is_prefetched
+            && !self.reads.is_empty()
+            && self.reads.iter().all(|read| read.values.is_some())
+        {
+            self.is_prefetched = true;
+            let values = self
+                .reads
+                .iter_mut()
+                .flat_map(|read| &mut read.values)
+                .map(std::mem::take);
             self.inputs.push(ExecutorInput::Values(values.collect()));
             scope.record_stage(Stage::Prefetched);
         }
@@ -236,6 +270,7 @@ pub(crate) struct Attempt {
     /// Whether there is evidence that replicas can answer at the read version. Until then a read
     /// may be parked, and a hedge would only be parked too.
     is_read_version_staged: bool,
+    pub(crate) is_parent_committed: bool,
 }
 
 impl Attempt {
@@ -370,47 +405,52 @@ impl Attempt {
         let Some(state) = self.slices.get_mut(&id.slice) else {
             return;
         };
+        let Some(read) = state.reads.get_mut(usize::from(partition)) else {
+            return;
+        };
         let stored = (state
             .stored_keys
             .get(usize::from(partition))
             .and_then(Option::as_ref))
-        .filter(|_| matches!(id.retry, 0 | ReadId::RETENTION));
-        let retain_keys = |keys| RetainedKeys {
+        .filter(|_| id.retry == ReadId::RETENTION || read.is_initial(id.retry));
+        let retain_keys = |keys: &KeyList| RetainedKeys {
             partition,
             replica,
-            keys,
+            keys: keys.clone(),
         };
         if id.retry == ReadId::RETENTION {
             let stored = stored.filter(|_| values.is_ok());
             return state
                 .retained_keys
-                .extend(stored.map(|it| retain_keys(it.keys.clone())));
+                .extend(stored.map(|it| retain_keys(&it.keys)));
         }
-        let Some(read) = (state.reads.get_mut(usize::from(partition)))
-            .filter(|read| read.values.is_none() && read.get_target(id.retry) == Some(from))
-        else {
+        if read.get_target(id.retry) != Some(from) {
             return;
-        };
+        }
+        let keys = stored.map_or(&read.keys, |stored| &stored.keys);
+        state
+            .retained_keys
+            .extend(values.is_ok().then(|| retain_keys(keys)));
         let environment = &mut *scope.environment;
+        let is_key_miss = stored.is_some() && values == Err(ReadRefusal::UnknownKeys);
+        environment.counters.stored_key_misses += u64::from(is_key_miss);
+        if read.values.is_some() {
+            return;
+        }
         match values {
             Ok(values) if values.len() == read.keys.len() => {
                 environment.counters.prefetched_keys += values.len() as u64;
                 environment.counters.stored_reads += u64::from(stored.is_some());
-                let keys = stored.map_or(&read.keys, |stored| &stored.keys);
-                state.retained_keys.push(retain_keys(keys.clone()));
                 read.complete_read(scope.now, id.retry, values, &mut environment.hedge_policy);
                 state.advance_slice(id.slice, scope);
                 self.mark_read_version_staged(scope.now);
             }
             Ok(_) => self.fail_slice(id.slice, scope),
             // Every later request carries its keys.
-            Err(ReadRefusal::UnknownKeys) if stored.is_some() => {
-                environment.counters.stored_key_misses += 1;
-                scope.send_read(id.slice, read);
-            }
+            Err(_) if is_key_miss => scope.hedge_read(id.slice, read),
             Err(_) => {
                 if read.handle_failure(scope.now, from, &environment.unreachable) {
-                    scope.send_read(id.slice, read);
+                    scope.hedge_read(id.slice, read);
                 }
             }
         }
@@ -420,7 +460,7 @@ impl Attempt {
     pub(crate) fn handle_unreachable(&mut self, peer: NodeId, scope: &mut Scope<'_>) {
         for (slice, read) in self.iter_reads_mut() {
             if read.handle_failure(scope.now, peer, &scope.environment.unreachable) {
-                scope.send_read(slice, read);
+                scope.hedge_read(slice, read);
             }
         }
     }
@@ -429,7 +469,7 @@ impl Attempt {
         for (slice, read) in self.iter_reads_mut() {
             let deadline = read.get_deadline(&scope.environment.hedge_policy);
             if deadline.is_some_and(|deadline| deadline <= scope.now) {
-                scope.send_read(slice, read);
+                scope.hedge_read(slice, read);
             }
         }
     }
@@ -462,14 +502,14 @@ impl Attempt {
             if self.is_read_version_staged {
                 read.start_timer(scope.now);
             }
-            match state.stored_keys.get(usize::from(partition)) {
-                Some(Some(stored)) => scope.send_stored_read(slice, &mut read, stored),
-                _ => {
-                    scope.send_read(slice, &mut read);
-                    if let Some(changed) = completion.changed_keys.get(usize::from(partition)) {
-                        scope.send_changed_keys(&read, changed);
-                    }
-                }
+            let stored = state
+                .stored_keys
+                .get(usize::from(partition))
+                .and_then(Option::as_ref);
+            scope.start_read(slice, &mut read, stored, self.is_parent_committed);
+            let changed = completion.changed_keys.get(usize::from(partition));
+            if let Some(changed) = changed.filter(|_| stored.is_none()) {
+                scope.send_changed_keys(&read, changed);
             }
             state.reads.push(read);
         }

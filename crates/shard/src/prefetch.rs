@@ -58,7 +58,9 @@ pub(crate) struct PartitionRead {
     /// The multiple of the maximum delay before a replica is asked again. `None` if the replica of
     /// the latest request has refused it or become unreachable.
     slow_multiple: Option<u32>,
-    /// Present once the read is complete.
+    /// The number of requests that were sent at once. They name the stored keys, if there are any.
+    initial_request_count: usize,
+    /// Present once the read is complete, and empty once the slice has taken it.
     pub(crate) values: Option<ValueList>,
 }
 
@@ -85,6 +87,7 @@ impl PartitionRead {
             requests: Vec::new(),
             waiting_since: None,
             slow_multiple: None,
+            initial_request_count: 0,
         }
     }
 
@@ -151,6 +154,28 @@ impl PartitionRead {
         self.requests.push((position, now));
         self.waiting_since = self.waiting_since.and(Some(now));
         Some((self.get_node(position), (self.requests.len() - 1) as u8))
+    }
+
+    /// Records the first request, and a second to another reachable replica if `is_duplicated`.
+    /// Returns the replica and the `retry` number of each.
+    pub(crate) fn start_initial_requests(
+        &mut self,
+        now: Timestamp,
+        unreachable: &BTreeSet<NodeId>,
+        is_duplicated: bool,
+    ) -> Vec<(NodeId, u8)> {
+        let mut reachable = self.iter_nodes().filter(|it| !unreachable.contains(it));
+        let count = 1 + usize::from(is_duplicated && reachable.nth(1).is_some());
+        drop(reachable);
+        let start_request = |_| self.start_request(now, unreachable, &Backlogs::default());
+        let requests = Vec::from_iter((0..count).filter_map(start_request));
+        self.initial_request_count = requests.len();
+        requests
+    }
+
+    /// Returns whether [`Self::start_initial_requests`] recorded request `retry`.
+    pub(crate) fn is_initial(&self, retry: u8) -> bool {
+        usize::from(retry) < self.initial_request_count
     }
 
     /// Starts the hedge timer, unless it runs.

@@ -191,6 +191,7 @@ impl Shard {
             if live.read_version.height <= committed_height {
                 attempt.mark_read_version_staged(now);
             }
+            attempt.is_parent_committed = live.session.base_version.height <= committed_height;
             self.intake.order_batches(live, attempt);
         }
         for (from, envelope) in released {

@@ -156,13 +156,13 @@ fn read_names_the_stored_keys_or_carries_them_again_if_the_replica_lacks_them() 
             cluster.start_attempt(1);
             cluster.finish_attempt("a prepared batch");
             let counts = ["prepared_slices", "stored_reads", "stored_key_misses"];
-            let expected = if are_keys_lost { [1, 0, 2] } else { [1, 2, 0] };
+            let expected = if are_keys_lost { [1, 0, 4] } else { [1, 2, 0] };
             assert_eq!(counts.map(|name| cluster.sum_metric(name)), expected);
             assert_eq!(cluster.sum_metric("prepared_bytes"), 0);
             indexed_counts.push(cluster.indexed_output_count);
         }
         // An output does not wait for the answers of the replicas that only retain the keys.
-        let expected = if are_keys_lost { 2 } else { 6 };
+        let expected = if are_keys_lost { 4 } else { 6 };
         assert_eq!(indexed_counts.iter().max(), Some(&expected));
     }
 }

@@ -51,6 +51,10 @@ fn take_requests(cluster: &mut Cluster) -> Vec<(u16, ReadId)> {
     requests
 }
 
+fn take_replicas(cluster: &mut Cluster) -> Vec<u16> {
+    Vec::from_iter(take_requests(cluster).iter().map(|it| it.0))
+}
+
 pub(crate) fn take_statuses(cluster: &mut Cluster) -> Vec<ShardStatus> {
     let mut statuses = Vec::new();
     cluster.packets.retain(|packet| match &packet.message {
@@ -76,6 +80,45 @@ fn parked_read_is_not_hedged_until_its_base_is_committed() {
 }
 
 #[test]
+fn block_on_a_committed_parent_needs_either_of_two_replicas_and_no_timer() {
+    for silent_replica in [0, 1] {
+        let mut cluster = start_reading(1, &[]);
+        let silent_node = get_replica(silent_replica);
+        cluster.packets.retain(|packet| packet.to != silent_node);
+        cluster.finish_attempt("one lost request");
+        assert_eq!(cluster.sum_metric("read_hedges"), 0);
+    }
+}
+
+#[test]
+fn replica_that_answers_second_also_gets_an_output_with_indexes() {
+    let mut cluster = start_reading(1, &[]);
+    let is_read = |it: &mut Packet| matches!(it.to, NodeId::State { .. });
+    for request in Vec::from_iter(cluster.packets.extract_if(.., is_read)) {
+        cluster.deliver_packet(request);
+    }
+    cluster.run_shards();
+    cluster.finish_attempt("all replies precede the program");
+    assert_eq!(cluster.indexed_output_count, 4);
+}
+
+#[test]
+fn partition_with_a_paged_replica_is_read_once() {
+    let mut cluster = start_reading(1, &[]);
+    cluster.finish_attempt("resident replicas");
+    cluster.deliver_packet(Packet {
+        from: get_replica(2),
+        to: NodeId::Shard(0),
+        message: Message::KeySubscription {
+            is_subscribed: true,
+        },
+    });
+    cluster.start_attempt(1);
+    cluster.run_shards();
+    assert_eq!(take_replicas(&mut cluster), [0]);
+}
+
+#[test]
 fn reply_from_another_partition_starts_the_hedge_timer() {
     let mut cluster = start_reading(0, &[]);
     take_requests(&mut cluster);
@@ -88,12 +131,12 @@ fn reply_from_another_partition_starts_the_hedge_timer() {
 #[test]
 fn unanswered_read_cycles_through_the_replicas_with_backoff() {
     let mut cluster = start_reading(1, &[]);
-    assert_eq!(take_requests(&mut cluster)[0].0, 0);
-    for (delay_ms, expected_replica) in [(10, 1), (20, 2), (1000, 0), (2000, 1), (4000, 2)] {
+    assert_eq!(take_replicas(&mut cluster), [0, 1]);
+    for (delay_ms, expected_replica) in [(20, 2), (1000, 0), (2000, 1), (4000, 2)] {
         cluster.advance_time(delay_ms - 1);
         assert_eq!(take_requests(&mut cluster), []);
         cluster.advance_time(1);
-        let replicas = Vec::from_iter(take_requests(&mut cluster).iter().map(|it| it.0));
+        let replicas = take_replicas(&mut cluster);
         assert_eq!(replicas, [expected_replica], "after {delay_ms} ms");
     }
     cluster.advance_time(8000);
