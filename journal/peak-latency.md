@@ -80,7 +80,7 @@ Each latency follows the machine's speed in that run, which varied by a quarter.
 for links, which one machine lacks: on set C, `uniform` took 25 ms from the reply to the last output, and `skewed` 11. They were not
 compared on separate machines. If they do not shorten those two times there, remove them.
 
-## The remaining gap
+## The gap at `e29f301a`
 
 | step, ms, medians on set C at `e29f301a` with late messages | measured | floor, estimated | reason |
 |---|---|---|---|
@@ -95,6 +95,46 @@ The floors add up to 56 ms. Most of the difference is the wait for the slowest o
 whose speed varies by a factor of three. On one machine, twelve replicas need 45 ms of all cores for staging and hashing, so
 a peak block takes 0.59 of the time of `3e42cad`, and not half.
 
+## Waiting for slow machines
+
+[The breakdown](time-breakdown.md) of `70b27b13` showed that the same two or three shards were last in most slow blocks. All runs here are on two
+sets of machines with IFMA, with late messages and every root verified. One build's p50 varied from 88 to 150 ms within minutes, with the stolen time.
+
+To bound the gain, I stopped the slowest shards by hand, so that the others took two batches each. With 60 blocks a run, the best 12 had a p50 / p90 of
+91 / 122 ms, and the best 8 of 92 / 128 and 96 / 118. All 16 had 120 / 200, 100 / 131 and 119 / 201. A second batch costs little: it runs on the other core.
+
+| change | reason |
+|---|---|
+| The client leaves out the shards below 7/8 of the median [capacity](shard-capacities.md), and gives their batches to the fastest. | The mean time of a verification job ranked the shards as their delays did. Equal shards all get batches. So do slow ones if the others would need over about 100 ms for two, as with AVX2. |
+| A sample discards the aging of an unused shard's estimate. | A shard that was still slow would otherwise be tried about every 17 blocks instead of every 50, calculated. |
+| Between chains, the serial executor leaves a shard that needs 1.25 times the median time. | It was `shard-0` whatever its speed. Its gain is not measured: that shard was fast on both sets. |
+| A block whose parent is committed reads two replicas of each partition. | The first answer counts, so neither a slow replica nor a late message delays it. A majority also gets outputs with indexes. Under a backlog and on paged replicas, it would cost throughput. |
+| A replica sends 4 KiB or more of receipts when it has staged the block. | With them, its vote took 5 ms instead of 2 at peak load, and had no copy. |
+
+Alternating runs, without early outputs; each cell is p50 / p90 / slowest in ms:
+
+| load | none | reads and receipts | all |
+|---|---|---|---|
+| peak, preloaded, 60 blocks | 88 / 115 / 156 | 133 / 221 / 282 | 87 / 99 / 153 |
+| | 151 / 288 / 452 | 89 / 117 / 144 | 79 / 120 / 158 |
+| | 100 / 126 / 196 | 113 / 163 / 381 | 78 / 96 / 148 |
+| base, 40 blocks | 43 / 73 / 126 | | 39 / 66 / 140 |
+| | 43 / 63 / 78 | | 33 / 48 / 80 |
+| | 37 / 49 / 101 | | 36 / 45 / 50 |
+| peak, whole, 30 blocks | 179 / 234 / 327 | | 171 / 214 / 383 |
+| | 180 / 206 / 272 | | 191 / 266 / 322 |
+
+The placement gives the gain at peak load. Reads and receipts were not separated, and the noise hides their gain there, except in single steps: the
+last read ended 5 to 8 ms after the plan in two runs without them, and within 1 ms of it with all changes. At base load it ended 3 to 8 ms after the plan, and now 1 to 2.
+Whole peak blocks gain nothing. The second read costs 3 MB for a preloaded block, 1 MB at base load and 15 MB for a whole peak block, and up to 0.5 µs a transaction.
+
+| tried and dropped | result |
+|---|---|
+| Send a prepared slice's reads before its summary job. | The job takes only 0.4 ms. The reads' replies left 4.1 ms after the assignment, against 4.3 to 4.6. |
+| Copy messages of up to 48 KiB while messages are late, as the small ones. | From the last assignment to the result at base load: 36, 29, 27 and 27 ms with copies; 37, 29, 28 and 27 without. Two earlier pairs had suggested 20 ms, but their uploads differed. |
+| The same up to 200 KiB at peak load; `MIMALLOC_PURGE_DELAY=-1`. | 131 and 127 ms, one run each, within the noise. |
+| Remove early outputs. | They did not shorten the time from the reply to the first complete replica: 15 to 17 ms, against 12 without. They pay once replicas hash them early: p50 77, 71 and 69 ms against 82, 89 and 92, alternating. |
+
 ## Not built
 
 | idea | estimate | reason |
@@ -103,7 +143,6 @@ a peak block takes 0.59 of the time of `3e42cad`, and not half.
 | Send summaries before ordering. | 2 to 4 ms; 7 on `uniform`. | The slowest read ends at about the same time as the plan. |
 | Replies go straight to the replicas. | One hop and one job, 4 ms. | The executor knows no keys, and its link would carry every reply three times. |
 | Give the executor's shard no slice. | 1 ms. | Its slice ends before the first request arrives, and 16 batches do not divide among 15 shards. |
-| Choose the fastest shard as the executor. | 2 ms, and 15 if the present one is three times slower. | Not reached. The speeds are now known to the coordinator. |
 | Plan a prefix of a whole block during its upload. | 15 ms for whole blocks; 50 before the executor was fixed. | A prefix must share all its changes, 10 MB instead of 6, and the monitor assumes one plan for each attempt. |
 | Hash the early outputs as a provisional version. | 7 to 13 ms. | The replica resolves every key twice, and has only 25 ms before the rest arrives. |
 | Before ordering, build the sparse trie of the stored keys, with its sibling hashes. | The root after 4 ms instead of 14; 10 instead of 30 on `uniform` and on one machine. | It is the largest remaining gain, but a second implementation of the root, and about twice the replicas' CPU. |

@@ -40,7 +40,7 @@ cluster of two a single slice, which the failure detector cannot compare with an
 An unused shard has no new samples. If its estimate stayed, every shard would be left out after its first pause, and the estimates
 of the unused ones would only rise. They therefore drift towards the median.
 
-Capacities do not choose the serial executor, and do not apply to preloaded batches or to blocks that the coordinator forwards.
+Capacities do not apply to blocks that the coordinator forwards. They [later](peak-latency.md#waiting-for-slow-machines) came to place preloaded batches and the serial executor.
 
 ## Results
 

@@ -1,0 +1,148 @@
+# Where the time goes
+
+## Method
+
+The production layout at full size: 31 machines with AVX-512 IFMA, 50 million keys, `skewed`, 1% of messages 2 s late, default settings and CUBIC.
+Each table is one run of 100 blocks after 3 for warm-up, with every root verified.
+
+```sh
+BREAKDOWN=1 UP_FLAGS="--inject-tail-delay 2s --inject-tail-probability 0.01" \
+  benchmarks/scale/run.sh LAYOUT HOST NAME skewed --transactions 300000 --interval 300ms --preload --blocks 103 --warmup-blocks 3
+benchmarks/scale/breakdown.py LAYOUT DIRECTORY    # with every machine's output of that run in DIRECTORY
+```
+
+- **Times** are in ms after the scheduled time, from every node's stages. "Typical" is the median over the blocks. The slowest 1% is one block.
+- **Shares** come from the kernel's context switches. A machine is *computing* while a worker thread runs, else *sending* while any other thread
+  runs (TLS, sockets and the state machine), else on *disk* while the log's thread runs or waits for the device, and else *waiting*. A row covers the
+  machines of its stage, from the previous row's 90% to its own. Stolen time counts for the thread that it interrupts. The kernel reports no switch away
+  from some threads of the machines' network tunnel, so their time counts for the next thread, which is mostly the idle one.
+- **The last node's extra busy time** compares it with the median node, each up to its own end of that stage.
+- A commit needs two replicas of three, so the last replicas can end after it.
+
+## The limit
+
+Each step takes what the fastest machine needed in a trace of single jobs and messages, with no queue and no late message. The serial executor's
+rules overlap with the arrival of its requests. This is the limit of this hardware for the present division of the work.
+
+| ms | peak, preloaded | peak, whole | sustained | base |
+|---|---|---|---|---|
+| nine hops of 1 ms, half the least round trip | 9 | 9 | 9 | 9 |
+| upload of 128 bytes a transaction at 5 Gbit/s | | 60 | 12 | 4 |
+| access sets and summaries; the planner | 3.5; 2 | 1.5; 2 | 2; 1 | 1; 0.6 |
+| independent transactions | 2 | 1 | 1 | 0.5 |
+| requests into the serial executor at 3.4 Gbit/s | 14 | 16 | 2.5 | 1 |
+| outputs | 1 | 4.5 | 0.5 | 0.3 |
+| staging, and hashing beside the log, on four cores | 12.5 | 12.5 | 4 | 2 |
+| **limit** | **44** | **107** | **32** | **18** |
+| `70b27b13`, p50 / slowest of 100 | 119 / 305 | 174 / 272 | 64 / 213 | 40 / 76 |
+| its p50 as a multiple of the limit | 2.7 | 1.6 | 2.0 | 2.2 |
+
+## Before: `70b27b13`
+
+The binary also had the patch for the traces, switched off. Two other runs of preloaded blocks on the same machines took 100 / 150 and 120 / 570 ms.
+Over a run, the median machine's cores waited for their host a fifth as long as they ran, and the worst machine's 1.2 times as long.
+
+### Peak, preloaded
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 2 / 2 / 2 | 60 / 60 / 60 | 0 / 43 / 0 / 57 | the client | |
+| assigned | 4 / 6 / 8 | 71 / 72 / 74 | 20 / 24 / 0 / 56 | the assignment, or the run | `shard-4` in 49%; +1 ms |
+| verified | 4 / 6 / 10 | 71 / 72 / 74 | 28 / 33 / 0 / 39 | the run | `shard-4` in 50%; +2 ms |
+| summarized | 5 / 7 / 10 | 72 / 73 / 75 | 34 / 37 / 0 / 28 | the run | `shard-4` in 51%; +3 ms |
+| prefetched | 13 / 21 / 30 | 84 / 114 / 116 | 9 / 39 / 0 / 52 | the replicas' values | `shard-4` in 65%; +11 ms |
+| planned | 23 / 23 / 23 | 165 / 165 / 165 | 36 / 31 / 0 / 33 | the summaries | |
+| executed | 69 / 72 / 78 | 213 / 215 / 216 | 16 / 24 / 0 / 60 | the program and the serial executor | `shard-4` in 60%; +28 ms |
+| collected | 83 / 86 / 92 | 233 / 263 / 267 | 20 / 39 / 0 / 41 | the shards' outputs | `state-1-1` in 32%; +23 ms |
+| staged | 87 / 92 / 107 | 238 / 271 / 292 | 79 / 8 / 0 / 13 | the shards' outputs | `state-0-2` in 35%; +37 ms |
+| logged | 92 / 102 / 120 | 244 / 316 / 330 | 60 / 8 / 0 / 32 | the outputs, or the next block | `state-0-2` in 39%; +44 ms |
+| committed | 108 / 108 / 108 | 300 / 300 / 300 | 0 / 60 / 0 / 40 | the replicas' votes | |
+| hashed | 100 / 113 / 136 | 256 / 328 / 352 | 26 / 16 / 1 / 57 | the outputs, or the next block | `state-0-2` in 42%; +50 ms |
+| result | 120 | 305 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 4 / 37 / 0 / 59; shard: 12 / 24 / 0 / 64; state: 18 / 27 / 0 / 55.
+
+### Peak, whole
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 14 / 14 / 14 | 11 / 11 / 11 | 0 / 18 / 0 / 82 | the client | |
+| assigned | 64 / 73 / 79 | 54 / 95 / 167 | 56 / 25 / 0 / 19 | the assignment, or the run | `shard-11` in 22%; +6 ms |
+| summarized | 67 / 76 / 83 | 55 / 98 / 171 | 68 / 11 / 0 / 21 | the run | `shard-11` in 22%; +10 ms |
+| prefetched | 73 / 84 / 90 | 64 / 105 / 180 | 41 / 14 / 0 / 45 | the replicas' values | `shard-11` in 22%; +11 ms |
+| verified | 77 / 89 / 98 | 68 / 109 / 180 | 32 / 14 / 0 / 54 | the run | `shard-15` in 18%; +15 ms |
+| planned | 89 / 89 / 89 | 182 / 182 / 182 | 28 / 24 / 0 / 48 | the summaries | |
+| executed | 124 / 127 / 129 | 215 / 216 / 217 | 17 / 19 / 0 / 65 | the program and the serial executor | `shard-15` in 20%; +8 ms |
+| collected | 135 / 148 / 159 | 223 / 241 / 242 | 40 / 44 / 0 / 16 | the shards' outputs | `state-2-0` in 44%; +13 ms |
+| staged | 138 / 158 / 170 | 226 / 249 / 252 | 60 / 11 / 0 / 30 | the shards' outputs | `state-2-0` in 50%; +21 ms |
+| committed | 167 / 167 / 167 | 264 / 264 / 264 | 0 / 41 / 0 / 59 | the replicas' votes | |
+| logged | 146 / 171 / 190 | 232 / 267 / 269 | 31 / 11 / 2 / 56 | the outputs, or the next block | `state-2-0` in 48%; +33 ms |
+| hashed | 154 / 180 / 200 | 239 / 271 / 277 | 24 / 10 / 1 / 65 | the outputs, or the next block | `state-2-0` in 55%; +43 ms |
+| result | 174 | 272 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 3 / 39 / 0 / 58; shard: 26 / 20 / 0 / 54; state: 15 / 25 / 0 / 60.
+
+### Sustained
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 3 / 3 / 3 | 0 / 23 / 0 / 77 | the client | |
+| assigned | 17 / 19 / 23 | 13 / 16 / 21 | 17 / 31 / 0 / 52 | the assignment, or the run | `shard-6` in 16%; +1 ms |
+| summarized | 18 / 22 / 26 | 17 / 19 / 27 | 78 / 12 / 0 / 10 | the run | `shard-5` in 15%; +4 ms |
+| planned | 28 / 28 / 28 | 179 / 179 / 179 | 11 / 36 / 0 / 53 | the summaries | |
+| prefetched | 24 / 30 / 35 | 22 / 27 / 33 | 42 / 21 / 0 / 36 | the replicas' values | `shard-5` in 16%; +7 ms |
+| verified | 26 / 32 / 37 | 23 / 25 / 32 | 33 / 20 / 0 / 47 | the run | `shard-15` in 10%; +7 ms |
+| executed | 45 / 46 / 48 | 188 / 191 / 192 | 11 / 22 / 0 / 68 | the program and the serial executor | `shard-14` in 16%; +3 ms |
+| collected | 51 / 56 / 59 | 194 / 198 / 199 | 21 / 43 / 0 / 36 | the shards' outputs | `state-1-2` in 21%; +7 ms |
+| staged | 52 / 58 / 62 | 195 / 199 / 200 | 52 / 13 / 1 / 34 | the shards' outputs | `state-0-0` in 30%; +8 ms |
+| logged | 54 / 61 / 68 | 197 / 204 / 208 | 33 / 15 / 1 / 52 | the outputs, or the next block | `state-0-0` in 37%; +10 ms |
+| committed | 61 / 61 / 61 | 203 / 203 / 203 | 0 / 43 / 0 / 57 | the replicas' votes | |
+| hashed | 55 / 65 / 70 | 198 / 204 / 207 | 16 / 22 / 0 / 61 | the outputs, or the next block | `state-0-0` in 39%; +12 ms |
+| result | 64 | 213 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 2 / 36 / 0 / 61; shard: 16 / 22 / 0 / 62; state: 9 / 21 / 0 / 69.
+
+### Base
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 5 / 5 / 5 | 0 / 29 / 0 / 71 | the client | |
+| assigned | 7 / 10 / 10 | 9 / 28 / 28 | 27 / 37 / 0 / 36 | the assignment, or the run | `shard-10` in 18%; +1 ms |
+| summarized | 8 / 11 / 11 | 10 / 40 / 40 | 69 / 14 / 0 / 18 | the run | `shard-10` in 23%; +2 ms |
+| planned | 14 / 14 / 14 | 48 / 48 / 48 | 22 / 44 / 0 / 34 | the summaries | |
+| verified | 14 / 19 / 19 | 16 / 52 / 52 | 33 / 23 / 0 / 45 | the run | `shard-10` in 15%; +4 ms |
+| prefetched | 13 / 19 / 19 | 14 / 53 / 53 | 3 / 18 / 0 / 78 | the replicas' values | `shard-8` in 18%; +3 ms |
+| executed | 25 / 27 / 27 | 59 / 64 / 64 | 12 / 23 / 0 / 64 | the program and the serial executor | `shard-13` in 20%; +1 ms |
+| collected | 29 / 33 / 38 | 66 / 67 / 68 | 26 / 41 / 1 / 32 | the shards' outputs | `state-0-0` in 41%; +8 ms |
+| staged | 30 / 34 / 40 | 67 / 68 / 70 | 26 / 22 / 2 / 50 | the shards' outputs | `state-0-0` in 45%; +10 ms |
+| committed | 37 / 37 / 37 | 73 / 73 / 73 | 0 / 46 / 0 / 54 | the replicas' votes | |
+| logged | 31 / 38 / 46 | 69 / 72 / 72 | 12 / 18 / 1 / 69 | the outputs, or the next block | `state-0-0` in 51%; +14 ms |
+| hashed | 31 / 38 / 46 | 68 / 71 / 82 | 12 / 15 / 1 / 72 | the outputs, or the next block | `state-0-0` in 55%; +14 ms |
+| result | 40 | 76 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 2 / 42 / 0 / 56; shard: 17 / 24 / 0 / 58; state: 8 / 24 / 0 / 67.
+
+### Why the last ones were last
+
+- **Slower machines, in most blocks.** All slices of a preloaded block are equal, yet one shard was last at most stages of half of the blocks, and
+  its machine had 1.17 s stolen for each second of work. In another run, one such shard delayed each of the 14 slowest blocks, at up to six steps.
+  The slow machines changed within minutes. A stolen core stalls for 20 to 130 ms, and the failure detector rightly takes that for noise.
+- **Waiting for others, by design.** The plan needs every summary, the serial executor every request, and a replica every output. So each block
+  pays four times for its slowest shard, and the machines wait for about 60% of the time.
+- **More work, on one machine.** The serial executor receives 5.9 MB, which takes 14 ms, and then runs the rules for 7 ms. That is most of the
+  row `executed`; the rest is the slowest shard's request.
+- **Faults.** A late read or output costs a round trip, and half of the blocks have a late read. No late message cost 2 s.
+- **The client's link,** for whole blocks: the last run arrives after 79 ms. Their outputs have 26 MB, because two replicas of three get whole keys.
+- The slowest replica's extra 10 to 50 ms rarely delays a commit, and the disk takes at most 2% of any row.
+
+### At the limits
+
+`70b27b13`, one run each, with every root verified:
+
+| load | blocks | result | what limits it |
+|---|---|---|---|
+| `hot-accounts`, peak, preloaded | 30 | p50 83, slowest 142 ms | as `skewed`, with half the bytes of requests |
+| `uniform`, peak, preloaded | 30 | p50 132, slowest 294 ms | the replicas: 55 ms from the last output to the last root, for up to 900,000 changes |
+| `skewed`, unpaced, blocks of 300,000 from one client, no late messages | 100 | 3.56 million a second | the client's link, at 3.6 Gbit/s; the nodes use 28 of their 88 cores |
+
+So the machines mostly waited, and for the tail. [The changes](peak-latency.md#waiting-for-slow-machines) move work off slow machines and repeat reads.
