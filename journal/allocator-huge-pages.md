@@ -21,3 +21,7 @@ With 1 million accounts, no huge pages also cut the 16 shards' resident memory f
 effect. `MIMALLOC_ALLOW_THP=1` restores the old behaviour. The kernel's setting here was `madvise`. With
 `always`, the kernel may give the allocator huge pages anyway; that, and the effect on peak throughput,
 were not measured.
+
+**In the steady state** huge pages may be worth a little. With `MIMALLOC_ALLOW_THP=1 MIMALLOC_PURGE_DELAY=-1` on an idle 32-core EPYC, three alternating runs of base load with late
+messages took 32, 31 and 32 µs of CPU a transaction against 32, 34 and 35, and had a p99 of 56, 51 and 55 ms against 60, 57 and 62. Preloaded
+peak blocks were unchanged. The two settings were not separated. The default stays, for the first blocks and the memory.

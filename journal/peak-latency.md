@@ -78,7 +78,7 @@ separate part of its output, if it has 2,048 for each partition. Smaller slices 
 
 Each latency follows the machine's speed in that run, which varied by a quarter. Early outputs add 190 messages a block. They are meant
 for links, which one machine lacks: on set C, `uniform` took 25 ms from the reply to the last output, and `skewed` 11. They were not
-compared on separate machines. If they do not shorten those two times there, remove them.
+compared on separate machines by themselves. They pay since replicas [hash them early](early-hashing.md).
 
 ## The gap at `e29f301a`
 
@@ -144,5 +144,4 @@ Whole peak blocks gain nothing. The second read costs 3 MB for a preloaded block
 | Replies go straight to the replicas. | One hop and one job, 4 ms. | The executor knows no keys, and its link would carry every reply three times. |
 | Give the executor's shard no slice. | 1 ms. | Its slice ends before the first request arrives, and 16 batches do not divide among 15 shards. |
 | Plan a prefix of a whole block during its upload. | 15 ms for whole blocks; 50 before the executor was fixed. | A prefix must share all its changes, 10 MB instead of 6, and the monitor assumes one plan for each attempt. |
-| Hash the early outputs as a provisional version. | 7 to 13 ms. | The replica resolves every key twice, and has only 25 ms before the rest arrives. |
 | Before ordering, build the sparse trie of the stored keys, with its sibling hashes. | The root after 4 ms instead of 14; 10 instead of 30 on `uniform` and on one machine. | It is the largest remaining gain, but a second implementation of the root, and about twice the replicas' CPU. |

@@ -116,3 +116,7 @@ The estimate before writing the kernel was 1.0 µs clean and 3 µs singly, from 
 cycle; the minima are 1.54 and 4.7. A profile of mostly clean chunks has 30% in point additions, 23% in
 square roots, and 22% in linking and gathering terms, which the estimate assumed would overlap the
 additions. Prefetching the terms gained nothing. Arm has no SIMD kernel.
+
+Sorting a chunk by public key, so that a repeated key falls into one group, was built and dropped. With the tasks of a vector sorted by
+length, it saved 4% on AVX2 and 3% on IFMA for Zipf senders, and cost up to 1% for distinct ones (chunks of 625 with 0.1% invalid, both builds on one
+Xeon core at the same time). Groups of 160 saved 3 to 4% more, and chunks of 1,250 to 2,000 another 2 to 4%, but both lengthen a block's slowest chunk.

@@ -83,3 +83,20 @@ load even the latest committed version trails the hashed one, and `measure_queri
 Those 89,000 proofs/s are not free for the blocks. Their commit p50 was 34 ms, against 22 ms at 24,000
 proofs/s and at 200, although the machine's other load had risen too. Nothing limits queries but their
 three threads and their count.
+
+## Prefetching for peak blocks
+
+A stripe of a peak block has 2,000 changes, so the runs that the table's update prefetches leave the TLB before they are hashed. The root's
+CPU time for 68,000 changes among 12.5 million keys, relative to the unchanged code on the same Xeon core at the same time; one run each:
+
+| change | root |
+|---|---|
+| prefetch the directory entries before each batch is hashed | -5% |
+| also its runs, and only the changed part of a run in the update | -6% |
+| prefetch tree nodes into the L2 cache in place of the L1 | -2% |
+| prefetch a parent's children; prefetch the parent inside the hash kernel | -1%; -3% |
+| the first three, the children, and lookups into the L2 cache | -10% |
+| build the undo tree from an array of prefixes, since 80% of its samples were one load in a bisection | -1% |
+
+**None was kept.** On an idle EPYC with 2.5 million keys in a partition, a build with the first three and the children took 31, 29 and 29 ms from
+staged to hashed on `skewed`, against 29 and 28 without, and 56, 60 and 58 against 52 and 54 on `uniform`. A third run without them waited for the host.

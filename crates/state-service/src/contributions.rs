@@ -1,12 +1,12 @@
 //! Collecting the shards' output (P4): a version needs every contribution of one attempt.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_protocol::{
     Contribution, LiveAttempt, OutputPart, PackedContribution, RECEIPT_PARTITION, Tag,
 };
-use kiroa_trie::GroupedUpdates;
+use kiroa_trie::{EarlyUpdates, GroupedUpdates};
 use kiroa_types::{BuildId, Hash, KeyList, Partitioning, limits::MAX_OUTPUT_BYTES};
 
 use crate::error::{ReplicaError, Result};
@@ -20,6 +20,8 @@ const MAX_ATTEMPT_BYTES: usize = 2 * MAX_OUTPUT_BYTES;
 pub(crate) struct CompleteOutput {
     pub(crate) tag: Tag,
     pub(crate) build: BuildId,
+    /// The updates that a job may have resolved already, and all others.
+    pub(crate) early_updates: Option<Arc<EarlyUpdates>>,
     pub(crate) updates: Vec<GroupedUpdates>,
     pub(crate) receipts: Bytes,
     pub(crate) byte_count: usize,
@@ -40,6 +42,10 @@ fn check_copies(tag: &Tag, first: &Contribution, second: &Contribution) -> Resul
 }
 
 /// The effect of one contribution.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is only returned, never stored"
+)]
 pub(crate) enum Insertion {
     /// Others are still missing, or it was dropped at the limit in bytes.
     Incomplete,
@@ -61,8 +67,10 @@ type PartKey = (u16, bool);
 struct AttemptContributions {
     /// The first copy of each part. It stays for comparison with later ones.
     by_part: BTreeMap<PartKey, Contribution>,
-    /// Prepared on arrival, so that the last contribution leaves little to do.
-    updates: BTreeMap<PartKey, GroupedUpdates>,
+    /// Prepared on arrival, so that the last contribution leaves little to do. `None` for a part
+    /// that `early_updates` has.
+    updates: BTreeMap<PartKey, Option<GroupedUpdates>>,
+    early_updates: Option<Arc<EarlyUpdates>>,
     /// The keys that each slice has read here, to which its updates may refer.
     read_keys: BTreeMap<u16, KeyList>,
     /// Likewise the keys that a slice had stored ahead, with their digest.
@@ -214,6 +222,22 @@ impl Contributions {
             .is_some()
     }
 
+    /// Returns all updates of `live` so far, once, if three quarters of its slices have sent a part,
+    /// and the serial executor's replies are still to come. The slowest slices delay those replies.
+    pub(crate) fn poll_early_updates(&mut self, live: &LiveAttempt) -> Option<Arc<EarlyUpdates>> {
+        let attempt = self.by_tag.get_mut(&live.get_tag())?;
+        let has_part = |part| attempt.by_part.values().any(|it| it.part == part);
+        let is_due = attempt.early_updates.is_none()
+            && 4 * attempt.updates.len() >= 3 * usize::from(live.slice_count)
+            && has_part(OutputPart::Early)
+            && !has_part(OutputPart::Remainder);
+        is_due.then(|| {
+            let lists = attempt.updates.values_mut().filter_map(Option::take);
+            let early_updates = Arc::new(EarlyUpdates::new(lists.collect()));
+            attempt.early_updates.insert(early_updates).clone()
+        })
+    }
+
     /// Adds `packed`, whose slice is below the slice count of `live`. Fails if it differs from
     /// another shard's copy.
     pub(crate) fn insert_contribution(
@@ -256,18 +280,23 @@ impl Contributions {
             return Ok(Insertion::Incomplete);
         };
         let updates = GroupedUpdates::new(partitioning, &contribution.updates);
-        attempt.updates.insert(key, updates);
+        attempt.updates.insert(key, Some(updates));
         attempt.by_part.insert(key, contribution);
         if !(0..live.slice_count).all(|slice| attempt.has_output(slice)) {
             return Ok(Insertion::Incomplete);
         }
         attempt.is_complete = true;
-        let updates = std::mem::take(&mut attempt.updates).into_values().collect();
+        let updates = std::mem::take(&mut attempt.updates)
+            .into_values()
+            .flatten()
+            .collect();
+        let early_updates = attempt.early_updates.take();
         let receipts = assemble_receipts(attempt.by_part.values(), receipt_count);
         Ok(receipts.map_or(Insertion::Invalid, |receipts| {
             Insertion::Complete(CompleteOutput {
                 tag,
                 build: live.build,
+                early_updates,
                 updates,
                 receipts,
                 byte_count: attempt.byte_count,
@@ -350,6 +379,49 @@ mod tests {
             if result == Ok(None) {
                 assert_eq!(contributions.list_missing_slices(&live), [1]);
             }
+        }
+    }
+
+    #[test]
+    fn early_updates_are_offered_once_before_any_remainder_and_stay_in_the_output() {
+        use OutputPart::{Early, Remainder, Whole};
+        // The parts of slices 0 to 3 in turn, and the index of the one that makes the offer due.
+        for (parts, expected_index) in [
+            (&[Early, Whole, Early, Early][..], Some(2)),
+            (&[Whole, Whole, Whole, Early], Some(3)),
+            (&[Early, Remainder, Early, Early], None),
+        ] {
+            let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+            let live = LiveAttempt {
+                slice_count: 4,
+                ..create_live_attempt(1)
+            };
+            let other_parts = (0..).zip(parts).filter_map(|(slice, part)| match part {
+                Early => Some((slice, Remainder)),
+                Remainder => Some((slice, Early)),
+                Whole => None,
+            });
+            let all_parts = (0..).zip(parts.iter().copied()).chain(other_parts);
+            let (all_parts, mut offer_indexes) = (Vec::from_iter(all_parts), Vec::new());
+            let mut insertion = Insertion::Incomplete;
+            for (index, &(slice, part)) in all_parts.iter().enumerate() {
+                let contribution = Contribution {
+                    part,
+                    ..create_contribution(slice)
+                };
+                let result = contributions.insert_contribution(&live, &contribution.pack(None));
+                insertion = result.unwrap();
+                offer_indexes.extend(contributions.poll_early_updates(&live).map(|_| index));
+            }
+            assert_eq!(offer_indexes, expected_index.as_slice(), "{parts:?}");
+            let Insertion::Complete(output) = insertion else {
+                panic!("the output of {parts:?} is not complete");
+            };
+            let early_count = expected_index.map_or(0, |index| index + 1);
+            assert_eq!(
+                (output.early_updates.is_some(), output.updates.len()),
+                (early_count > 0, all_parts.len() - early_count)
+            );
         }
     }
 

@@ -202,6 +202,11 @@ impl Intake {
             self.contributions.insert_contribution(live, contribution)?,
             state,
         ) {
+            (Insertion::Incomplete, Some(state)) if state.can_hash_early(live.session) => {
+                if let Some(updates) = self.contributions.poll_early_updates(live) {
+                    state.hash_early_updates(live.session, updates);
+                }
+            }
             (Insertion::Incomplete | Insertion::Copy, _) | (Insertion::Complete(_), None) => {}
             (Insertion::Complete(output), Some(state)) => {
                 state.insert_output(output);

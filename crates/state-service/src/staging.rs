@@ -88,11 +88,16 @@ impl Input {
             Self::Output(CompleteOutput {
                 tag,
                 build,
+                early_updates,
                 updates,
                 receipts,
                 ..
             }) => {
-                let write_set = store.resolve_grouped(tag.session.base_version, updates)?;
+                let base = tag.session.base_version;
+                let write_set = match early_updates {
+                    Some(early) => store.resolve_with_early(base, early, updates)?,
+                    None => store.resolve_grouped(base, updates)?,
+                };
                 Ok((
                     BlockOutput::new(tag.session, write_set.clone(), receipts.clone(), *build),
                     write_set,

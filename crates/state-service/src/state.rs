@@ -6,7 +6,7 @@ use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
-use kiroa_trie::{Store, StoreError};
+use kiroa_trie::{EarlyUpdates, Store, StoreError};
 use kiroa_types::{Header, KeyList, SessionId, StateVersion, SubtreeRoot};
 
 use crate::{
@@ -35,6 +35,7 @@ pub(crate) enum StateEvent {
     Opened(OpenResult),
     Staged(Result<Vec<StagingResult>>),
     Hashed(HashingResult),
+    HashedEarly,
     Replayed(Result<ReplayedBlocks>),
     Appended(Result<(), StorageError>),
     Maintained(MaintenanceEvent),
@@ -75,6 +76,8 @@ pub(crate) struct LoadedState {
     store_retry: StoreRetry,
     staging: Staging,
     hashing: Hashing,
+    is_hashing_early: bool,
+    early_hashing_count: u64,
     log: Log,
     maintenance: Maintenance,
     actions: Vec<StateAction>,
@@ -114,6 +117,8 @@ impl LoadedState {
             store_retry: StoreRetry::new(),
             staging: Staging::default(),
             hashing: Hashing::default(),
+            is_hashing_early: false,
+            early_hashing_count: 0,
             log: Log::new(recovered.record, options.watermark_flush_delay),
             maintenance: Maintenance::new(&chain, options),
             chain,
@@ -197,6 +202,30 @@ impl LoadedState {
             Stage::Collected,
         ));
         self.collected.insert_output(output);
+    }
+
+    /// Returns whether the store is idle and has the base of `session`. Under a backlog, hashing a
+    /// block in two steps would only cost throughput.
+    pub(crate) fn can_hash_early(&self, session: SessionId) -> bool {
+        !self.is_store_busy()
+            && !self.is_replaying
+            && self.is_resident()
+            && self.chain.contains_version(session.base_version)
+            && self.chain.get_staged_height() == session.base_version.height
+    }
+
+    /// Starts the work on the `updates` of `session` that have arrived so far.
+    pub(crate) fn hash_early_updates(&mut self, session: SessionId, updates: Arc<EarlyUpdates>) {
+        self.is_hashing_early = true;
+        self.early_hashing_count += 1;
+        self.run_job(JobClass::Critical, move |store, _| {
+            store.hash_early_updates(session.base_version, &updates);
+            StateEvent::HashedEarly
+        });
+    }
+
+    fn is_store_busy(&self) -> bool {
+        self.staging.is_running() || self.hashing.is_running() || self.is_hashing_early
     }
 
     /// Records the committed `headers` that a leader sent, with the partition's `roots` at them.
@@ -302,6 +331,7 @@ impl LoadedState {
                     self.report_progress(version, epochs, attempts);
                 }
             }
+            StateEvent::HashedEarly => self.is_hashing_early = false,
             StateEvent::Replayed(Err(ReplicaError::Store(error))) => {
                 tracing::warn!(%error, "a fetched record does not apply; loading the disk again");
                 self.has_replay_failed = true;
@@ -506,10 +536,8 @@ impl LoadedState {
         if self.is_replaying || !is_due() {
             return self.is_replaying;
         }
-        let is_busy = self.staging.is_running()
-            || self.hashing.is_running()
-            || self.log.is_appending()
-            || self.maintenance.is_using_store();
+        let is_busy =
+            self.is_store_busy() || self.log.is_appending() || self.maintenance.is_using_store();
         if self.chain.iter_staged().len() == 0 && !is_busy {
             let blocks = iter_replayable(&self.chain, &self.fetched);
             let blocks: ReplayedBlocks = blocks
@@ -671,6 +699,8 @@ impl LoadedState {
         }
         let help = "Keys that were not opened early, because too many were pending.";
         metrics.add_counter("dropped_open_keys", help, self.opening.dropped_key_count());
+        let help = "Blocks whose hashing began before their output was complete.";
+        metrics.add_counter("early_hashings", help, self.early_hashing_count);
         collect_store_metrics(chain.store(), &self.storage, metrics);
         let help = "Checkpoints completed since genesis or the last snapshot transfer.";
         metrics.add_counter(

@@ -88,6 +88,7 @@ pub(crate) fn create_complete_output(height: u64) -> CompleteOutput {
     CompleteOutput {
         tag: live.get_tag(),
         build: live.build,
+        early_updates: None,
         updates: Vec::new(),
         receipts: Bytes::new(),
         byte_count: 0,

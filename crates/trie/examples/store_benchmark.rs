@@ -10,7 +10,7 @@ use std::{
 
 use clap::Parser;
 use cpu_time::ProcessTime;
-use kiroa_trie::{Layout, Store, StoreBuilder, WriteSet};
+use kiroa_trie::{EarlyUpdates, GroupedUpdates, Layout, Store, StoreBuilder, WriteSet};
 use kiroa_types::{Hash, Key, Partitioning, StateVersion, UpdateList, UpdateListBuilder, Value};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
@@ -63,6 +63,9 @@ struct Options {
     /// Number of versions that one call hashes.
     #[arg(long, default_value_t = 1)]
     hashed_together: usize,
+    /// Number of those requests whose updates are hashed before the others. Needs `--unhashed 0`.
+    #[arg(long, default_value_t = 0)]
+    early_shards: usize,
     /// The mean bucket size.
     #[arg(long, default_value_t = kiroa_trie::DEFAULT_RECORDS_PER_BUCKET)]
     records_per_bucket: usize,
@@ -271,9 +274,32 @@ impl Chain {
                 .collect()
         };
         let updates: Vec<Vec<UpdateList>> = requests.into_iter().map(finish_lists).collect();
+        let group_lists = |lists: &[UpdateList]| -> Vec<_> {
+            let partitioning = stores[0].layout().partitioning();
+            (lists
+                .iter()
+                .map(|list| GroupedUpdates::new(partitioning, list)))
+            .collect()
+        };
+        let groups: Vec<_> = timings.measure("2 group", || {
+            for_each_store(stores, |index, _| {
+                let (early, later) = updates[index].split_at(options.early_shards);
+                let early = (!early.is_empty()).then(|| EarlyUpdates::new(group_lists(early)));
+                (early, group_lists(later))
+            })
+        });
+        timings.measure("2 hash early", || {
+            for_each_store(stores, |index, store| {
+                (groups[index].0.iter()).for_each(|early| store.hash_early_updates(base, early))
+            })
+        });
         let write_sets: Vec<_> = timings.measure("2 resolve, stage", || {
             let stage_updates = |index: usize, store: &Store| {
-                let write_set = store.resolve(base, &updates[index]).unwrap();
+                let write_set = match &groups[index] {
+                    (Some(early), later) => store.resolve_with_early(base, early, later),
+                    (None, lists) => store.resolve_grouped(base, lists),
+                };
+                let write_set = write_set.unwrap();
                 store.stage(base, version, write_set.clone()).unwrap();
                 write_set
             };

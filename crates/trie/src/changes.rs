@@ -106,6 +106,40 @@ impl StripeChanges {
         });
     }
 
+    /// Returns the changes that lead from the result of `source` to that of `self`, which both apply
+    /// to one version. They have no index and no ranks.
+    pub(crate) fn subtract_changes(&self, source: &Self) -> Self {
+        let mut difference = Self::with_capacity(self.changes.len() / 2);
+        let revert_change = |difference: &mut Self, change: &Change| {
+            let [old_value, new_value] = source.get_values(change);
+            difference.push_change(&change.key, new_value, old_value, None);
+        };
+        let mut rest = &source.changes[..];
+        for change in &self.changes {
+            let [mut old_value, new_value] = self.get_values(change);
+            while let Some((other, tail)) = rest.split_first()
+                && let ordering = compare_keys(&other.key, &change.key)
+                && ordering.is_le()
+            {
+                rest = tail;
+                if ordering.is_eq() {
+                    old_value = source.pool.get_value(&other.new_slot);
+                    break;
+                }
+                revert_change(&mut difference, other);
+            }
+            difference.push_change(&change.key, old_value, new_value, None);
+        }
+        (rest.iter()).for_each(|change| revert_change(&mut difference, change));
+        difference
+    }
+
+    /// Returns the values before and after `change`.
+    #[inline(always)]
+    fn get_values<'a>(&'a self, change: &'a Change) -> [&'a [u8]; 2] {
+        [&change.old_slot, &change.new_slot].map(|slot| self.pool.get_value(slot))
+    }
+
     /// Builds the index, after the last change.
     pub(crate) fn finish(mut self, stripe_range: PrefixRange) -> Self {
         if self.changes.len() < self.changes.capacity() / 8 * 7 {

@@ -22,6 +22,7 @@
 //! | `segment`, `merge`, `loader` | the format of the files, writing them, and opening them |
 //! | `reader`, `view`, `read` | the records at any version |
 //! | `resolve`, `base_records`, `write_set`, `encoding` | write sets |
+//! | `early` | work on a part of a block's updates |
 //! | `prove`, `undo_tree`, `proof` | proofs |
 
 mod arena;
@@ -33,6 +34,7 @@ mod buffer;
 mod builder;
 mod change_filter;
 mod changes;
+mod early;
 mod encoding;
 mod error;
 mod hash_tree;
@@ -69,6 +71,7 @@ mod workers;
 mod write_set;
 
 pub use builder::StoreBuilder;
+pub use early::EarlyUpdates;
 pub use encoding::{
     EMPTY_WRITE_SET, divide_write_set, extract_changes, is_reversible, restrict_write_set,
 };

@@ -6,7 +6,7 @@ use kiroa_types::{Key, StateVersion, Update, UpdateList};
 
 use crate::{
     GroupedUpdates, Store, StoreError, WriteSet,
-    base_records::find_base_records,
+    base_records::{BaseRecord, find_base_records},
     changes::{StripeChanges, find_neighborhood},
     encoding::{Entry, parse_entries, resolve_entries},
     layout::extract_bits,
@@ -37,13 +37,21 @@ impl Store {
     ///
     /// # Panics
     /// If a list was grouped for another partitioning than the store's.
-    pub fn resolve_grouped<'a>(
+    pub fn resolve_grouped(
         &self,
         base: StateVersion,
-        lists: &'a [GroupedUpdates],
+        lists: &[GroupedUpdates],
     ) -> Result<WriteSet, StoreError> {
-        let update_count = lists.iter().map(GroupedUpdates::count_updates).sum();
-        let collect_group = |index| collect_updates(lists, &self.layout, index);
+        self.resolve_lists(base, lists.iter())
+    }
+
+    pub(crate) fn resolve_lists<'a>(
+        &self,
+        base: StateVersion,
+        lists: impl Iterator<Item = &'a GroupedUpdates> + Clone + Sync,
+    ) -> Result<WriteSet, StoreError> {
+        let update_count = lists.clone().map(GroupedUpdates::count_updates).sum();
+        let collect_group = |index| collect_updates(lists.clone(), &self.layout, index);
         let select_key = |update: &KeyUpdate<'a>| Ok(update.get_key());
         self.build_write_set(
             &self.find_version(base)?,
@@ -161,36 +169,76 @@ fn resolve_updates(
     view: View<'_>,
     updates: Vec<KeyUpdate<'_>>,
 ) -> Result<StripeChanges, StoreError> {
-    let range = view.table.shape().range;
-    let updates = sort_updates(&updates, range.depth);
+    let mut changes = StripeChanges::with_capacity(updates.len());
+    resolve_keys(view, &updates, |resolved| {
+        resolved.append_change(&mut changes);
+        Ok(())
+    })?;
+    Ok(changes.finish(view.table.shape().range))
+}
+
+/// Calls `visit` with each key of `updates`, in ascending order.
+#[inline(always)]
+pub(crate) fn resolve_keys<'a>(
+    view: View<'a>,
+    updates: &[KeyUpdate<'a>],
+    mut visit: impl FnMut(ResolvedKey<'a>) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let updates = sort_updates(updates, view.table.shape().range.depth);
     let mut keys = Vec::with_capacity(updates.len());
     keys.extend(
         updates.chunk_by(|left, right| {
             left.prefix == right.prefix && left.get_key() == right.get_key()
         }),
     );
-    let mut changes = StripeChanges::with_capacity(keys.len());
     let base_records = find_base_records(view, &keys, |key_updates| key_updates[0].get_key());
     for (key_updates, base) in keys.iter().zip(base_records) {
-        let (set_value, credit) = fold_updates(key_updates)?;
-        let value = set_value.unwrap_or(base.value);
-        let mut counter_bytes = [0; 8];
-        let value = add_to_counter(value, credit, &mut counter_bytes).unwrap_or(value);
-        changes.push_change(key_updates[0].get_key(), base.value, value, base.rank);
+        let mut resolved = ResolvedKey {
+            key: key_updates[0].get_key(),
+            base,
+            set_value: None,
+            credit: 0,
+        };
+        for update in *key_updates {
+            match update.get_update() {
+                Update::Credit(amount) => resolved.add_updates(None, amount)?,
+                Update::Set(value) => resolved.add_updates(Some(value), 0)?,
+            }
+        }
+        visit(resolved)?;
     }
-    Ok(changes.finish(range))
+    Ok(())
 }
 
-/// Returns the at most one `Set` of a key, and the sum of its credits.
-#[inline(always)]
-fn fold_updates<'a>(updates: &[KeyUpdate<'a>]) -> Result<(Option<&'a [u8]>, u64), StoreError> {
-    let (mut set_value, mut credit) = (None, 0u64);
-    for update in updates {
-        match update.get_update() {
-            Update::Credit(amount) => credit = credit.wrapping_add(amount),
-            Update::Set(value) if set_value.is_none() => set_value = Some(value),
-            Update::Set(_) => return Err(StoreError::DuplicateKey(*update.get_key())),
+/// A key's base record, its at most one `Set`, and the sum of its credits.
+pub(crate) struct ResolvedKey<'a> {
+    pub(crate) key: &'a Key,
+    pub(crate) base: BaseRecord<'a>,
+    pub(crate) set_value: Option<&'a [u8]>,
+    pub(crate) credit: u64,
+}
+
+impl<'a> ResolvedKey<'a> {
+    /// Fails if `set_value` is the key's second.
+    #[inline(always)]
+    pub(crate) fn add_updates(
+        &mut self,
+        set_value: Option<&'a [u8]>,
+        credit: u64,
+    ) -> Result<(), StoreError> {
+        if self.set_value.is_some() && set_value.is_some() {
+            return Err(StoreError::DuplicateKey(*self.key));
         }
+        self.set_value = self.set_value.or(set_value);
+        self.credit = self.credit.wrapping_add(credit);
+        Ok(())
     }
-    Ok((set_value, credit))
+
+    #[inline(always)]
+    pub(crate) fn append_change(self, changes: &mut StripeChanges) {
+        let value = self.set_value.unwrap_or(self.base.value);
+        let mut counter_bytes = [0; 8];
+        let value = add_to_counter(value, self.credit, &mut counter_bytes).unwrap_or(value);
+        changes.push_change(self.key, self.base.value, value, self.base.rank);
+    }
 }

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Layout, ReadCounts, SegmentReader, StoreError, WriteSet,
+    early::derive_provisional_version,
     paged::Stall,
     path::PathCache,
     stripe::{Stripe, StripeTable},
@@ -108,12 +109,39 @@ impl Store {
         version: StateVersion,
         write_set: WriteSet,
     ) -> Result<(), StoreError> {
+        self.push_version(&mut self.versions.write(), base, version, write_set)
+    }
+
+    /// Like [`Self::stage`], but returns `None` unless `base` was staged last.
+    pub(crate) fn stage_after_newest(
+        &self,
+        base: &Arc<Version>,
+        version: StateVersion,
+        write_set: WriteSet,
+    ) -> Option<Arc<Version>> {
         let mut versions = self.versions.write();
-        let parent = versions[find_position(&versions, base)?].clone();
+        versions.last().filter(|last| Arc::ptr_eq(last, base))?;
+        (self.push_version(&mut versions, base.id, version, write_set)).ok()?;
+        versions.last().cloned()
+    }
+
+    /// Returns whether `version` is the retained one that was staged last.
+    pub(crate) fn is_newest(&self, version: &Arc<Version>) -> bool {
+        (self.versions.read().last()).is_some_and(|last| Arc::ptr_eq(last, version))
+    }
+
+    fn push_version(
+        &self,
+        versions: &mut Vec<Arc<Version>>,
+        base: StateVersion,
+        version: StateVersion,
+        write_set: WriteSet,
+    ) -> Result<(), StoreError> {
+        let parent = versions[find_position(versions, base)?].clone();
         if write_set.base() != base || write_set.layout() != self.layout {
             return Err(StoreError::WrongBase(base));
         }
-        if find_position(&versions, version).is_ok() {
+        if find_position(versions, version).is_ok() {
             return Err(StoreError::AlreadyStaged(version));
         }
         let record_count = parent
@@ -161,7 +189,7 @@ impl Store {
             .chain([version])
             .filter_map(|version| version.get_edge());
         let mut stripes: Vec<_> = self.stripes.iter().map(|stripe| (stripe, 0)).collect();
-        for edge in edges {
+        for edge in edges.clone() {
             for ((_, change_count), changes) in stripes.iter_mut().zip(edge.write_set.stripes()) {
                 *change_count += changes.to_delta(false).list_changes().len();
             }
@@ -182,6 +210,10 @@ impl Store {
         })?;
         for ancestor in ancestors.iter().filter(|ancestor| !ancestor.is_removed()) {
             ancestor.fold_root();
+        }
+        for edge in edges {
+            // There usually is none.
+            _ = self.discard(derive_provisional_version(edge.parent.id));
         }
         Ok(version.fold_root())
     }

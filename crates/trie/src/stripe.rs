@@ -211,6 +211,15 @@ impl Stripe {
         }
     }
 
+    /// Moves the cursor of a resident stripe from `base` to its child `version`, if it is there.
+    pub(crate) fn hash_resident_child(&self, base: &Arc<Version>, version: &Arc<Version>) {
+        let mut tree = self.tree.lock();
+        if self.is_resident() && Arc::ptr_eq(&self.contents.read().cursor, base) {
+            // It fails only for a removed version, and then changes nothing.
+            _ = self.move_cursor(&mut tree, version, &mut BucketReads::default());
+        }
+    }
+
     /// Does the page faults of the stripe's next growth now, without holding a lock.
     pub(crate) fn prefault_growth(&self) {
         let tree_growths = self.tree.lock().list_growths();
@@ -343,18 +352,9 @@ impl Stripe {
                 return Ok(());
             }
         };
-        let (range, mut undo_tree) = (table.shape().range, UndoTree::default());
         let mut dirty_prefixes = Vec::new();
-        for step in path.steps().iter().rev() {
-            let delta = step.find_delta(range.first);
-            if Arc::ptr_eq(&step.version, version)
-                && is_dense(delta.list_changes(), range.depth + TOP_LEVEL)
-            {
-                tree.update_prefixes(table, std::mem::take(&mut dirty_prefixes));
-                undo_tree = UndoTree::new(HashedTable { table, tree }, delta.list_changes());
-            }
-            table.apply_delta(delta, &mut dirty_prefixes);
-        }
+        let undo_tree = (self.apply_sibling_difference(table, &path, &mut dirty_prefixes))
+            .unwrap_or_else(|| apply_steps(table, tree, &path, version, &mut dirty_prefixes));
         contents.set_cursor(version, &path);
         let contents = RwLockWriteGuard::downgrade(contents);
         let table = contents
@@ -366,6 +366,55 @@ impl Stripe {
         *self.usage.lock() = measure_memory(&contents.table, tree);
         Ok(())
     }
+
+    /// If `path` leads to a sibling with mostly the same changes, applies only the others. Returns
+    /// the undo tree of the path's target.
+    fn apply_sibling_difference(
+        &self,
+        table: &mut Table,
+        path: &Path,
+        dirty_prefixes: &mut Vec<u64>,
+    ) -> Option<UndoTree> {
+        let (range, [target, source]) = (table.shape().range, path.steps().as_array()?);
+        let summary = (source.version.get_summary(self.index))
+            .filter(|_| source.is_undo && !target.is_undo)?;
+        let target_delta = target.find_delta(range.first);
+        let difference =
+            (target_delta.changes).subtract_changes(source.find_delta(range.first).changes);
+        let delta = difference.to_delta(false);
+        let changes = delta.list_changes();
+        // The source's undo tree lacks the nodes above a cluster of further changes.
+        let even_level = TOP_LEVEL.max((changes.len() / 2 + 1).ilog2());
+        if changes.len() > target_delta.list_changes().len()
+            || is_dense(changes, range.depth + even_level)
+        {
+            return None;
+        }
+        table.apply_delta(delta, dirty_prefixes);
+        Some(summary.undo_tree.share_with_sibling())
+    }
+}
+
+/// Applies each step of `path`, which leads to `version`. Returns that version's undo tree.
+fn apply_steps(
+    table: &mut Table,
+    tree: &mut HashTree,
+    path: &Path,
+    version: &Arc<Version>,
+    dirty_prefixes: &mut Vec<u64>,
+) -> UndoTree {
+    let (range, mut undo_tree) = (table.shape().range, UndoTree::default());
+    for step in path.steps().iter().rev() {
+        let delta = step.find_delta(range.first);
+        if Arc::ptr_eq(&step.version, version)
+            && is_dense(delta.list_changes(), range.depth + TOP_LEVEL)
+        {
+            tree.update_prefixes(table, std::mem::take(dirty_prefixes));
+            undo_tree = UndoTree::new(HashedTable { table, tree }, delta.list_changes());
+        }
+        table.apply_delta(delta, dirty_prefixes);
+    }
+    undo_tree
 }
 
 fn measure_memory(table: &StripeTable, tree: &HashTree) -> MemoryUsage {

@@ -1,7 +1,7 @@
 //! The trie nodes that a dense delta replaced. With them, a proof at an earlier version rehashes
 //! only a few of the delta's changes, however many share its key's prefix.
 
-use std::{num::NonZeroU32, ops::Range};
+use std::{num::NonZeroU32, ops::Range, sync::Arc};
 
 use kiroa_types::Hash;
 
@@ -26,13 +26,20 @@ enum Node {
         /// The number of the delta's changes under the first child.
         lower_change_count: u32,
     },
-    /// Indexes of `UndoTree::records`.
+    /// Indexes of `TrieCopy::records`.
     Run(Range<usize>),
 }
 
 /// Part of one stripe's trie at the delta's base version. It is empty for an even delta.
 #[derive(Default)]
 pub(crate) struct UndoTree {
+    copy: Option<Arc<TrieCopy>>,
+    /// Whether the copy was made for this delta, so that its change counts apply.
+    has_change_counts: bool,
+}
+
+#[derive(Default)]
+struct TrieCopy {
     /// The root is first.
     nodes: Vec<Node>,
     records: Vec<Record>,
@@ -42,8 +49,9 @@ pub(crate) struct UndoTree {
 /// A node of an [`UndoTree`].
 #[derive(Clone, Copy)]
 pub(crate) struct UndoNode<'a> {
-    tree: &'a UndoTree,
+    tree: &'a TrieCopy,
     node: &'a Node,
+    has_change_counts: bool,
 }
 
 /// Returns whether more than [`MAX_EVEN_CHANGES`] of sorted `changes` share `depth` bits, or
@@ -61,12 +69,34 @@ pub(crate) fn is_dense(changes: &[Change], depth: u32) -> bool {
 impl UndoTree {
     /// Copies the nodes of `base` that have many of `changes` under them.
     pub(crate) fn new(base: HashedTable<'_>, changes: &[Change]) -> Self {
-        let mut tree = Self::default();
+        let mut tree = TrieCopy::default();
         tree.copy_subtree(base, base.get_subtree(1), base.table.shape().range, changes);
         tree.nodes.shrink_to_fit();
-        tree
+        Self {
+            copy: Some(tree.into()),
+            has_change_counts: true,
+        }
     }
 
+    /// Returns the same nodes for another delta with the same base.
+    pub(crate) fn share_with_sibling(&self) -> Self {
+        Self {
+            copy: self.copy.clone(),
+            has_change_counts: false,
+        }
+    }
+
+    pub(crate) fn get_root(&self) -> Option<UndoNode<'_>> {
+        let tree = self.copy.as_deref()?;
+        Some(UndoNode {
+            tree,
+            node: tree.nodes.first()?,
+            has_change_counts: self.has_change_counts,
+        })
+    }
+}
+
+impl TrieCopy {
     /// Returns the index of the copy, if there is one that is not the root.
     fn copy_subtree<'a>(
         &mut self,
@@ -107,10 +137,6 @@ impl UndoTree {
         }
         NonZeroU32::new(index as u32)
     }
-
-    pub(crate) fn get_root(&self) -> Option<UndoNode<'_>> {
-        self.nodes.first().map(|node| UndoNode { tree: self, node })
-    }
 }
 
 impl<'a> UndoNode<'a> {
@@ -122,13 +148,15 @@ impl<'a> UndoNode<'a> {
         }
     }
 
-    /// Divides `changes`, the delta's under the node, between its children, unless it is a run.
+    /// Divides `changes`, the delta's under the node, between its children, if it has their counts.
     pub(crate) fn divide_changes(self, changes: &[Change]) -> Option<[&[Change]; 2]> {
         match self.node {
             Node::Branch {
                 lower_change_count, ..
-            } => Some(changes.split_at(*lower_change_count as usize).into()),
-            Node::Run(_) => None,
+            } if self.has_change_counts => {
+                Some(changes.split_at(*lower_change_count as usize).into())
+            }
+            _ => None,
         }
     }
 

@@ -102,12 +102,12 @@ impl<'a> KeyUpdate<'a> {
 
 /// Collects the updates of one stripe from all `lists`.
 pub(crate) fn collect_updates<'a>(
-    lists: &'a [GroupedUpdates],
+    lists: impl Iterator<Item = &'a GroupedUpdates> + Clone,
     layout: &Layout,
     stripe_index: usize,
 ) -> Result<Vec<KeyUpdate<'a>>, StoreError> {
     let select_entries = |list: &'a GroupedUpdates| list.select_entries(layout, stripe_index);
-    let update_count = lists.iter().map(|list| select_entries(list).len()).sum();
+    let update_count = lists.clone().map(|list| select_entries(list).len()).sum();
     let mut updates = Vec::with_capacity(update_count);
     for list in lists {
         updates.extend(select_entries(list).iter().map(|entry| KeyUpdate {

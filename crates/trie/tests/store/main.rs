@@ -2,6 +2,7 @@
 
 mod concurrency;
 mod distant_versions;
+mod early;
 mod files;
 mod ground_keys;
 mod histories;
