@@ -50,7 +50,7 @@ The bounds depend on the sequence of operations, which is the same for all input
 | group test | an invalid equation is cancelled by at most one value of its weight | Weights have 126 bits, below `L`. They are not secret, so an attacker can search offline: each try succeeds with probability 2^-126 for one test. |
 | locating one invalid signature | as above, with coefficients `(offset - m) * weight` | Over all 2^15 aligned ranges and 2^11 offsets, a try succeeds with probability below 2^-100. An offset beyond its own group is discarded. |
 | division | it ends, and no part is empty | A group above 40 items has at least three parts, and never more parts than vectors. Smaller groups are verified singly. |
-| adaptive group size | affects only the cost | Any size gives a partition of the batch. The single test only clears verdicts. |
+| adaptive group size, and the later sorting by key (not audited) | affects only the cost | Any size gives a partition of the batch. The single test only clears verdicts. |
 
 ## Findings
 

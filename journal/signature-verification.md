@@ -102,6 +102,24 @@ A key is decoded once in a chunk, and has one term in a group. With Zipf senders
 core: AVX2 6.60, 6.37, 7.67 to 5.84, 5.56, 6.58; IFMA 2.80, 2.10, 2.29 to 2.46, 1.88, 2.02. With distinct
 keys there is no measurable cost.
 
+### Sorting by public key
+
+A chunk is sorted by key, so that all signatures of a key fall into one group and share its term. Groups then differ in their terms, so the
+tasks of a vector are sorted by length. With both builds on one Xeon core at the same time, chunks of 625 with 0.1% invalid cost 4% less on AVX2
+and 3% less on IFMA for Zipf senders, and up to 1% more for distinct ones.
+
+`benchmarks/one_machine.py` on 32 idle EPYC cores with AVX2, `skewed`, three alternating runs; each row adds to the one before:
+
+| | whole peak blocks: shards' µs a transaction | their p50, ms | base load with late messages: p99, ms | kept |
+|---|---|---|---|---|
+| only the tasks sorted | 16.9, 16.5, 16.9 | 283, 276, 283 | 61, 56, 54 | |
+| sorted by key | 16.1, 16.3, 15.3 | 277, 278, 262 | | yes |
+| groups of 160 instead of 107 | 15.8, 15.8, 15.7 | 270, 267, 272 | 58, 62, 62 | no: the slowest chunk is longer |
+| chunks of 1,280 | 15.6, 15.2, 15.0 | 263, 266, 266 | | no: a slice at base load would use one core |
+
+Not built: a cache of decoded keys across chunks (about 4% on `skewed`, calculated), and weights with 17 nonzero digits among 51 in place of 26
+consecutive ones (about 6%, for a new security argument).
+
 ## Choice
 
 The own kernel with adaptive groups where the CPU has AVX2 or AVX-512 (`signature-backends.md`).
@@ -116,7 +134,3 @@ The estimate before writing the kernel was 1.0 µs clean and 3 µs singly, from 
 cycle; the minima are 1.54 and 4.7. A profile of mostly clean chunks has 30% in point additions, 23% in
 square roots, and 22% in linking and gathering terms, which the estimate assumed would overlap the
 additions. Prefetching the terms gained nothing. Arm has no SIMD kernel.
-
-Sorting a chunk by public key, so that a repeated key falls into one group, was built and dropped. With the tasks of a vector sorted by
-length, it saved 4% on AVX2 and 3% on IFMA for Zipf senders, and cost up to 1% for distinct ones (chunks of 625 with 0.1% invalid, both builds on one
-Xeon core at the same time). Groups of 160 saved 3 to 4% more, and chunks of 1,250 to 2,000 another 2 to 4%, but both lengthen a block's slowest chunk.

@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 
-use crate::{Backend, kernel::MAX_BATCH_SIZE, search::find_invalid_signatures};
+use crate::{
+    Backend, kernel::MAX_BATCH_SIZE, search::find_invalid_signatures, weights::decode_words,
+};
 
 /// Above this failure rate, group tests cost more than they save.
 const MAX_GROUP_TEST_RATE: f64 = 0.04;
@@ -103,6 +105,19 @@ impl Verifier {
 
     /// Returns whether each signature is valid under ZIP-215 and has a public key of large order.
     pub fn verify_signatures(&mut self, items: &[SignedMessage<'_>]) -> Vec<bool> {
+        // The signatures of one key cost a group only one full scalar, so they should be adjacent.
+        let get_prefix = |item: &SignedMessage<'_>| decode_words(item.public_key)[0];
+        let mut order = Vec::from_iter(items.iter().map(get_prefix).zip(0..items.len()));
+        order.sort_unstable();
+        let sorted_items = Vec::from_iter(order.iter().map(|&(_, index)| items[index]));
+        let mut verdicts = vec![false; items.len()];
+        for ((_, index), is_valid) in order.into_iter().zip(self.verify_in_order(&sorted_items)) {
+            verdicts[index] = is_valid;
+        }
+        verdicts
+    }
+
+    fn verify_in_order(&mut self, items: &[SignedMessage<'_>]) -> Vec<bool> {
         let mut verdicts = vec![false; items.len()];
         let batch_size = items
             .len()

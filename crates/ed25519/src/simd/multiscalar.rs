@@ -5,6 +5,8 @@
 //! magnitude down, and saves the sum at the end of each list. The saved sums total the window's
 //! result. Buckets are never gathered or scattered, and each costs one addition instead of two.
 
+use std::cmp::Reverse;
+
 use super::{
     digits::{BiasedScalar, DigitCodec, SCALAR_BITS},
     field::Field,
@@ -122,8 +124,8 @@ fn run_tasks<F: Field>(
     )
 }
 
-/// Returns the sum of each of `groups`, one group in each lane. They are of about equal size, and
-/// there is at least one. The scalars of their commitments have at most `weight_bits`.
+/// Returns the sum of each of `groups`, one group in each lane. There is at least
+/// one. The scalars of their commitments have at most `weight_bits`.
 #[inline(always)]
 pub(super) fn sum_groups<F: Field>(
     points: &[F::AddendRow],
@@ -147,7 +149,20 @@ pub(super) fn sum_groups<F: Field>(
         })
         .collect();
     let window_count = codec.count_windows(SCALAR_BITS);
-    let task_count = window_count * groups.len();
+    let get_terms = |task: usize| {
+        let (window, group) = (task / groups.len(), task % groups.len());
+        match window < codec.count_windows(weight_bits) {
+            true => &biased_terms[group][..],
+            false => &biased_terms[group][..groups[group].keys.len()],
+        }
+    };
+    // The lanes of a vector wait for the longest task, and groups differ in their distinct keys.
+    let mut tasks = Vec::from_iter(0..window_count * groups.len());
+    tasks.sort_by_cached_key(|&task| Reverse(get_terms(task).len()));
+    let mut positions = vec![0; tasks.len()];
+    for (position, &task) in tasks.iter().enumerate() {
+        positions[task] = position;
+    }
     let mut lists = vec![
         TermLists {
             heads: [END_OF_LIST; MAX_LIST_COUNT],
@@ -156,23 +171,18 @@ pub(super) fn sum_groups<F: Field>(
         F::LANE_COUNT
     ];
     let mut saved_sums = vec![Point::<F>::identity(); codec.get_max_magnitude()];
-    let mut results = Vec::with_capacity(task_count.div_ceil(F::LANE_COUNT));
-    for first_task in (0..task_count).step_by(F::LANE_COUNT) {
-        let lists = &mut lists[..(task_count - first_task).min(F::LANE_COUNT)];
-        for (task, lists) in (first_task..).zip(lists.iter_mut()) {
-            let (window, group) = (task / groups.len(), task % groups.len());
-            let mut terms = &biased_terms[group][..];
-            if window >= codec.count_windows(weight_bits) {
-                terms = &terms[..groups[group].keys.len()];
-            }
-            lists.link_terms(codec, terms, window);
+    let mut results = Vec::with_capacity(tasks.len().div_ceil(F::LANE_COUNT));
+    for tasks in tasks.chunks(F::LANE_COUNT) {
+        let lists = &mut lists[..tasks.len()];
+        for (&task, lists) in tasks.iter().zip(lists.iter_mut()) {
+            lists.link_terms(codec, get_terms(task), task / groups.len());
         }
         results.push(run_tasks(points, lists, &mut saved_sums));
     }
     let mut sums = Vec::with_capacity(groups.len().div_ceil(F::LANE_COUNT));
     for first_group in (0..groups.len()).step_by(F::LANE_COUNT) {
         let get_task = |window: usize, lane: usize| {
-            window * groups.len() + (first_group + lane).min(groups.len() - 1)
+            positions[window * groups.len() + (first_group + lane).min(groups.len() - 1)]
         };
         let mut sum = Point::gather_lanes(&results, |lane| get_task(window_count - 1, lane));
         for window in (0..window_count - 1).rev() {
