@@ -80,7 +80,7 @@ Holds brought back the stuck issuer: a thief could hold the largest supply for e
 ## Cost on the hot path
 
 `measure_transfers`, an example of `kiroa-ledger`, gives the shortest of 300 times for 1,000 uniform transfers. These are three alternating runs of release
-builds, in ns for each transfer. The machine was overloaded, and no cluster benchmark was run.
+builds, in ns for each transfer. The machine was overloaded.
 
 | build | declare | encode the record | execute the record |
 |---|---|---|---|
@@ -89,6 +89,9 @@ builds, in ns for each transfer. The machine was overloaded, and no cluster benc
 | rules 2 | 140.8, 119.1, 118.9 | 25.7, 25.7, 25.7 | 20.3, 20.3, 19.9 |
 
 Execution, the only serial step, is unchanged. The two parallel steps together cost 6 to 10 ns more, beside several microseconds for the signature.
+
+On a cluster (`benchmarks/rules.sh`), three alternating runs gave 1.50, 1.42 and 1.52 million transactions/s under rules 1, and 1.41, 1.41 and 1.47 under
+rules 2. The medians differed by 5.7%, but the runs of one version by 7%. Eight more runs each, which `docs/administration.md` has, gave 1.4%. Nothing was changed between them for this.
 
 ## A sponsor risks only the fee
 
@@ -132,3 +135,5 @@ The checker's ledger was extended from `docs/ledger.md` alone, before its author
 1,022,977 transactions of 190 chains (`--seed 100`). Four sentences needed a guess, and each guess was right: whether a fee payer that is the sender signs twice, whether the
 balance "after the fee" includes the fee's credit, which receipts have an id, and whether `set_issuer` keeps the supply. The page now says so.
 Both finds above came from that reading. Their rules were added to the page, then to both ledgers, by the same author.
+After them, 1,029,929 transactions agreed (`--seed 1`). Removing either rule, or that of the sponsor's leg, fails the comparison of 8 chains.
+Three runs of `kiroa-checker run`, with rules 2 or a change to them, found no violation in 23 episodes of kills, pauses and link faults on local processes.
