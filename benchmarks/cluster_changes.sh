@@ -1,4 +1,4 @@
-# The functions of membership.sh and split.sh, which source this file with their own arguments.
+# The functions of membership.sh, split.sh and takeover.sh, which source this file with their own arguments.
 set -euo pipefail
 kiroa=${KIROA:-target/release/kiroa}
 output_directory=${1:?usage: $0 OUTPUT_DIRECTORY [ARGUMENT_OF_INIT...]}
@@ -62,13 +62,15 @@ start_cluster() {
 
 list_roots() { head -n $((first_height - 1)) "$1" | jq -c '[.height, .block_hash, .state_root, .receipts_root]'; }
 
-# Fails if a root differs from the reference's, or a block of one of the given phases took over 300 ms.
+# Fails if a root differs from the reference's, or a block of one of the given phases took over
+# MAX_LATENCY_MS.
 check_results() {
+  local max_latency_ms=${MAX_LATENCY_MS:-300}
   diff <(list_roots "$inputs/expected.jsonl") <(list_roots "$results")
   echo "$((first_height - 1)) roots equal the reference's"
-  jq -se 'map(select(.phase | IN($ARGS.positional[])).max_ms) | max <= 300' --args "$@" \
+  jq -se "map(select(.phase | IN(\$ARGS.positional[])).max_ms) | max <= $max_latency_ms" --args "$@" \
     <"$output_directory/phases.jsonl" >/dev/null || {
-    echo "a block took over 300 ms during one of the phases $*" >&2
+    echo "a block took over $max_latency_ms ms during one of the phases $*" >&2
     exit 1
   }
 }

@@ -41,10 +41,10 @@ def get_status(kiroa: str, directory: str) -> Any:
     return json.loads(subprocess.check_output(command))
 
 
-def submit_blocks(kiroa: str, directory: str, blocks: bytes) -> list[Any]:
+def submit_blocks(kiroa: str, directory: str, blocks: bytes, interval: str) -> list[Any]:
     """Returns the acknowledged results. They end early at an outage."""
     command = [kiroa, "submit", "--dir", directory, "--blocks", "-", "--json"]
-    command += ["--interval", "300ms", "--timeout", SUBMIT_TIMEOUT]
+    command += ["--interval", interval, "--timeout", SUBMIT_TIMEOUT]
     process = subprocess.run(
         command, input=BLOCK_FILE_MAGIC + blocks, stdout=subprocess.PIPE, check=False
     )
@@ -66,6 +66,7 @@ def main() -> None:
     parser.add_argument("--expected", type=Path, required=True, help="from `kiroa reference`")
     parser.add_argument("--duration", type=float, required=True, help="in seconds")
     parser.add_argument("--episode-blocks", type=int, default=30)
+    parser.add_argument("--interval", default="300ms", help="between two blocks")
     arguments = parser.parse_args()
     lines = map(json.loads, arguments.expected.read_text().splitlines())
     expected = {line["height"]: line for line in lines}
@@ -88,7 +89,7 @@ def main() -> None:
         if time.monotonic() > deadline or height == last_height:
             break
         blocks = content[ends[height] : ends[last_height]]
-        results = submit_blocks(arguments.kiroa, arguments.dir, blocks)
+        results = submit_blocks(arguments.kiroa, arguments.dir, blocks, arguments.interval)
         for result in results:
             check_result(result, expected)
             acknowledged_height = result["height"]

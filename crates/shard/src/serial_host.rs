@@ -60,6 +60,7 @@ impl HostedChain {
         };
         self.versions.drain(..start);
         self.tag = Some(live.get_tag());
+        tracing::debug!(height = live.session.height, "executing a serial slice");
         true
     }
 }
