@@ -86,6 +86,8 @@ pub(crate) struct LoadEstimator {
     /// The bytes of the blocks that executed in about the last [`LEADER_LEASE`].
     recent_bytes: usize,
     executed_bytes: u64,
+    /// Whether the last block neither passed through this node nor had a backlog.
+    is_bypassed: bool,
 }
 
 impl LoadEstimator {
@@ -112,6 +114,12 @@ impl LoadEstimator {
         (*base, *time) = (latency.min(*base + (now - *time) / BASE_RISE_DIVISOR), now);
         let lag = (latency - *base).saturating_sub(TIMING.noise_floor);
         self.record_lag(now, lag);
+    }
+
+    /// Records whether the block that has just executed `is_bypassing` this node: its runs went
+    /// straight to the shards, and it had no backlog.
+    pub(crate) fn record_route(&mut self, is_bypassing: bool) {
+        self.is_bypassed = is_bypassing;
     }
 
     fn record_lag(&mut self, now: Timestamp, lag: Duration) {
@@ -171,16 +179,21 @@ impl LoadEstimator {
             0 => 1.0,
             byte_count => byte_count as f64 / self.saturation_bytes.max(1) as f64,
         };
+        // Both the length of a queue and the chance to meet it grow with the load.
+        let queue_delay = TIMING
+            .saturation_delay
+            .mul_f64(saturation.min(100.0).powi(2));
         Load {
             level,
             lag,
             sustained_lag: self.sustained_lag,
             round_latency: (latencies.sum::<Duration>() - slowest) / 3,
             last_round_latency: self.round_latencies[0],
-            // Both the length of a queue and the chance to meet it grow with the load.
-            queue_delay: TIMING
-                .saturation_delay
-                .mul_f64(saturation.min(100.0).powi(2)),
+            queue_delay: match self.is_bypassed && self.recent_bytes > 0 {
+                // Only summaries, plans and receipts use this node's link.
+                true => queue_delay.min(TIMING.answer_timeout),
+                false => queue_delay,
+            },
         }
     }
 }
@@ -214,8 +227,11 @@ mod tests {
         let loads = list_loads([5000, 0, 0, 5000].into_iter().chain([0; 40]));
         assert!(loads.iter().all(|it| it.level == LoadLevel::Normal));
         assert_eq!([3, 43].map(|it| loads[it].lag.as_millis()), [250, 0]);
-        let loads = list_loads([500; 6].into_iter().chain([0; 200]));
-        assert_eq!([60, 205].map(|it| loads[it].lag.as_millis()), [500, 0]);
+        assert!(loads.iter().all(|it| it.compute_status_margin().is_zero()));
+        let loads = list_loads([500; 5].into_iter().chain([0; 200]));
+        assert_eq!([60, 204].map(|it| loads[it].lag.as_millis()), [500, 0]);
+        let margins = [3, 4, 60, 204].map(|it| loads[it].compute_status_margin().as_millis());
+        assert_eq!(margins, [0, 4000, 4000, 0]);
     }
 
     #[test]
@@ -232,6 +248,18 @@ mod tests {
             list_loads((1..400).map(|round| 30 * u64::from(round <= 100 && round % 20 == 0)));
         let margins = [90, 110, 170, 300].map(|it| loads[it].compute_margin().as_millis());
         assert_eq!(margins, [0, 240, 240, 0]);
+    }
+
+    #[test]
+    fn large_blocks_explain_a_long_delay_only_if_they_pass_through_the_leader() {
+        let delays = [false, true].map(|is_bypassing| {
+            let mut estimator = LoadEstimator::new(16 << 20);
+            estimator.record_route(is_bypassing);
+            estimator.record_round(TIMING.heartbeat_interval, Duration::ZERO, 0, 48 << 20);
+            let load = estimator.get_load(TIMING.heartbeat_interval);
+            load.queue_delay.as_millis()
+        });
+        assert_eq!(delays, [1125, 20]);
     }
 
     #[test]

@@ -223,8 +223,8 @@ impl FailureDetector {
 
     /// Records that an overdue block waited for shard `id`. Its next probes test its jobs and its
     /// links to other shards, so that no second block has to show the cause.
-    pub(crate) fn record_delay(&mut self, now: Timestamp, id: u16) {
-        self.record_block_sample(now, id, true, false);
+    pub(crate) fn record_delay(&mut self, now: Timestamp, id: u16, has_queue: bool) {
+        self.record_block_sample(now, id, true, has_queue);
         if let Some(peer) = self.peers.get_mut(&id) {
             (peer.has_delayed, peer.probe.is_current) = (true, false);
         }

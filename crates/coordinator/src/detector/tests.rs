@@ -167,16 +167,13 @@ fn only_prompt_probes_end_a_suspicion_and_a_flapping_shard_waits_longer() {
     fixture.detector.record_failure(fixture.now, 3, "test");
     assert_eq!(fixture.measure_return(28), None);
     fixture.now += TIMING.probe_interval;
-    let delays = [(); 3].map(|()| {
+    let delays = [(); 5].map(|()| {
         fixture.detector.record_failure(fixture.now, 3, "test");
         let delay = fixture.measure_return(4).unwrap();
         fixture.now += TIMING.probe_interval;
         delay
     });
-    assert!(
-        delays[0] == milliseconds(100) && delays[2] > delays[1],
-        "{delays:?}"
-    );
+    assert_eq!(delays, [100, 200, 400, 750, 1550].map(milliseconds));
 }
 
 #[test]
@@ -218,11 +215,7 @@ fn equally_slow_shards_stay_and_get_at_most_one_probe_in_two_rounds() {
     fixture.probe_count = 0;
     fixture.run_rounds(240, |_| 40);
     assert_eq!(fixture.detector.suspicion_count(), 0);
-    assert!(
-        (40..=120).contains(&fixture.probe_count),
-        "{}",
-        fixture.probe_count
-    );
+    assert_eq!(fixture.probe_count, 61);
     assert_eq!(
         fixture
             .detector
@@ -285,7 +278,7 @@ fn shard_that_delayed_one_block_gets_probes_that_visit_the_others() {
     for (latency, expected) in [(5, vec![]), (200, vec![1])] {
         let mut fixture = Fixture::new(4);
         fixture.run_rounds(1, |_| 5);
-        fixture.detector.record_delay(fixture.now, 1);
+        fixture.detector.record_delay(fixture.now, 1, false);
         fixture.run_rounds(8, |id| if id == 1 { latency } else { 5 });
         assert_eq!(
             (fixture.max_link_count, fixture.list_slow_shards()),
@@ -324,7 +317,7 @@ fn shard_that_delays_two_bursts_is_slow_although_it_verifies_promptly() {
     for expected in [vec![], vec![3]] {
         let started_at = fixture.now;
         fixture.now += milliseconds(100);
-        fixture.detector.record_delay(fixture.now, 3);
+        fixture.detector.record_delay(fixture.now, 3, false);
         fixture.detector.record_repair(fixture.now);
         for _ in 0..3 {
             let detector = &mut fixture.detector;
@@ -333,4 +326,12 @@ fn shard_that_delays_two_bursts_is_slow_although_it_verifies_promptly() {
         assert_eq!(fixture.list_slow_shards(), expected);
         fixture.now += milliseconds(200);
     }
+}
+
+#[test]
+fn shard_that_delays_polls_under_a_backlog_is_only_busy() {
+    let mut fixture = Fixture::new(4);
+    (0..2).for_each(|_| fixture.detector.record_delay(fixture.now, 3, true));
+    assert!(fixture.detector.is_busy(3) && !fixture.detector.take_change());
+    assert_eq!(fixture.detector.suspicion_count(), 0);
 }

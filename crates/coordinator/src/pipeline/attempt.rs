@@ -184,6 +184,11 @@ impl Attempt {
             .collect()
     }
 
+    /// Returns whether the first host of every slice has verified it.
+    pub(super) fn is_verified(&self) -> bool {
+        self.verified_at.len() == usize::from(self.live.slice_count)
+    }
+
     /// Returns whether `shard` is the first host of `slice`, and has verified it.
     pub(super) fn is_verified_by(&self, slice: u16, shard: u16) -> bool {
         self.verified_at.contains_key(&slice)

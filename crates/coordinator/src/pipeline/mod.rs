@@ -384,7 +384,11 @@ impl Pipeline {
                 if !attempt.assignment().backups.is_empty() {
                     detector.record_repair(now);
                 }
-                detector.record_block(now, attempt.started_at(), &latencies, pending_count > 2);
+                let has_backlog = pending_count > 2;
+                detector.record_block(now, attempt.started_at(), &latencies, has_backlog);
+                let is_forwarded = matches!(session.block().source, RunSource::Coordinator(_));
+                let estimator = detector.load_estimator();
+                estimator.record_route(!is_forwarded && !has_backlog);
             }
         }
         let commit_session =

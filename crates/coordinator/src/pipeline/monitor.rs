@@ -121,6 +121,7 @@ impl Scope {
             // Their receiver is the cause.
             Self::Unhedgeable
         } else if count >= slice_count
+            || context.load_level == LoadLevel::Overloaded
             || (count * 2 > slice_count && hosts().all(HostEvidence::awaits_run))
         {
             Self::All
@@ -134,9 +135,11 @@ impl Scope {
 pub(super) struct Watch {
     runnable_since: Timestamp,
     expected_duration: Duration,
+    /// The start of the attempt, while `deadline` is that of its verification.
+    verifying_since: Option<Timestamp>,
     deadline: Timestamp,
-    /// The revision of the live attempts in the poll that awaits its answers.
-    poll_revision: Option<u64>,
+    /// The revision of the live attempts in the poll that awaits its answers, and its latest end.
+    poll: Option<(u64, Timestamp)>,
     poll_backoff: Backoff,
     /// The stragglers at the last poll, and since when they are unchanged.
     stragglers: Option<(Stragglers, Timestamp)>,
@@ -158,25 +161,35 @@ impl Watch {
         Some(&self.stragglers.as_ref()?.0)
     }
 
-    /// Returns the revision of the poll that has just ended, or else starts one with `revision`.
-    pub(super) fn advance_poll(
+    /// Returns the revision of the poll that awaits its answers.
+    pub(super) fn get_poll_revision(&self) -> Option<u64> {
+        Some(self.poll?.0)
+    }
+
+    pub(super) fn start_poll(&mut self, now: Timestamp, tolerance: Duration, revision: u64) {
+        self.deadline = now + TIMING.answer_timeout;
+        self.poll = Some((revision, self.deadline + tolerance));
+    }
+
+    /// Ends the poll and returns its revision, if it `is_answered` or its tolerance has passed.
+    pub(super) fn end_poll(
         &mut self,
         now: Timestamp,
         tolerance: Duration,
-        revision: u64,
+        is_answered: bool,
     ) -> Option<u64> {
-        let ended_poll = self.poll_revision.take();
-        let delay = if ended_poll.is_some() {
-            let delay = (self.poll_backoff)
-                .compute_delay(self.expected_duration, TIMING.response_timeout / 4);
-            self.poll_backoff.advance();
-            delay
-        } else {
-            self.poll_revision = Some(revision);
-            TIMING.answer_timeout
-        };
-        self.deadline = now + delay + tolerance;
-        ended_poll
+        let (revision, latest_end) = self.poll?;
+        if !is_answered && now < latest_end {
+            self.deadline = latest_end.min(now + TIMING.answer_timeout);
+            return None;
+        }
+        let max_delay = TIMING.response_timeout / 4;
+        let delay = self
+            .poll_backoff
+            .compute_delay(self.expected_duration, max_delay);
+        self.poll_backoff.advance();
+        (self.poll, self.deadline) = (None, now + delay + tolerance);
+        Some(revision)
     }
 }
 
@@ -185,6 +198,8 @@ pub(super) struct Monitor {
     min_timeout: Duration,
     /// The time from runnable to executed, for each MiB.
     execution_time: LatencyEstimator,
+    /// The time from an attempt's start until every slice is verified, for each MiB.
+    verification_time: LatencyEstimator,
     backup_credit_bytes: isize,
     max_backup_credit_bytes: isize,
     /// Paces retries, and the backups that the token bucket does not cover, until a block executes.
@@ -203,6 +218,7 @@ impl Monitor {
         Self {
             min_timeout,
             execution_time: LatencyEstimator::new(min_timeout / 12),
+            verification_time: LatencyEstimator::new(min_timeout / 12),
             backup_credit_bytes: backup_burst_bytes as isize,
             max_backup_credit_bytes: backup_burst_bytes as isize,
             backoff: Backoff::new(seed),
@@ -217,21 +233,52 @@ impl Monitor {
         self.min_timeout / 2
     }
 
-    pub(super) fn start_watch(&self, now: Timestamp, byte_count: usize) -> Watch {
-        let expected_duration = (self.execution_time.mean() * 2)
-            .mul_f64(count_mebibytes(byte_count))
-            .clamp(
-                self.get_min_duration(),
-                self.min_timeout.max(TIMING.response_timeout),
-            );
+    fn compute_timeout(&self, usual_time: &LatencyEstimator, byte_count: usize) -> Duration {
+        let timeout = (usual_time.mean() * 2).mul_f64(count_mebibytes(byte_count));
+        let max_timeout = self.min_timeout.max(TIMING.response_timeout);
+        timeout.clamp(self.get_min_duration(), max_timeout)
+    }
+
+    /// Watches a block of `byte_count`. A verification that has run since `verifying_since` has its
+    /// own deadline, which with preloaded batches is long before that of the block.
+    pub(super) fn start_watch(
+        &self,
+        now: Timestamp,
+        byte_count: usize,
+        verifying_since: Option<Timestamp>,
+    ) -> Watch {
+        let expected_duration = self.compute_timeout(&self.execution_time, byte_count);
+        // Under a backlog, it has waited behind those of earlier blocks.
+        let verifying_since = verifying_since.filter(|&it| now <= it + expected_duration);
+        let timeout = self.compute_timeout(&self.verification_time, byte_count);
+        let verified_by = verifying_since.iter().map(|&it| now.max(it + timeout));
         Watch {
             runnable_since: now,
             expected_duration,
-            deadline: now + expected_duration,
-            poll_revision: None,
+            verifying_since,
+            deadline: verified_by.fold(now + expected_duration, Ord::min),
+            poll: None,
             poll_backoff: Backoff::default(),
             stragglers: None,
             progressed_at: now,
+        }
+    }
+
+    /// Records that every slice of `watch`, a block of `byte_count`, is verified.
+    pub(super) fn record_verification(
+        &mut self,
+        now: Timestamp,
+        watch: &mut Watch,
+        byte_count: usize,
+    ) {
+        let Some(started_at) = watch.verifying_since.take() else {
+            return;
+        };
+        let sample = (now - started_at).div_f64(count_mebibytes(byte_count));
+        self.verification_time.record_sample(sample);
+        let deadline = watch.runnable_since + watch.expected_duration;
+        if watch.deadline < deadline {
+            (watch.deadline, watch.poll) = (deadline, None);
         }
     }
 
@@ -371,6 +418,8 @@ impl Monitor {
             ?scope,
             ?action,
             ?blame,
+            elapsed = ?now - watch.runnable_since,
+            expected = ?watch.expected_duration,
             ?stragglers,
             "an attempt is overdue"
         );

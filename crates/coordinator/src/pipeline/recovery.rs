@@ -167,6 +167,7 @@ impl Recovery {
                 }
                 // A shard that delays the plan from a later block may host slices of this one too.
                 if delaying.id() == id {
+                    repair.replace_late_executor(&mut self.monitor, session, &late_shards);
                     continue;
                 }
             }
@@ -252,7 +253,7 @@ impl Recovery {
             .filter(|it| !it.is_final() && !it.is_executed() && sessions.is_runnable(it));
         let describe_wait = |session: &Session| {
             let awaited = attempts.find_planning_dependency(attempts.get(&session.id())?);
-            Some((session.id(), awaited.live().attempt, session.byte_count()))
+            Some((session.id(), awaited, session.byte_count()))
         };
         let watched = sessions
             .iter_final()
@@ -261,11 +262,19 @@ impl Recovery {
             .chain(proposals);
         let runnable: Vec<_> = watched.filter_map(describe_wait).collect();
         self.watches.retain(|session, (attempt, _)| {
-            (runnable.iter()).any(|(other, awaited, _)| (other, awaited) == (session, &*attempt))
+            let mut waits = runnable.iter();
+            waits.any(|(other, awaited, _)| other == session && awaited.live().attempt == *attempt)
         });
         for (session, attempt, byte_count) in runnable {
-            let start_watch = || (attempt, self.monitor.start_watch(now, byte_count));
-            self.watches.entry(session).or_insert_with(start_watch);
+            let is_verifying = attempt.live().session == session && !attempt.is_verified();
+            let verifying_since = is_verifying.then(|| attempt.started_at());
+            let (_, watch) = self.watches.entry(session).or_insert_with(|| {
+                let watch = self.monitor.start_watch(now, byte_count, verifying_since);
+                (attempt.live().attempt, watch)
+            });
+            if attempt.is_verified() {
+                self.monitor.record_verification(now, watch, byte_count);
+            }
         }
     }
 
@@ -280,17 +289,22 @@ impl Recovery {
     ) -> Option<u64> {
         let (_, watch) =
             (self.watches.get_mut(session)).filter(|(_, watch)| context.now >= watch.deadline())?;
-        let ended_poll = watch.advance_poll(
-            context.now,
-            context.health.detector().compute_tolerance(context.now),
-            revision,
-        );
-        if ended_poll.is_none() {
-            (self.polled_shards).extend(delaying.into_iter().flat_map(Attempt::list_shards));
+        let tolerance = context.health.detector().compute_tolerance(context.now);
+        let shards = Vec::from_iter(delaying.into_iter().flat_map(Attempt::list_shards));
+        let Some(revision) = watch.get_poll_revision() else {
+            watch.start_poll(context.now, tolerance, revision);
+            self.polled_shards.extend(shards);
             context.health.detector_mut().request_probes();
             context.heartbeats.schedule_round(context.now);
-        }
-        ended_poll
+            return None;
+        };
+        // The answers of most shards show that no lag of this node explains the others' silence.
+        let statuses = shards
+            .iter()
+            .filter_map(|&it| context.health.get_status(it));
+        let answer_count = statuses.filter(|it| it.revision >= revision).count();
+        let is_answered = answer_count * 4 >= shards.len() * 3 && !context.is_overloaded();
+        watch.end_poll(context.now, tolerance, is_answered)
     }
 
     /// Acts on the poll `revision` of `watched`, which waits for the slices of `session`. Returns
@@ -342,7 +356,10 @@ impl Recovery {
             load_level: context.get_load().level,
             transfer_age: measure_transfers(attempt, revision, context),
         };
-        let is_first_try = self.monitor.is_first_try();
+        let (is_first_try, was_queued) = (
+            self.monitor.is_first_try(),
+            watch.was_queued(attempt.started_at()),
+        );
         let decision = self
             .monitor
             .choose_action(now, watch, stragglers, &attempt_context);
@@ -352,7 +369,7 @@ impl Recovery {
                 Blame::Failure => detector.record_failure(now, shard, "it stalls a block"),
                 // A verification may wait in a queue, and the block's own sample measures it.
                 Blame::Delay if !decision.is_advancing || is_verified(slice, shard) => {
-                    detector.record_delay(now, shard)
+                    detector.record_delay(now, shard, decision.is_advancing && was_queued)
                 }
                 Blame::Delay | Blame::None => {}
             }

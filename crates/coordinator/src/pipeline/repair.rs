@@ -123,6 +123,28 @@ impl Repair<'_, '_> {
         None
     }
 
+    /// Gives the serial executor of `session` a backup if its only host is one of `late_shards`. No
+    /// poll can find it late before the slices of that host have sent their requests.
+    pub(super) fn replace_late_executor(
+        &mut self,
+        monitor: &mut Monitor,
+        session: &Session,
+        late_shards: &[u16],
+    ) {
+        let attempts = self.attempts.get(&session.id()).into_iter();
+        let hosts =
+            Vec::from_iter(attempts.flat_map(|it| it.assignment().iter_hosts(SERIAL_SLICE)));
+        if matches!(hosts[..], [host] if late_shards.contains(&host)) {
+            self.start_backup(
+                monitor,
+                session,
+                SERIAL_SLICE,
+                late_shards,
+                BackupCause::SlowHost,
+            );
+        }
+    }
+
     /// Supplies its run once more to each host of `session` that lacked it at the poll `revision`. A
     /// shard that restarted has lost all its runs, and one with a full store evicts some.
     pub(super) fn supply_missing_runs(&mut self, session: &Session, revision: u64) {

@@ -178,6 +178,21 @@ fn backups_for_lost_assignments_need_no_credit() {
 }
 
 #[test]
+fn serial_executor_gets_a_backup_with_the_late_slice_of_its_shard() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let version = fixture.insert_manifest(create_genesis().version, 0, 2);
+    fixture.advance_pipeline(Timestamp::ZERO);
+    fixture.confirm_run(version, 1);
+    for step in 1..=10 {
+        fixture.advance_pipeline(Duration::from_millis(10) * step);
+    }
+    let attempt = fixture.pipeline.attempts.iter().next().unwrap();
+    let backups = attempt.assignment().backups.iter();
+    let slices = Vec::from_iter(backups.map(|it| it.slice));
+    assert_eq!(slices, [1, kiroa_protocol::SERIAL_SLICE]);
+}
+
+#[test]
 fn retried_block_does_not_wait_for_later_manifests_without_runs() {
     let mut fixture = Fixture::new(CoordinatorOptions::default());
     let mut tip = create_genesis().version;

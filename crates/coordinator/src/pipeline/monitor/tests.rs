@@ -28,7 +28,7 @@ impl Fixture {
     fn new(slice_count: usize, has_spare_shard: bool) -> Self {
         let monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
         Self {
-            watch: monitor.start_watch(Timestamp::ZERO, 0),
+            watch: monitor.start_watch(Timestamp::ZERO, 0, None),
             monitor,
             context: AttemptContext {
                 slice_count,
@@ -200,4 +200,83 @@ fn token_bucket_holds_backups_near_a_tenth_of_the_work() {
             .count();
     }
     assert!((400..=420).contains(&backup_count), "{backup_count}");
+}
+
+const PEAK_BLOCK_BYTES: usize = 50 << 20;
+
+/// Returns a monitor that has seen peak blocks which took 100 ms, and `verification_ms` to verify.
+fn train_monitor(verification_ms: u64) -> Monitor {
+    let mut monitor = Monitor::new(MIN_TIMEOUT, 16 << 20, 0);
+    for _ in 0..200 {
+        let mut watch =
+            monitor.start_watch(Timestamp::ZERO, PEAK_BLOCK_BYTES, Some(Timestamp::ZERO));
+        let [verified_at, executed_at] = [verification_ms, 100].map(Duration::from_millis);
+        monitor.record_verification(verified_at, &mut watch, PEAK_BLOCK_BYTES);
+        monitor.record_execution(executed_at, Some(watch), PEAK_BLOCK_BYTES, false);
+    }
+    monitor
+}
+
+/// Returns the time from `now` to the deadline of `watch`, rounded to milliseconds.
+fn measure_timeout(now: Timestamp, watch: &Watch) -> u64 {
+    ((watch.deadline() - now).as_secs_f64() * 1e3).round() as u64
+}
+
+#[test]
+fn verification_is_overdue_after_twice_its_usual_time_and_then_the_block() {
+    let now = Duration::from_secs(1);
+    let timeouts = [5, 45].map(|verification_ms| {
+        let mut monitor = train_monitor(verification_ms);
+        let mut watch = monitor.start_watch(now, PEAK_BLOCK_BYTES, Some(now));
+        let verification_timeout = measure_timeout(now, &watch);
+        monitor.record_verification(
+            now + Duration::from_millis(50),
+            &mut watch,
+            PEAK_BLOCK_BYTES,
+        );
+        [verification_timeout, measure_timeout(now, &watch)]
+    });
+    assert_eq!(timeouts, [[60, 200], [90, 200]]);
+}
+
+#[test]
+fn verification_under_a_backlog_has_no_deadline_of_its_own() {
+    let now = Duration::from_secs(1);
+    let timeouts = [40, 500].map(|wait_ms| {
+        let started_at = Some(now - Duration::from_millis(wait_ms));
+        measure_timeout(
+            now,
+            &train_monitor(5).start_watch(now, PEAK_BLOCK_BYTES, started_at),
+        )
+    });
+    assert_eq!(timeouts, [20, 200]);
+}
+
+#[test]
+fn poll_lasts_for_its_tolerance_only_without_answers() {
+    let tolerance = Duration::from_millis(90);
+    let end_times = [0, 50, u128::MAX].map(|answer_ms| {
+        let mut watch = Fixture::new(16, true).watch;
+        watch.start_poll(Timestamp::ZERO, tolerance, 7);
+        loop {
+            let now = watch.deadline();
+            if watch.end_poll(now, tolerance, now.as_millis() >= answer_ms) == Some(7) {
+                break now.as_millis();
+            }
+        }
+    });
+    assert_eq!(end_times, [20, 60, 110]);
+}
+
+#[test]
+fn many_stalled_slices_blame_their_hosts_only_without_overload() {
+    let decisions = [LoadLevel::Saturated, LoadLevel::Overloaded].map(|load_level| {
+        let mut fixture = Fixture::new(16, true);
+        fixture.context.load_level = load_level;
+        let stragglers = (0..8).map(|slice| (slice, describe_slice(slice, Computing, 0)));
+        fixture.handle_poll(Timestamp::ZERO, stragglers.clone());
+        fixture.handle_poll(Duration::from_secs(1), stragglers)
+    });
+    let all_backups = (Action::Hedge(Vec::from_iter(0..8)), Blame::Failure);
+    assert_eq!(decisions, [all_backups, hedge_first(Blame::None)]);
 }
