@@ -7,4 +7,4 @@
 - **Tests.** `results_of_a_stream_share_a_heartbeat_round`, `only_a_continuation_uses_an_earlier_confirmation_and_only_a_recent_one`.
 - **Cost.** `GetResultRequest` has one more field. A leader serves its open streams for up to a second after it is cut off. A Rust client of an earlier release still pays a round for each height.
 - **Rejected.** A window of concurrent requests would let one stream occupy all 64 running queries of a coordinator.
-- **Open.** A model-run test of the fix showed that a result below the coordinator's last 256 costs a round trip to a replica, as it did before `23370f6`. With 5 ms of latency, a subscriber that started 300 blocks behind read 55 results a second while 740 committed. `test_result_stream_with_a_long_backlog_is_as_fast_as_unpaced_commits` is expected to fail.
+- **Open.** A model-run test of the fix showed that a result below the coordinator's last 256 costs a round trip to a replica, as it did before `23370f6`. With 5 ms of latency, a subscriber that started 300 blocks behind read 55 results a second while 740 committed. `test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result` is expected to fail.

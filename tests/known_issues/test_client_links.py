@@ -6,20 +6,23 @@ from itertools import islice
 import kiroa
 from expectation import check_goal, expect_known_issue
 
+LATENCY_SECONDS = 0.02
 
-@expect_known_issue(is_deterministic=False)
-def test_result_stream_with_a_long_backlog_is_as_fast_as_unpaced_commits(create_cluster):
+
+# A slower machine only lengthens the stream, so the expected failure is deterministic.
+@expect_known_issue(is_deterministic=True)
+def test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result(create_cluster):
     cluster = create_cluster(
         "--shards 1 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true"
     )
     for node in cluster.nodes:
-        cluster.start_node(node, "--inject-latency=20ms")
+        cluster.start_node(node, f"--inject-latency={LATENCY_SECONDS * 1000:.0f}ms")
     client = cluster.open_client()
     client.wait_until_ready()
     blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 801)]
-    start_time = time.monotonic()
     list(client.submit_blocks(blocks, max_pending_blocks=32))
-    commit_time = time.monotonic()
+    start_time = time.monotonic()
     assert len(list(islice(client.stream_results(1), len(blocks)))) == len(blocks)
-    ratio = (time.monotonic() - commit_time) / (commit_time - start_time)
-    check_goal(ratio < 1, f"the stream took {ratio:.1f} times as long as the commits")
+    round_trip_count = (time.monotonic() - start_time) / (2 * LATENCY_SECONDS)
+    observation = f"{len(blocks)} results took {round_trip_count:.0f} round trips"
+    check_goal(round_trip_count < len(blocks) / 2, observation)

@@ -121,7 +121,7 @@ fn two_shards_whose_only_route_to_each_other_is_slow_do_not_share_blocks() {
 #[test]
 fn leader_that_is_slightly_slow_is_replaced() {
     let delay = FaultKind::affect_links(NodeSet::All, FrameFilter::All, DELAY);
-    for kind in [delay, FaultKind::LimitRate(500_000)] {
+    for kind in [delay, FaultKind::Starve(16), FaultKind::LimitRate(500_000)] {
         let fault = Fault::new(
             Duration::ZERO,
             Fault::WHOLE_PHASE,
@@ -132,7 +132,7 @@ fn leader_that_is_slightly_slow_is_replaced() {
     }
 }
 
-/// Such a leader is prompt in some rounds, so about 1% of the seeds replace it late; see
+/// Such a leader is prompt in some rounds, so about 0.1% of the seeds replace it late; see
 /// docs/known-issues.md.
 #[test]
 fn starved_leader_is_replaced_within_one_second_in_most_runs_and_within_two_in_all() {
@@ -150,7 +150,7 @@ fn starved_leader_is_replaced_within_one_second_in_most_runs_and_within_two_in_a
             late_seeds.push(seed);
         }
     }
-    assert!(late_seeds.len() <= 4, "{late_seeds:?}");
+    assert!(late_seeds.len() <= 1, "{late_seeds:?}");
 }
 
 #[test]

@@ -143,24 +143,6 @@ pub(crate) fn assert_no_known_delay(
     }
 }
 
-/// Checks a known issue that so few seeds show that a test cannot expect one to. At most 1% of
-/// `seeds` may break the scenario's latency limit, and none `known_bound`.
-pub(crate) fn assert_delay_is_rare(
-    mut scenario: Scenario,
-    seeds: Range<u64>,
-    known_bound: Duration,
-) {
-    let (mut bounded_scenario, mut late_seeds) = (relax_limits(&scenario, known_bound), Vec::new());
-    for seed in seeds.clone() {
-        (scenario.seed, bounded_scenario.seed) = (seed, seed);
-        if run_scenario(&scenario).violation.is_some() {
-            assert_run_passes(&bounded_scenario);
-            late_seeds.push(seed);
-        }
-    }
-    assert!(late_seeds.len() <= seeds.count() / 100, "{late_seeds:?}");
-}
-
 fn relax_limits(scenario: &Scenario, known_bound: Duration) -> Scenario {
     let mut bounded_scenario = scenario.clone();
     bounded_scenario.progress_timeout = scenario.progress_timeout.max(known_bound);

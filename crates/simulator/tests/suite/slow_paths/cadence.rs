@@ -15,8 +15,7 @@ use kiroa_types::{
 };
 
 use crate::support::{
-    assert_delay_is_rare, assert_no_known_delay, assert_run_passes, build_topology, millis,
-    name_replica,
+    assert_no_known_delay, assert_run_passes, build_topology, millis, name_replica,
 };
 
 const LEADER: NodeId = Coordinator(0);
@@ -98,10 +97,10 @@ fn statuses_bypass_a_link_with_a_low_rate() {
     assert_seeds_pass(scenario, 100);
 }
 
-/// A known issue; see docs/known-issues.md. Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
+/// Seed 52009250 at `f2412e7`: heartbeats take a relay whose rate is
 /// low too, and return to the slower direct link when that relay has a queue.
 #[test]
-fn leader_and_shards_with_many_slow_links_rarely_miss_the_cadence() {
+fn leader_and_shards_with_many_slow_links_keep_the_cadence() {
     let get_replica = |partition| name_replica(partition, 0);
     let links = [
         (LEADER, Shard(2), LimitRate(500_000)),
@@ -129,7 +128,7 @@ fn leader_and_shards_with_many_slow_links_rarely_miss_the_cadence() {
     });
     (scenario.client.window, scenario.client.query_probability) = (1, 0.2);
     scenario.client.speculation_probability = 0.3;
-    assert_delay_is_rare(scenario, 0..500, millis(500));
+    assert_seeds_pass(scenario, 500);
 }
 
 /// Seed 7024802 at `d1c0908`: the leader's only route to the only
@@ -177,10 +176,10 @@ fn leader_that_is_slow_only_under_forwarded_runs_is_replaced_in_time() {
     assert_no_known_delay(scenario, 0..2000, millis(600));
 }
 
-/// A known issue; see docs/known-issues.md. Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
+/// Seed 63040889 at `fc40054`: during a burst of blocks, the leader's
 /// heartbeats to the replicas fill its link, and assignments and programs queue behind them.
 #[test]
-fn leader_that_is_slow_only_under_its_heartbeats_rarely_misses_the_cadence() {
+fn leader_that_is_slow_only_under_its_heartbeats_is_replaced_in_time() {
     let mut scenario = build_scenario(build_topology(3, 2, 2, 3), &[]);
     let kind = FaultKind::LimitRate(2_000_000);
     let fault = Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, LEADER, kind);
@@ -190,13 +189,13 @@ fn leader_that_is_slow_only_under_its_heartbeats_rarely_misses_the_cadence() {
     (scenario.client.interval, scenario.client.window) = (millis(100), 40);
     scenario.client.preload_probability = 0.2;
     scenario.client.upload_probability = 1.0;
-    assert_delay_is_rare(scenario, 0..500, millis(600));
+    assert_seeds_pass(scenario, 500);
 }
 
-/// A known issue; see docs/known-issues.md. Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
+/// Seed 50004920 at `37e8d8c`: a needed replica's statuses queue on a
 /// link with a low rate, and few of its relays work.
 #[test]
-fn statuses_on_a_link_with_a_low_rate_rarely_miss_the_cadence_if_most_relays_are_slow() {
+fn statuses_leave_a_link_with_a_low_rate_in_time_if_most_relays_are_slow() {
     let [first, second, third] = [0, 1, 2].map(|replica| name_replica(0, replica));
     let links = [
         (third, LEADER, LimitRate(100_000)),
@@ -218,7 +217,7 @@ fn statuses_on_a_link_with_a_low_rate_rarely_miss_the_cadence_if_most_relays_are
     scenario.options.coordinator.pipeline_depth = 2;
     scenario.client.interval = millis(100);
     scenario.client.speculation_probability = 0.3;
-    assert_delay_is_rare(scenario, 0..500, millis(2000));
+    assert_seeds_pass(scenario, 500);
 }
 
 /// A known issue; see docs/known-issues.md. Probes pass between the shards, so only blocks find each pair that
