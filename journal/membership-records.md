@@ -87,7 +87,7 @@ Only heartbeats that were sent after the incarnation became known now give a lat
 | slowest block after a host's return | 118, 99, 155 ms | 246, 88, 187 ms |
 | from that return to the promotion | 576, 577, 881 ms | 916, 588, 872 ms |
 
-The block of 1,034 ms is unexplained: the logs were not kept, and no election occurred. Two guesses are untested.
+The block of 1,034 ms is unexplained: the logs were not kept, and no election occurred. It did not recur in three runs at `70b27b13`. Two guesses are untested.
 
 - Shards send a block's outputs to the replicas that they know when they execute it. A learner that has just loaded its snapshot
   has every committed block, but may lack the outputs of one in flight, which a joint record then needs from it. A retry without

@@ -79,6 +79,8 @@ These runs had every process on 4 cores of an overloaded machine, and 1% of the 
 So the limit was missed there. Where the logs were read, the slowest block came before the pause, while 12 children started on those cores. But the block that met the pause of 141 ms took
 389 ms, and one without any split took 438 ms. The runs thus show neither that the limit holds on separate hosts, nor that it fails.
 
+On a 32-core machine that ran nothing else, all six splits at base load [met the limit](../docs/performance.md#membership-changes-splits-and-takeovers).
+
 ## Checks
 
 3,750 seeds pass with 940 completed splits, and 149 elections under a seal. The simulator catches each of the six mutations in the group `splits`. The missing deadline of the pause survived at first, because a paused child also stops
