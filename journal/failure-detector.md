@@ -110,7 +110,7 @@ backups, which cancel nothing, so no timeout has to grow. `hung_shards.rs` has a
 ## What the production layout showed
 
 The question for separate machines was what each fault costs at peak load. On one machine, a paused node frees its cores
-for the others, and no link can be cut alone. [Performance](../docs/performance.md#failures) has the last figures.
+for the others, and no link can be cut alone. [Performance](../docs/performance.md#failures) has the current figures.
 
 The first run had 78 of 200 blocks late and 21 suspicions **without a fault**, and up to 2.3 s with one.
 
@@ -149,6 +149,40 @@ and a reply after 1 s was discarded. Under overload, any reply within the status
 this cause. Real runs of `chaos` still took up to 87 s to "recover", for two further reasons found by reading: the status omitted
 shards that were only busy, which is fixed, and a recovery ends only once the backlog has drained.
 
+## Starved nodes at peak load
+
+The question for separate machines was why a starved node costs several slots although a paused one costs none.
+
+| finding | change |
+|---|---|
+| A preloaded block is verified after 5 ms, but the first poll came at twice the time of the whole block, 200 ms. | The verification has its own deadline. |
+| A poll waited for the leader's lag and the shards' jitter, although 15 of 16 hosts had answered. | It ends once three quarters have. |
+| A starved executor needed one poll for its slice and a second for its serial job, which cannot be late before that slice has sent its request. | Both get a backup at once. |
+| A leader subtracted the delay of 53 MB in its queues, about 2 s, although those bytes never reach it. Its rounds took 20 to 260 ms when starved, and under 12 ms in 99% of healthy rounds. | Such blocks excuse at most 20 ms. |
+
+One binary with temporary switches ran both variants in turn. The first three changes had one switch, so their separate gains are unknown. The switch of the last was a limit of 30 ms
+for all blocks; the committed rule was not measured. A cell has the slowest block of each fault, with the late blocks in parentheses.
+
+| starved | before | after |
+|---|---|---|
+| a shard | 100, 355 (2), 394 (1), 553 (1) | 89, 275, 276, 314 (1), 334 (1), 901 (5) |
+| the executor | 363 (1), 365 (2), 522 (2), 584 (4) | 235, 238, 291, 293, 415 (2), 446 (2) |
+| the leader | 321 (1), 389 (1), 392 (3), 534 (8), 565 (6), 642 (8), 667 (7) | 308 (1), 321 (1), 329 (1), 449 (4), 453 (2) |
+
+Three alternating healthy peak runs had a p50 of 74, 83 and 74 ms with the first three changes and 79, 80 and 83 without, and no backup. The cost appears under noise:
+in the simulator, with all nodes pausing for up to 60 ms, 8 seeds have 46 backups instead of 10, and as many suspicions.
+
+The remaining misses:
+
+- **901, 415 and 446 ms** came in the first 25 blocks of one run. The usual time starts at 10 ms for each MiB, five times too high for a preloaded block, and moves by an eighth with each
+  sample. A new leader starts there too. Starting from the first sample was not tried.
+- **A slow link or serial job** is still found only at twice the block's time, because its slice is verified.
+- **A starved leader** was replaced after 0.6 to 1.6 s in three of five faults. Its planning job suffers most, at 130 to 300 ms instead of 3, and is no part of its latency: a long plan can also be honest work.
+- **A paused zone** costs the lease, the election, and the upload and verification of five batches on the remaining shards.
+- **Suspicions at base load** are mostly late probes. The three suspected shards that were checked had lost 26 to 59% of their processor time to the host.
+
+Waking the client's poll of a standby when it loses the leader would gain about 10 ms, less than the noise, and was not built.
+
 ## What is inherent
 
 - **A paused leader costs the lease.** It is 300 ms, or 250 ms for a client's report. The election's two synced rounds and the
@@ -164,4 +198,3 @@ shards that were only busy, which is fixed, and a recovery ends only once the ba
 
 - The code has not halved. The special cases of the serial executor and of other builds are gone, and those above came in.
 - Replicas are not peers of the detector: one of three is always outside the majority, so a backoff would exclude all.
-- A starved node still answers, so only a poll finds it, at twice the usual time of a block. At peak that is most of the slot.

@@ -71,10 +71,23 @@ ready, since it writes nothing until the next block. Free space therefore needs 
 ## Repeated after the redesign
 
 At `2f7c7a1`, with the audit committed as `benchmarks/scale/audit_durability.py`, 50 million keys, three replicas and
-continuous checkpoints. [The manual](../docs/performance.md#lost-hosts-disks-and-power) has the layout. Of the 20 losses, 11 hit
+continuous checkpoints. Three hosts held the replicas, and six the shards and coordinators. Of the 20 losses, 11 hit
 all nine hosts, 2 the three state hosts and 7 one state host; two of those overlapped, which left one replica. Four came
 1.5 to 3.1 s after a restart, and two during a transfer to an emptied host. The replicas completed 33 checkpoints in between.
 
 All 620 acknowledged blocks had the reference's hash and roots, and none of 26 audits was below the acknowledged height.
 After 5 of the 11 outages the cluster was one block above it: that block was durable, but its answer was lost. An earlier
 series at `7e105bb`, checked by `kiroa-checker record`, had only 50,000 keys and blocks of 2,000.
+
+## Repeated with a paged state
+
+The question was whether merges, segment deletion and log reuse survive a power loss. [The manual](../docs/performance.md#power-loss) has the set-up.
+Every loss hit all three hosts. 42 audits followed an outage, and none was below the acknowledged height or had a wrong root. No replica logged a damaged file.
+With a preloaded library that disables `fsync` and `fdatasync`, the audit found height 3,353 committed and 3,433 acknowledged. Only reads use `O_DIRECT`.
+
+Two set-ups were wrong:
+
+- The volume that drops unsynced writes is a loop device, and served too few direct reads for 3,000 cold transactions every 60 ms. Episodes then ended at the
+  client's timeout instead of a power loss, so that series was discarded.
+- The first 23 audits had `storage.memory_bytes` at 256 MiB. One replica's index then outgrew it, and that replica stopped with the documented error. Its peers had restarted, so they
+  waited for it, and the 24th audit timed out. After 12 further losses and an increase to 320 MiB, the cluster was 53 blocks above the last audit, with the right root.
