@@ -1,14 +1,25 @@
 //! Loopback ports for temporary clusters.
 
 use std::{
-    io,
+    fs, io,
     net::{Ipv4Addr, TcpListener, UdpSocket},
     ops::Range,
 };
 
-/// Candidates for the first port, below Linux's ephemeral range.
+/// Candidates for the first port, below Linux's default ephemeral range.
 const BASE_PORTS: Range<u16> = 10_000..30_000;
 const MAX_ATTEMPTS: usize = 100;
+
+/// Returns the part of [`BASE_PORTS`] whose reservations end below `ephemeral_ports`, a text such as
+/// `32768 60999`, because any connection can take a port of that range. Returns all if none does.
+fn select_base_ports(ephemeral_ports: &str, port_count: usize) -> Range<u16> {
+    let first_port = ephemeral_ports.split_whitespace().next();
+    let end = first_port.and_then(|it| it.parse::<usize>().ok()?.checked_sub(port_count));
+    match end.and_then(|it| u16::try_from(it).ok()) {
+        Some(end) if BASE_PORTS.start < end => BASE_PORTS.start..end.min(BASE_PORTS.end),
+        _ => BASE_PORTS,
+    }
+}
 
 /// Consecutive loopback TCP ports that were free. It holds the UDP ports of the same numbers, so
 /// no other reservation on the machine overlaps it, even while a node is down.
@@ -22,7 +33,9 @@ pub struct PortReservation {
 impl PortReservation {
     /// Reserves `port_count` ports at a random position.
     pub fn new(port_count: usize) -> io::Result<Self> {
-        Self::reserve_within(BASE_PORTS, port_count)
+        let ephemeral_ports = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+        let base_ports = select_base_ports(&ephemeral_ports.unwrap_or_default(), port_count);
+        Self::reserve_within(base_ports, port_count)
     }
 
     fn reserve_within(base_ports: Range<u16>, port_count: usize) -> io::Result<Self> {
@@ -51,6 +64,14 @@ impl PortReservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reservations_end_below_the_ephemeral_ports_if_possible() {
+        assert_eq!(select_base_ports("16384\t32767\n", 40), 10_000..16_344);
+        for ephemeral_ports in ["32768\t60999\n", "1024\t65535\n", ""] {
+            assert_eq!(select_base_ports(ephemeral_ports, 40), BASE_PORTS);
+        }
+    }
 
     #[test]
     fn port_with_a_listener_on_another_loopback_address_is_not_reserved() {
