@@ -21,8 +21,6 @@ use super::{
 
 /// A waiting block rereads the committed height this often, for commits that no stream reports.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
-/// Limit on the wait for a predecessor. The client then submits the block again.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Progress {
@@ -128,7 +126,8 @@ impl Service<Coordinator> {
             ))));
         }
         let turn = self.wait_for_turn((height, byte_count), acknowledged_height);
-        let is_due = (timeout(PREDECESSOR_TIMEOUT, turn).await)
+        // After the request timeout, the client submits the block again.
+        let is_due = (timeout(self.limits.timeout, turn).await)
             .map_err(|_| encode_status(ApiError::Timeout))??;
         let resources = self.driver.resources.clone();
         resources.telemetry.record_submission(height);
