@@ -17,7 +17,10 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    AdmitTransactions(Vec<Bytes>),
+    AdmitTransactions {
+        transactions: Vec<Bytes>,
+        min_height: u64,
+    },
     Contains(Hash),
     FindPendingNonce(Key),
 }
@@ -32,7 +35,11 @@ async fn handle_request(
 ) -> Result<Vec<u8>, (StatusCode, String)> {
     let request = postcard::from_bytes(&body);
     match request.map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))? {
-        Request::AdmitTransactions(transactions) => {
+        Request::AdmitTransactions {
+            transactions,
+            min_height,
+        } => {
+            service.wait_for_height(min_height).await;
             match service.admit_transactions(&transactions).await {
                 Ok(answer) => Ok(encode_message(&answer)),
                 Err(cause) => Err((StatusCode::SERVICE_UNAVAILABLE, cause.to_string())),
@@ -95,13 +102,18 @@ impl MempoolClient {
         })
     }
 
-    /// See [`MempoolService::admit_transactions`].
+    /// See [`MempoolService::admit_transactions`]. The mempool first waits until it has applied the
+    /// block of `min_height`, so that it refuses no transaction that depends on that block.
     pub async fn admit_transactions(
         &self,
         transactions: Vec<Bytes>,
+        min_height: u64,
     ) -> Result<MempoolAnswer<Vec<Option<Refusal>>>, MempoolError> {
-        self.send_request(Request::AdmitTransactions(transactions))
-            .await
+        self.send_request(Request::AdmitTransactions {
+            transactions,
+            min_height,
+        })
+        .await
     }
 
     /// See [`MempoolService::contains`].

@@ -97,6 +97,12 @@ impl MempoolService {
         *self.committed_height.borrow()
     }
 
+    /// Waits until [`Self::get_committed_height`] is at least `min_height`.
+    pub(crate) async fn wait_for_height(&self, min_height: u64) {
+        let mut heights = self.committed_height.subscribe();
+        heights.wait_for(|&it| it >= min_height).await.ok();
+    }
+
     /// Returns whether a transaction with `id` is stored.
     pub fn contains(&self, id: &Hash) -> MempoolAnswer<bool> {
         self.read_pool(|pool| pool.contains(id))
@@ -175,9 +181,7 @@ impl MempoolService {
             {
                 Ok(repeated) => drop(undecided.splice(..count, repeated)),
                 Err(ClientError::Api(ApiError::NotRetained { .. })) => {
-                    let mut heights = self.committed_height.subscribe();
-                    let is_newer = |&height: &u64| height > version.height;
-                    heights.wait_for(is_newer).await.ok();
+                    self.wait_for_height(version.height + 1).await;
                 }
                 Err(error) => return Err(error),
             }

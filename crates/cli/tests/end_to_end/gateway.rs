@@ -5,10 +5,12 @@ mod network;
 mod requests;
 mod rules_2;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use kiroa_config::Cluster;
 use kiroa_gateway::{PageQuery, TransactionState::*};
 use kiroa_ledger::{Status, TransactionBody};
+use kiroa_sequencer::MempoolClient;
 use kiroa_types::Hash;
 
 use self::network::{BALANCE, Devnet, Wallets, compute_id, get_error_code};
@@ -196,6 +198,25 @@ async fn payment_that_cannot_pay_is_refused_but_not_rejected() {
     devnet.commit_one(&wallets.sign_payment(0, 2, 0, 6)).await;
     let report = devnet.commit_one(&wallets.sign_payment(2, 0, 0, 5)).await;
     assert_eq!(report.status, Some(0));
+}
+
+/// A gateway can report a block before the sequencer has its result.
+#[tokio::test]
+async fn mempool_admits_nothing_before_it_has_the_height_of_its_gateway() {
+    let devnet = Devnet::start("");
+    let nodes = Cluster::open(devnet.get_path("")).unwrap().config.nodes;
+    let last_port = nodes.values().map(|it| it.port).max().unwrap();
+    let mempool = MempoolClient::new(([127, 0, 0, 1], last_port + 1).into());
+    // Empty blocks follow each other after 1 s.
+    let min_height = devnet.read_blocks().len() as u64 + 2;
+    let deadline = Instant::now() + TIMEOUT;
+    let answer = loop {
+        match mempool.admit_transactions(Vec::new(), min_height).await {
+            Ok(answer) => break answer,
+            Err(error) => assert!(Instant::now() < deadline, "{error}"),
+        }
+    };
+    assert!(answer.start_height >= min_height, "{answer:?}");
 }
 
 #[test]

@@ -109,10 +109,16 @@ impl Gateway {
     ) -> Result<Vec<TransactionReport>, HttpError> {
         let deadline = Instant::now() + wait;
         self.get_chain()?;
+        // The sender may have seen any block that this gateway has, and the mempool may lack it.
+        let min_height = *self.heights.received.borrow();
         let subjects = Vec::from_iter(transactions.iter().map(|it| Subject::from_transaction(it)));
         self.resolver.record_submissions(&subjects);
         let mut inquiries = Vec::from_iter(subjects.into_iter().map(Inquiry::new));
-        let answer = match self.mempool.admit_transactions(transactions).await {
+        let answer = match self
+            .mempool
+            .admit_transactions(transactions, min_height)
+            .await
+        {
             Ok(answer) => answer,
             Err(error) => {
                 self.update_from(inquiries.iter_mut().collect(), 0).await?;
