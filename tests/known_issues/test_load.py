@@ -42,11 +42,12 @@ def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot(capfd):
     try:
         report = run_measurement(f"chaos {layout} --interval {interval_us}us {faults}")
     except AssertionError as error:
-        # A recovery ends with a block that was scheduled after it began, so the blocks run out if
-        # the backlog of a fault keeps growing. Any other finding is a failure.
+        # If the backlog of a fault keeps growing while blocks commit, either they run out or the
+        # wait for it times out, depending on the interval. Any other finding is a failure.
         log = capfd.readouterr().err
         findings = set(re.findall(r"^(\w+) at [\d.]+ s:", log, re.MULTILINE))
-        check_goal("the blocks ran out" not in log or findings != {"Progress"}, "a backlog remains")
+        has_backlog = "the blocks ran out" in log or "until the backlog drains" in log
+        check_goal(not has_backlog or findings != {"Progress"}, "a backlog remains")
         raise AssertionError(log[-2000:]) from error
     max_latency_ms = report["latency_ms"]["max"]
     check_goal(max_latency_ms <= SLOT_MS, f"{max_latency_ms=}")

@@ -109,8 +109,18 @@ impl<'a> Injector<'a> {
             self.perform_step(step).await?;
         }
         let interval = self.load.interval.unwrap_or(Duration::MAX);
-        self.wait_for_progress("the backlog drains", |last| last.latency < interval)
-            .await?;
+        let is_drained = |last: Progress| last.latency < interval;
+        if let Err(error) = self
+            .wait_for_progress("the backlog drains", is_drained)
+            .await
+        {
+            // If blocks no longer commit, that is the failure to report.
+            if error.is::<StallError>() {
+                let height = self.progress.borrow().height;
+                self.wait_for_height(height + 1).await?;
+            }
+            return Err(error);
+        }
         self.recorder.record_event(Event::Recovery);
         let duration = started_at.elapsed();
         tracing::info!(?duration, "recovered from {description}");
