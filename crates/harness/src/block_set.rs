@@ -16,7 +16,7 @@ use kiroa_config::Cluster;
 use kiroa_ledger::Genesis;
 use kiroa_reference::{Reference, compute_genesis_root};
 use kiroa_types::{BLOCK_FILE_MAGIC, Block, Hash, Header};
-use kiroa_workload::{WorkloadConfig, WorkloadKind};
+use kiroa_workload::{BlockSeries, WorkloadConfig, WorkloadKind};
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -46,6 +46,10 @@ pub struct WorkloadArguments {
     /// Number of transactions in each block.
     #[arg(long, default_value_t = 20_000, value_name = "COUNT")]
     pub(crate) transactions: usize,
+    /// The chain began with this many blocks of another size. Use it to continue a run with a
+    /// different load.
+    #[arg(long, value_name = "BLOCKSxTRANSACTIONS")]
+    pub(crate) initial_blocks: Option<BlockSeries>,
     /// Number of batches in each block [default: 1, or the shard count with --preload].
     #[arg(long, value_name = "COUNT")]
     pub(crate) batches: Option<usize>,
@@ -95,6 +99,7 @@ impl WorkloadArguments {
         WorkloadConfig {
             signer_count: self.signers.unwrap_or(config.signer_count),
             batch_count: self.batches.unwrap_or(default_batch_count),
+            initial_blocks: self.initial_blocks,
             ..config
         }
     }
@@ -239,9 +244,9 @@ impl BlockSet {
         Ok(set)
     }
 
-    /// Generates only the block at `height`.
+    /// Generates only the block at `height`, or reads it from the cache.
     pub(crate) fn generate_block(&self, height: u64) -> Result<Vec<Block>> {
-        generate_selected_blocks(self.config, &[height], identity)
+        prepare_selected_blocks(self.config, &[height], self.arguments.cache.as_deref())
     }
 
     /// Generates `block_count` blocks of `config`, or reads them from the cache.

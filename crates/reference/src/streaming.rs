@@ -37,6 +37,24 @@ pub struct StateChanges {
     packed_records: Vec<u8>,
 }
 
+impl StateChanges {
+    /// Takes the changed `records`, which another method than execution has determined.
+    ///
+    /// # Panics
+    /// If the keys are not ascending.
+    pub fn from_sorted_records(records: impl IntoIterator<Item = (Key, Value)>) -> Self {
+        let (mut packed_records, mut previous_key) = (Vec::new(), None);
+        for (key, value) in records {
+            assert!(
+                previous_key.replace(key) < Some(key),
+                "key {key} is out of order"
+            );
+            append_record(&mut packed_records, (&key, value.as_bytes()));
+        }
+        Self { packed_records }
+    }
+}
+
 /// Returns, for each list of sorted `updates`, the hash of the sorted `records` with that list
 /// applied. All share their first `depth` bits. A subtree without updates is hashed once for all.
 fn hash_variants(records: &[Record<'_>], updates: &[&[Record<'_>]], depth: usize) -> Vec<Hash> {

@@ -46,7 +46,7 @@ impl Adversary {
     ) {
         block.fee_recipient = rng.random_range(0..self.active_count);
         let context = encoder.build_context(block);
-        for index in 0..self.config.transaction_count {
+        for index in 0..self.config.count_transactions(block.height) {
             self.push_transaction(rng, encoder, block);
             let draft = &block.transactions[index];
             if draft.defect == Defect::None {

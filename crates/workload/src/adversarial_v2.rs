@@ -83,7 +83,7 @@ impl AdversaryV2 {
             height: self.height,
             fee_recipient: self.draw_address(),
         };
-        let count = self.config.transaction_count;
+        let count = self.config.count_transactions(self.height);
         let transactions = Vec::from_iter((0..count).map(|_| self.draw_transaction(&context)));
         let batch_length = count.div_ceil(self.config.batch_count).max(1);
         let batches = Vec::from_iter(transactions.chunks(batch_length).map(encode_batch));

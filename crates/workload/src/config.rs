@@ -16,7 +16,7 @@ pub(crate) const MIN_FEE: u64 = 1;
 /// The genesis balance of each account in asset 0.
 pub(crate) const ACCOUNT_BALANCE: u64 = 1_000_000_000;
 /// The extra balance of account 0, which is the issuer, sponsor, hub and single sender.
-const ISSUER_BALANCE: u64 = 1_000_000_000_000_000;
+pub(crate) const ISSUER_BALANCE: u64 = 1_000_000_000_000_000;
 /// Every state node derives all signers' public keys at genesis, so their number is capped.
 const MAX_DEFAULT_SIGNER_COUNT: u64 = 2_000_000;
 /// The generator holds about 100 bytes for each signer.
@@ -191,12 +191,42 @@ pub enum WorkloadError {
         /// The largest permitted value.
         maximum: u64,
     },
+    /// The text is not a [`BlockSeries`].
+    #[error("expected BLOCKSxTRANSACTIONS, such as 3000x60000, but found {0:?}")]
+    InvalidSeries(String),
+    /// The workload has transactions that fail or that are no plain transfers.
+    #[error("only the state of uniform and drifting can be predicted, not that of {0}")]
+    Unpredictable(WorkloadKind),
     /// The parameters yield an invalid genesis.
     #[error(transparent)]
     Genesis(#[from] GenesisError),
     /// The transactions exceed the block size limit.
     #[error(transparent)]
     Block(#[from] BlockError),
+}
+
+/// Consecutive blocks of one size, written as `BLOCKSxTRANSACTIONS`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockSeries {
+    /// The number of blocks.
+    pub block_count: u64,
+    /// The number of transactions in each.
+    pub transaction_count: usize,
+}
+
+impl FromStr for BlockSeries {
+    type Err = WorkloadError;
+
+    fn from_str(text: &str) -> Result<Self, WorkloadError> {
+        let parse_counts = |(blocks, transactions): (&str, &str)| {
+            Some(Self {
+                block_count: blocks.parse().ok()?,
+                transaction_count: transactions.parse().ok()?,
+            })
+        };
+        (text.split_once('x').and_then(parse_counts))
+            .ok_or_else(|| WorkloadError::InvalidSeries(text.to_owned()))
+    }
 }
 
 /// The parameters that determine a workload's genesis and blocks.
@@ -214,6 +244,9 @@ pub struct WorkloadConfig {
     pub transaction_count: usize,
     /// The number of batches in each block; at least 1.
     pub batch_count: usize,
+    /// The first blocks of the chain, if they have another size than `transaction_count`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_blocks: Option<BlockSeries>,
 }
 
 impl WorkloadConfig {
@@ -231,7 +264,14 @@ impl WorkloadConfig {
             signer_count: account_count.min(MAX_DEFAULT_SIGNER_COUNT),
             transaction_count,
             batch_count: 1,
+            initial_blocks: None,
         }
+    }
+
+    /// Returns the number of transactions in the block at `height`.
+    pub fn count_transactions(&self, height: u64) -> usize {
+        let initial = self.initial_blocks.filter(|it| height <= it.block_count);
+        initial.map_or(self.transaction_count, |it| it.transaction_count)
     }
 
     fn validate(&self) -> Result<(), WorkloadError> {
@@ -251,7 +291,7 @@ impl WorkloadConfig {
             ),
             (
                 "transaction_count",
-                self.transaction_count as u64,
+                self.transaction_count.max(self.count_transactions(1)) as u64,
                 0,
                 MAX_BLOCK_TRANSACTIONS as u64,
             ),

@@ -9,10 +9,12 @@ mod config;
 mod draft;
 mod encoding;
 mod grinding;
+mod prediction;
 mod tracked_state;
 mod traffic;
 mod workload;
 
 pub use adversarial_v2::AdversaryV2;
-pub use config::{WorkloadConfig, WorkloadError, WorkloadKind};
+pub use config::{BlockSeries, WorkloadConfig, WorkloadError, WorkloadKind};
+pub use prediction::StatePrediction;
 pub use workload::Workload;

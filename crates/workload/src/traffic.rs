@@ -45,6 +45,8 @@ fn draw_rank(rng: &mut ChaCha8Rng, first: u64, last: u64) -> u64 {
 pub(crate) struct Traffic {
     config: WorkloadConfig,
     nonces: Vec<u64>,
+    /// The first account of the active set of [`WorkloadKind::Drifting`], before the modulo.
+    drift_offset: u64,
     next_new_account: u64,
     /// Funded deposit accounts in deposit order, and the same as a set.
     unswept_queue: VecDeque<u64>,
@@ -58,6 +60,7 @@ impl Traffic {
         Self {
             config,
             nonces: vec![0; config.signer_count as usize],
+            drift_offset: 0,
             next_new_account: config.account_count,
             unswept_queue: VecDeque::new(),
             unswept_set: foldhash::HashSet::default(),
@@ -74,6 +77,8 @@ impl Traffic {
             signer_count,
             ..
         } = self.config;
+        let transaction_count = self.config.count_transactions(block.height);
+        self.drift_offset += (transaction_count as u64).div_ceil(TRANSACTIONS_PER_DRIFT_STEP);
         block.fee_recipient = account_count - 1 - block.height % VALIDATOR_COUNT % account_count;
         if self.config.kind == WorkloadKind::HotAccounts {
             block.fee_recipient = self.avoid_hot_account(block.fee_recipient);
@@ -82,7 +87,7 @@ impl Traffic {
             return self.push_connected_payouts(rng, block, 20);
         }
         let mut chain_holder = 0;
-        for index in 0..self.config.transaction_count {
+        for index in 0..transaction_count {
             let sender = rng.random_range(0..signer_count);
             let output = (
                 rng.random_range(0..account_count),
@@ -93,8 +98,7 @@ impl Traffic {
                 WorkloadKind::Sweeps => self.push_deposit_or_sweep(rng, block, output.1),
                 WorkloadKind::HotAccounts => self.push_hot_transfer(rng, block, sender, output),
                 WorkloadKind::Drifting if rng.random_ratio(9, 10) => {
-                    let [sender, recipient] =
-                        [(); 2].map(|()| self.draw_active_signer(rng, block.height));
+                    let [sender, recipient] = [(); 2].map(|()| self.draw_active_signer(rng));
                     self.push_transfer(block, sender, &[(recipient, output.1)]);
                 }
                 WorkloadKind::Payouts if rng.random_ratio(1, 20) => {
@@ -118,7 +122,7 @@ impl Traffic {
                 }
                 WorkloadKind::Chain => {
                     let recipient = match index {
-                        _ if index + 1 == self.config.transaction_count => 0,
+                        _ if index + 1 == transaction_count => 0,
                         0 => sender,
                         _ => (chain_holder + 1) % signer_count,
                     };
@@ -160,12 +164,11 @@ impl Traffic {
             .collect()
     }
 
-    /// Draws from the active set of `height`: a window of signers that moves with the height.
-    fn draw_active_signer(&self, rng: &mut ChaCha8Rng, height: u64) -> u64 {
+    /// Draws from the active set: a window of signers that moves with the height.
+    fn draw_active_signer(&self, rng: &mut ChaCha8Rng) -> u64 {
         let signer_count = self.config.signer_count;
-        let step = (self.config.transaction_count as u64).div_ceil(TRANSACTIONS_PER_DRIFT_STEP);
         let offset = rng.random_range(0..signer_count.div_ceil(ACTIVE_SIGNER_DIVISOR));
-        (height * step + offset) % signer_count
+        (self.drift_offset + offset) % signer_count
     }
 
     /// Replaces a hot `account` with account 0, so that `hot_balances` misses no change.
@@ -226,7 +229,7 @@ impl Traffic {
         block: &mut BlockDraft,
         output_count: u64,
     ) {
-        let senders: Vec<_> = (0..self.config.transaction_count)
+        let senders: Vec<_> = (0..self.config.count_transactions(block.height))
             .map(|_| rng.random_range(0..self.config.signer_count))
             .collect();
         for (index, &sender) in senders.iter().enumerate() {
@@ -288,7 +291,8 @@ impl Traffic {
     /// block later.
     fn push_deposit_or_sweep(&mut self, rng: &mut ChaCha8Rng, block: &mut BlockDraft, amount: u64) {
         let payer_count = self.config.signer_count / 2;
-        let backlog_limit = (self.config.transaction_count / 4).min(payer_count as usize / 2);
+        let backlog_limit =
+            (self.config.count_transactions(block.height) / 4).min(payer_count as usize / 2);
         if self.unswept_queue.len() > backlog_limit
             && let Some(account) = self.unswept_queue.pop_front()
         {

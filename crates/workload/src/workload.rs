@@ -75,7 +75,11 @@ impl Workload {
         fork
     }
 
-    fn draft_block(&mut self) -> BlockDraft {
+    pub(crate) fn encoder(&self) -> &Encoder {
+        &self.encoder
+    }
+
+    pub(crate) fn draft_block(&mut self) -> BlockDraft {
         self.height += 1;
         let mut block = BlockDraft {
             height: self.height,

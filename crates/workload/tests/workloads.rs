@@ -8,9 +8,9 @@ use std::{
 use kiroa_ledger::{
     Address, Ledger, Operation, Output, RecordId, Status, Transaction, TransactionBody,
 };
-use kiroa_reference::Reference;
-use kiroa_types::{AccessSets, Block, Runtime};
-use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
+use kiroa_reference::{Reference, StateChanges, compute_state_roots};
+use kiroa_types::{AccessSets, Block, Partitioning, Runtime};
+use kiroa_workload::{StatePrediction, Workload, WorkloadConfig, WorkloadKind};
 
 fn create_workload(kind: WorkloadKind, account_count: u64, transaction_count: usize) -> Workload {
     let config = WorkloadConfig::new(kind, 7, account_count, transaction_count);
@@ -402,4 +402,45 @@ fn out_of_range_parameter_is_named() {
         Workload::new(config).unwrap_err().to_string(),
         "signer_count is 11, outside the range 2 to 10"
     );
+}
+
+#[test]
+fn initial_blocks_are_those_of_a_chain_of_their_size() {
+    for kind in [WorkloadKind::Drifting, WorkloadKind::Sweeps] {
+        let mut plain = create_workload(kind, 1000, 200);
+        let mut continued = Workload::new(WorkloadConfig {
+            transaction_count: 500,
+            initial_blocks: Some("3x200".parse().unwrap()),
+            ..*plain.config()
+        })
+        .unwrap();
+        let (blocks, shares) = execute_blocks(&mut continued, 4);
+        assert!(blocks[..3] == plain.generate_blocks(3).unwrap(), "{kind}");
+        assert_eq!((blocks[3].transaction_count(), shares[0]), (500, 1.0));
+    }
+}
+
+#[test]
+fn predicted_state_has_the_root_of_the_reference() {
+    for kind in [WorkloadKind::Uniform, WorkloadKind::Drifting] {
+        let config = WorkloadConfig {
+            signer_count: 300,
+            initial_blocks: Some("3x200".parse().unwrap()),
+            ..WorkloadConfig::new(kind, 7, 2000, 500)
+        };
+        let mut workload = Workload::new(config).unwrap();
+        let genesis = workload.genesis().clone();
+        let mut reference = Reference::new(Arc::new(Ledger), &*genesis);
+        let mut prediction = StatePrediction::new(config).unwrap();
+        for (height, block) in (1..).zip(workload.generate_blocks(6).unwrap()) {
+            prediction.advance_to(height);
+            let states = [StateChanges::from_sorted_records(prediction.list_records())];
+            let partitioning = Partitioning::new(1).unwrap();
+            let roots = compute_state_roots(&*genesis, &states, partitioning, 1000, &|_, _| ());
+            let expected = reference.execute_block(&block).unwrap().header;
+            assert_eq!(roots[0].state_root, expected.state_root, "{kind} {height}");
+        }
+    }
+    let config = WorkloadConfig::new(WorkloadKind::Skewed, 7, 2000, 500);
+    assert!(StatePrediction::new(config).is_err());
 }
