@@ -1,6 +1,7 @@
 #!/bin/bash
 # The steps of a measurement on separate machines; run.sh puts them in order. LAYOUT is a directory
 # with the files coordinators.txt, shards.txt and state.txt, which list one host on each line.
+# An optional zones.txt has HOST@ZONE for each of them.
 #
 #   hosts.sh init LAYOUT [INIT FLAG...]          once; then copy LAYOUT to every machine
 #   hosts.sh start LAYOUT HOST [UP FLAG...]      on each listed host, once all are stopped
@@ -33,15 +34,20 @@ output_directory=${OUTPUT_DIRECTORY:-/var/tmp/kiroa/output}
 cache=${CACHE:-/var/tmp/kiroa/cache}
 pid_file=$work_directory/pid
 
+# Prints the hosts of the file $2 of the layout $1, with their zones, separated by commas.
+list_hosts() {
+  while read -r host; do grep -s "^$host@" "$1/zones.txt" || echo "$host"; done <"$1/$2.txt" | paste -sd,
+}
+
 create_layout() {
   local layout=$1
   shift
   [[ -e $layout/genesis.json ]] ||
     "$kiroa" generate --genesis "$layout/genesis.json" --accounts "${ACCOUNTS:-50000000}"
   "$kiroa" init --dir "$layout" --genesis "$layout/genesis.json" \
-    --coordinator-hosts "@$layout/coordinators.txt" --coordinators "$(wc -l <"$layout/coordinators.txt")" \
-    --shard-hosts "@$layout/shards.txt" --shards "$(wc -l <"$layout/shards.txt")" \
-    --state-hosts "@$layout/state.txt" "$@"
+    --coordinator-hosts "$(list_hosts "$layout" coordinators)" --coordinators "$(wc -l <"$layout/coordinators.txt")" \
+    --shard-hosts "$(list_hosts "$layout" shards)" --shards "$(wc -l <"$layout/shards.txt")" \
+    --state-hosts "$(list_hosts "$layout" state)" "$@"
 }
 
 # The process holds a lock on the PID file, so a stale file never names another process.
@@ -83,7 +89,8 @@ change_disk() {
   signal_processes KILL
   stop_process
   (cd "$work_directory/bundle/data" && "$@")
-  restart_nodes
+  # shellcheck disable=SC2086
+  restart_nodes ${UP_FLAGS:-}
 }
 
 # Segment files never change, so a link saves the time and the space of a copy.

@@ -7,6 +7,9 @@
 #   paged.sh init LAYOUT [FLAG...]    once; then copy LAYOUT to every machine
 #   paged.sh genesis LAYOUT HOST      on every machine: writes the segment files, once for all rows
 #   paged.sh run LAYOUT HOST ROW      on every machine; the nodes keep running
+#   paged.sh prepare LAYOUT HOST      on the client and the feeders: signs the blocks of `target`
+#   paged.sh target LAYOUT HOST       on every machine: sustained and then peak load, with faults. It
+#                                     consumes the genesis, since two copies exceed a disk of 32 GiB
 #   paged.sh stop LAYOUT              on every machine, before the next row
 #   paged.sh restart LAYOUT HOST      on a replica's machine: kills it, and times its start
 #   paged.sh refill LAYOUT HOST       the same with an empty disk; use it during the row `long`
@@ -14,11 +17,21 @@
 # With 16 partitions and 16 shards, `expect` takes 33 minutes on 32 cores; five-billion/ has its result,
 # which can be copied into LAYOUT instead.
 #
+# `target` needs LAYOUT/feeders.txt, LAYOUT/zones.txt, and LAYOUT/expected/target/drifting.jsonl from
+#
+#   cargo run --release --example predict_roots -- --accounts 5000000000 --signers 50000000 \
+#     drifting,3000x60000 drifting,3000x60000,200x300000
+#
+# After a tenth of the sustained load, a replica loses its disk. After seven tenths, the zone of the first
+# coordinator, which that replica is not in, falls silent for good.
+#
 # The rows are base, payday, peak and long. Besides the variables of run.sh:
 #
 #   PARTITIONS   the number of partitions                      16
 #   KEYS         the keys of each partition                    312500000
 #   PASS_KEYS    the keys that `expect` holds at a time        640000000
+#   SUSTAINED    the blocks of `target` at sustained load      3000
+#   PEAK         those at peak load                            200
 set -euo pipefail
 step=$1 layout=$2
 scripts=$(dirname "$0")
@@ -28,6 +41,7 @@ shard_count=$(wc -l <"$layout/shards.txt")
 work_directory=${WORK_DIRECTORY:-/var/tmp/kiroa/work}
 output_directory=${OUTPUT_DIRECTORY:-/var/tmp/kiroa/output}
 initial_disk=$work_directory/initial
+late_flags="--inject-tail-delay 2s --inject-tail-probability 0.01"
 key_count=${KEYS:-312500000}
 state_flags=(--accounts $((partition_count * key_count)) --signers $((partition_count * key_count / 100)))
 
@@ -93,22 +107,87 @@ write_segments() {
   du -sb "$initial_disk"
 }
 
+# A start would discard a genesis that is still being written.
+check_genesis() {
+  [[ -d $initial_disk ]] || ! grep -qxF "$1" "$layout/state.txt" ||
+    { echo "$initial_disk does not exist; complete the step genesis first" >&2 && exit 1; }
+}
+
 run_row() {
   local host=$1 row=$2
+  check_genesis "$host"
   select_row "$row"
   block_flags+=("${preload_flags[@]}")
   local measured_flags=("${block_flags[@]}" --blocks "$block_count" --interval $interval --warmup-blocks 3)
   export INITIAL_DISK=$initial_disk KEEP_RUNNING=1 EXPECTED=$layout/expected/$row
-  export UP_FLAGS="--inject-tail-delay 2s --inject-tail-probability 0.01"
+  export UP_FLAGS=$late_flags
   if ((warmup_count == 0)); then
     "$scripts/run.sh" "$layout" "$host" "$row" $workload "${measured_flags[@]}"
     return
   fi
-  EXPECTED='' "$scripts/run.sh" "$layout" "$host" "$row" $workload "${block_flags[@]}" \
-    --blocks $warmup_count --max-pending 2 --no-verify
-  grep -qxF "$host" "$layout/client.txt" || return 0
-  WORK_DIRECTORY=$work_directory/client OUTPUT_DIRECTORY=$output_directory/$row \
-    "$scripts/hosts.sh" bench "$layout" $workload measured "${measured_flags[@]}"
+  EXPECTED='' BREAKDOWN='' "$scripts/run.sh" "$layout" "$host" "$row-warmup" $workload \
+    "${block_flags[@]}" --blocks $warmup_count --max-pending 2 --no-verify
+  CONTINUE=1 "$scripts/run.sh" "$layout" "$host" "$row" $workload "${measured_flags[@]}"
+}
+
+# Sets the flags of the phase $1 of `target`.
+select_phase() {
+  local sustained_count=${SUSTAINED:-3000} sustained_size=$((60000 * partition_count / 16))
+  case $1 in
+  sustained)
+    first_height=1
+    phase_flags=(--blocks "$sustained_count" --transactions "$sustained_size" --interval 200ms)
+    ;;
+  peak)
+    first_height=$((sustained_count + 1))
+    phase_flags=(--blocks "${PEAK:-200}" --transactions $((5 * sustained_size)) --interval 300ms
+      --initial-blocks "${sustained_count}x$sustained_size")
+    ;;
+  esac
+}
+
+prepare_blocks() {
+  local phase line_number feed=("$kiroa" feed --dir "$layout" --cache "${CACHE:-/var/tmp/kiroa/cache}")
+  mkdir -p "${CACHE:-/var/tmp/kiroa/cache}"
+  for phase in sustained peak; do
+    select_phase $phase
+    if line_number=$(grep -nxF "$1" "$layout/feeders.txt" | cut -d: -f1); then
+      "${feed[@]}" --workload drifting "${phase_flags[@]}" --prepare-from $first_height \
+        --feeder-count "$(wc -l <"$layout/feeders.txt")" --feeder-index $((line_number - 1))
+    elif ((first_height > 1)) && grep -qxF "$1" "$layout/client.txt"; then
+      # The client submits the first block of a phase, so signing it must not separate the phases.
+      "${feed[@]}" --workload drifting "${phase_flags[@]:2}" --blocks 2 --prepare-from $((first_height - 1))
+    fi
+  done
+}
+
+# Runs beside the sustained load. A paused node is silent, as one in a zone that is cut off.
+inject_faults() {
+  local lost_zone disk_host duration=$((${SUSTAINED:-3000} / 5))
+  lost_zone=$(sed -n "s/^$(head -1 "$layout/coordinators.txt")@//p" "$layout/zones.txt")
+  disk_host=$(grep -v "@$lost_zone$" "$layout/zones.txt" | cut -d@ -f1 | grep -xFf "$layout/state.txt" | sed -n 1p)
+  if [[ $1 == "$disk_host" ]]; then
+    sleep $((duration / 10))
+    echo "$EPOCHREALTIME $((duration * 6 / 10)) disk" >>"$OUTPUT_DIRECTORY/faults.txt"
+    "$scripts/hosts.sh" empty-disk
+  elif grep -qxF "$1@$lost_zone" "$layout/zones.txt"; then
+    sleep $((duration * 7 / 10))
+    echo "$EPOCHREALTIME $((duration * 3 / 10)) zone" >>"$OUTPUT_DIRECTORY/faults.txt"
+    "$scripts/hosts.sh" signal STOP
+    sleep $((duration / 10))
+    "$scripts/hosts.sh" signal KILL
+  fi
+}
+
+run_target() {
+  check_genesis "$1"
+  export KEEP_RUNNING=1 EXPECTED=$layout/expected/target FEEDERS=$layout/feeders.txt
+  export UP_FLAGS=$late_flags
+  select_phase sustained
+  INITIAL_DISK=$initial_disk FAULT_COMMAND="rm -rf $initial_disk; $0 faults $layout $1 &" \
+    "$scripts/run.sh" "$layout" "$1" target-sustained drifting "${phase_flags[@]}"
+  select_phase peak
+  CONTINUE=1 "$scripts/run.sh" "$layout" "$1" target-peak drifting "${phase_flags[@]}"
 }
 
 case $step in
@@ -120,7 +199,10 @@ init)
   ;;
 genesis) write_segments "$3" ;;
 run) run_row "$3" "$4" ;;
-stop) run_nodes stop ;;
+prepare) prepare_blocks "$3" ;;
+target) run_target "$3" ;;
+faults) inject_faults "$3" ;;
+stop) run_nodes signal KILL && run_nodes stop ;;
 restart)
   run_nodes signal KILL
   run_nodes stop

@@ -11,6 +11,7 @@
 #   UP_FLAGS       flags of `kiroa up`
 #   BENCH_FLAGS    flags of `kiroa bench` alone
 #   FAULT_COMMAND  this host runs it when the client starts `bench`
+#   CONTINUE       if set, the run uses the nodes that an earlier one kept running
 #   FINAL_DISK     receives the data directories, for a later run's INITIAL_DISK
 #   KEEP_RUNNING   if set, the nodes are not stopped
 #   BREAKDOWN      if set, record the input of breakdown.py; needs `perf` and root
@@ -58,7 +59,7 @@ until join_barrier 2>/dev/null; do sleep 0.5; done
 trap 'stop_roles; stop_recorder' EXIT
 
 # shellcheck disable=SC2086
-[[ ! -d $layout/bundles/hosts/$host ]] || run_role nodes start "$layout" "$host" ${UP_FLAGS:-}
+[[ ${CONTINUE:-} || ! -d $layout/bundles/hosts/$host ]] || run_role nodes start "$layout" "$host" ${UP_FLAGS:-}
 if line_number=$(grep -nxF "$host" "$feeders" | cut -d: -f1); then
   run_role feeder feed "$layout" "$workload" "$@" \
     --feeder-count "$(wc -l <"$feeders")" --feeder-index $((line_number - 1))

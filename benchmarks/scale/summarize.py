@@ -63,6 +63,7 @@ def print_cold_keys(report: Any) -> None:
     if read_count := counters.get("bucket_reads", 0):
         print(
             f"a transaction: {read_count / copy_count:.2f} cold keys,",
+            f"{counters.get('imported_buckets', 0) / copy_count:.2f} from peers,",
             f"{counters['bucket_read_bytes'] / copy_count:.0f} bytes read,",
             f"{counters['log_bytes'] / copy_count:.0f} logged,",
             f"{counters['merged_bytes'] / copy_count:.0f} merged;",
