@@ -5,6 +5,7 @@
 
 mod message;
 mod peers;
+mod read_ahead;
 mod serve;
 mod transfer;
 
@@ -290,6 +291,14 @@ impl CatchUp {
                 {
                     return Ok(false);
                 }
+                if let Some(request) = self.peers.finish_early_request(peer, id) {
+                    self.counters.byte_count += bytes.len() as u64;
+                    match reply {
+                        Ok(Reply::Piece(piece)) => self.transfer.insert_early_piece(request, piece),
+                        _ => self.peers.pause_early_requests(now, peer),
+                    }
+                    return Ok(true);
+                }
                 let is_useful = |piece| match &reply {
                     Ok(Reply::Piece(_)) => piece == self.transfer.find_next_request(),
                     Ok(Reply::Records(range)) => {
@@ -496,6 +505,27 @@ impl CatchUp {
         self.actions.push(CatchUpAction::Send(peer, message.into()));
     }
 
+    /// Requests the transfer's next piece, unless it has arrived or is requested, and those after it.
+    fn request_pieces(&mut self, deadlines: &mut Deadlines, target: StateVersion) {
+        while let Some(request) = self.transfer.find_next_request() {
+            if !self.transfer.queue_early_piece(request) {
+                if !self.peers.await_early_request(deadlines, request) {
+                    self.send_request(deadlines, target, Request::Piece(request));
+                }
+                break;
+            }
+            let job = self.transfer.poll_write(0);
+            self.run_transfer_job(job);
+        }
+        let (now, pieces) = (deadlines.now(), self.transfer.list_later_requests());
+        for (peer, message) in
+            (self.peers).set_early_requests(now, self.history_id, target, &pieces)
+        {
+            self.counters.request_count += 1;
+            self.actions.push(CatchUpAction::Send(peer, message.into()));
+        }
+    }
+
     /// Sends `request` to the next peer, which answers if its log holds `target`. Each kind of
     /// request has its own rotation, because the kinds may alternate.
     pub(crate) fn request_repair(&mut self, request: TransferRequest, target: StateVersion) {
@@ -533,10 +563,10 @@ impl CatchUp {
         // transfer that has begun continues without a leader.
         let leader_target = epochs.leader().map(|leader| leader.get_target());
         if let Some(target) = leader_target.or(self.transfer.stored_version())
-            && let Some(request) = self.transfer.find_next_request()
+            && self.transfer.find_next_request().is_some()
             && self.peers.poll_ready(deadlines)
         {
-            self.send_request(deadlines, target, Request::Piece(request));
+            self.request_pieces(deadlines, target);
         }
     }
 
@@ -595,11 +625,7 @@ impl CatchUp {
         if needs_replacement || self.peers.is_snapshot_needed() {
             let job = self.transfer.poll_open(state.storage());
             self.run_transfer_job(job);
-            self.send_request(
-                deadlines,
-                target,
-                Request::Piece(self.transfer.find_next_request()?),
-            );
+            self.request_pieces(deadlines, target);
         } else if !state.fetched().is_full() {
             tracing::debug!(%target, header_height, "fetching log records");
             let held_versions = list_held_versions(state);

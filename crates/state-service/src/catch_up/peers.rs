@@ -1,6 +1,7 @@
 //! The one outstanding request to another replica: peer rotation, deadlines and backoff.
 //!
-//! A reply may take any time, so a timeout adds a request but voids no reply.
+//! A reply may take any time, so a timeout adds a request but voids no reply. A transfer also sends
+//! *early* requests, which have no deadline until one becomes the outstanding request.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -9,7 +10,7 @@ use std::{
 
 use kiroa_protocol::{Backlogs, Backoff, Message, Timestamp};
 use kiroa_storage::TransferRequest;
-use kiroa_types::{NodeId, StateVersion};
+use kiroa_types::{HistoryId, NodeId, StateVersion};
 
 use super::message::{CatchUpMessage, Request};
 use crate::deadlines::Deadlines;
@@ -20,6 +21,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(256);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bound on the requests whose late reply is still recognized.
 const MAX_OVERDUE_REQUESTS: usize = 256;
+/// Time for which a peer gets no early request after it has failed or delayed a request.
+const EARLY_REQUEST_PAUSE: Duration = Duration::from_secs(10);
 
 pub(super) struct Peers {
     /// The other replicas of the partition; the first gets the next request.
@@ -31,6 +34,11 @@ pub(super) struct Peers {
     outstanding: Option<OutstandingRequest>,
     /// The unanswered requests that are no longer waited for, the oldest first.
     overdue: VecDeque<OutstandingRequest>,
+    early: Vec<OutstandingRequest>,
+    /// When each peer that has failed or delayed a request gets early ones again.
+    resume_times: BTreeMap<NodeId, Timestamp>,
+    /// When the outstanding request became that.
+    awaited_since: Timestamp,
     min_timeout: Duration,
     /// The duration of the last request to each peer, whether it was answered or timed out.
     latencies: BTreeMap<NodeId, Duration>,
@@ -65,6 +73,9 @@ impl Peers {
             outstanding: None,
             min_timeout,
             overdue: VecDeque::new(),
+            early: Vec::new(),
+            resume_times: BTreeMap::new(),
+            awaited_since: Timestamp::ZERO,
             latencies: BTreeMap::new(),
             backoff: Backoff::new(incarnation),
             retry_at: Timestamp::ZERO,
@@ -84,6 +95,7 @@ impl Peers {
             Some(index) => nodes.rotate_left(index),
             None => self.outstanding = None,
         }
+        self.early.retain(|request| nodes.contains(&request.peer));
         self.nodes = nodes;
     }
 
@@ -132,6 +144,7 @@ impl Peers {
             self.unreachable.remove(&peer);
         } else if self.contains_node(peer) {
             self.unreachable.insert(peer);
+            self.early.retain(|request| request.peer != peer);
             if self.outstanding.is_some() && self.nodes[0] == peer {
                 self.fail_request(now, false);
             }
@@ -170,15 +183,30 @@ impl Peers {
     pub(super) fn start_request(
         &mut self,
         deadlines: &mut Deadlines,
-        history_id: kiroa_types::HistoryId,
+        history_id: HistoryId,
         target: StateVersion,
         body: Request,
     ) -> (NodeId, Message) {
         let reachable_index = (self.nodes.iter()).position(|node| !self.unreachable.contains(node));
         self.nodes.rotate_left(reachable_index.unwrap_or(0));
+        let peer = self.nodes[0];
+        let (request, message) =
+            self.create_request(deadlines.now(), peer, history_id, target, body);
+        self.await_request(deadlines, request);
+        (peer, message)
+    }
+
+    fn create_request(
+        &mut self,
+        now: Timestamp,
+        peer: NodeId,
+        history_id: HistoryId,
+        target: StateVersion,
+        body: Request,
+    ) -> (OutstandingRequest, Message) {
         self.next_id = self.next_id.wrapping_add(1);
-        let (peer, id, sent_at) = (self.nodes[0], self.next_id, deadlines.now());
-        let previous = self.outstanding.replace(OutstandingRequest {
+        let id = self.next_id;
+        let request = OutstandingRequest {
             peer,
             id,
             target,
@@ -186,26 +214,89 @@ impl Peers {
                 Request::Piece(piece) => Some(piece),
                 Request::Records { .. } => None,
             },
-            sent_at,
-            advanced_at: sent_at,
-        });
-        assert!(previous.is_none(), "one request is outstanding at a time");
-        deadlines.poll_deadline(sent_at + self.get_timeout(peer));
-        (
-            peer,
-            CatchUpMessage::Request {
-                id,
-                history_id,
-                target,
-                body,
-            }
-            .into(),
-        )
+            sent_at: now,
+            advanced_at: now,
+        };
+        let message = CatchUpMessage::Request {
+            id,
+            history_id,
+            target,
+            body,
+        };
+        (request, message.into())
     }
 
-    /// Returns whether request `id` to `peer` is outstanding or overdue.
+    /// Makes `request`, whose peer is the first, the outstanding one.
+    fn await_request(&mut self, deadlines: &mut Deadlines, mut request: OutstandingRequest) {
+        (self.awaited_since, request.advanced_at) = (deadlines.now(), deadlines.now());
+        deadlines.poll_deadline(deadlines.now() + self.get_timeout(request.peer));
+        let previous = self.outstanding.replace(request);
+        assert!(previous.is_none(), "one request is outstanding at a time");
+    }
+
+    /// Makes the early request for `piece` the outstanding one, and returns true, if there is one.
+    pub(super) fn await_early_request(
+        &mut self,
+        deadlines: &mut Deadlines,
+        piece: TransferRequest,
+    ) -> bool {
+        let Some(index) = self.early.iter().position(|it| it.piece == Some(piece)) else {
+            return false;
+        };
+        let request = self.early.remove(index);
+        let peer_index = self.nodes.iter().position(|&node| node == request.peer);
+        (self.nodes).rotate_left(peer_index.expect("an early request goes to a current peer"));
+        self.await_request(deadlines, request);
+        true
+    }
+
+    /// Makes `pieces` the early requests, and returns the messages for the new ones. Each goes to
+    /// the peer with the fewest requests.
+    pub(super) fn set_early_requests(
+        &mut self,
+        now: Timestamp,
+        history_id: HistoryId,
+        target: StateVersion,
+        pieces: &[TransferRequest],
+    ) -> Vec<(NodeId, Message)> {
+        (self.early).retain(|it| it.piece.is_some_and(|piece| pieces.contains(&piece)));
+        let mut messages = Vec::new();
+        for &piece in pieces {
+            let requests = self.outstanding.iter().chain(&self.early);
+            let peer = (self.nodes.iter().copied())
+                .filter(|peer| !self.unreachable.contains(peer) && !self.empty.contains(peer))
+                .filter(|peer| self.resume_times.get(peer).is_none_or(|&time| time <= now))
+                .min_by_key(|&peer| requests.clone().filter(|it| it.peer == peer).count());
+            if let Some(peer) = peer
+                && requests.clone().all(|it| it.piece != Some(piece))
+            {
+                let body = Request::Piece(piece);
+                let (request, message) = self.create_request(now, peer, history_id, target, body);
+                self.early.push(request);
+                messages.push((peer, message));
+            }
+        }
+        messages
+    }
+
+    /// Ends the early request `id` to `peer`, if there is one, and returns its piece.
+    pub(super) fn finish_early_request(
+        &mut self,
+        peer: NodeId,
+        id: u64,
+    ) -> Option<TransferRequest> {
+        let index = (self.early.iter()).position(|it| (it.peer, it.id) == (peer, id))?;
+        self.early.remove(index).piece
+    }
+
+    pub(super) fn pause_early_requests(&mut self, now: Timestamp, peer: NodeId) {
+        self.resume_times.insert(peer, now + EARLY_REQUEST_PAUSE);
+        self.early.retain(|request| request.peer != peer);
+    }
+
+    /// Returns whether request `id` to `peer` is outstanding, overdue or early.
     pub(super) fn is_reply_awaited(&self, peer: NodeId, id: u64) -> bool {
-        let mut requests = self.outstanding.iter().chain(&self.overdue);
+        let mut requests = (self.outstanding.iter().chain(&self.overdue)).chain(&self.early);
         requests.any(|request| (request.peer, request.id) == (peer, id))
     }
 
@@ -226,6 +317,9 @@ impl Peers {
                 .remove(self.overdue.iter().position(is_answered)?)
         })?;
         self.latencies.insert(peer, now - request.sent_at);
+        if is_current && now > self.awaited_since + self.min_timeout {
+            self.pause_early_requests(now, peer);
+        }
         if !is_current && !is_useful(request.piece) {
             return None;
         }
@@ -247,6 +341,7 @@ impl Peers {
     pub(super) fn cancel_request(&mut self) {
         self.outstanding = None;
         self.overdue.clear();
+        self.early.clear();
         self.record_success();
     }
 
@@ -267,6 +362,7 @@ impl Peers {
             return;
         }
         self.stop_waiting();
+        self.pause_early_requests(now, self.nodes[0]);
         self.nodes.rotate_left(1);
         self.is_log_truncated |= is_log_truncated;
         self.failure_count = (self.failure_count + 1) % self.nodes.len();
@@ -305,7 +401,7 @@ mod tests {
             peers
                 .start_request(
                     &mut deadlines,
-                    kiroa_types::HistoryId(kiroa_types::Hash::ZERO),
+                    HistoryId(kiroa_types::Hash::ZERO),
                     StateVersion::default(),
                     body,
                 )

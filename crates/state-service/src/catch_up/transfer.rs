@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::Arc,
     time::Duration,
 };
@@ -15,6 +15,7 @@ use kiroa_storage::{
 };
 use kiroa_types::{HistoryId, NodeId, StateVersion};
 
+use super::read_ahead::ReadAhead;
 use crate::startup::Loaded;
 
 /// Bound on the received pieces that wait for the disk.
@@ -102,6 +103,7 @@ pub(super) struct Transfer {
     retention_poll: RetentionPoll,
     receiver: Receiver,
     pieces: VecDeque<TransferPiece>,
+    read_ahead: ReadAhead,
     /// The receiver's position after the received pieces, if those pieces determine it.
     predicted_cursor: Option<TransferCursor>,
     /// The version of the last header on the disk.
@@ -135,6 +137,7 @@ impl Transfer {
     pub(super) fn set_receiver(&mut self, receiver: Box<TransferReceiver>, is_accepted: bool) {
         if !is_accepted {
             self.pieces.clear();
+            self.read_ahead = ReadAhead::default();
         }
         self.stored_version = receiver.get_last_header().map(|last| last.header.version);
         self.predicted_cursor = (receiver.get_cursor())
@@ -170,12 +173,49 @@ impl Transfer {
                     None => return false,
                 }
             }
-            self.predicted_cursor = self
-                .predicted_cursor
-                .and_then(|cursor| cursor.advance_over(&piece));
-            self.pieces.push_back(piece);
+            self.queue_piece(piece);
         }
         is_open
+    }
+
+    fn queue_piece(&mut self, piece: TransferPiece) {
+        let before = self.get_missing_prefixes();
+        self.predicted_cursor = (self.predicted_cursor).and_then(|it| it.advance_over(&piece));
+        if let (Some(before), Some(after)) = (before, self.get_missing_prefixes())
+            && before != after
+        {
+            self.read_ahead.record_span(after.start() - before.start());
+        }
+        self.pieces.push_back(piece);
+    }
+
+    fn get_missing_prefixes(&self) -> Option<RangeInclusive<u64>> {
+        self.predicted_cursor?.get_missing_prefixes()
+    }
+
+    /// Lists the requests for segments that will probably follow, and that are not answered yet.
+    pub(super) fn list_later_requests(&mut self) -> Vec<TransferRequest> {
+        let missing = self.get_missing_prefixes();
+        let prefixes = missing.map(|it| self.read_ahead.list_missing(*it.start(), *it.end()));
+        (prefixes.into_iter().flatten())
+            .map(|first_prefix| TransferRequest::Segments { first_prefix })
+            .collect()
+    }
+
+    /// Keeps the answer to one of [`Self::list_later_requests`].
+    pub(super) fn insert_early_piece(&mut self, request: TransferRequest, piece: TransferPiece) {
+        if let TransferRequest::Segments { first_prefix } = request {
+            self.read_ahead.insert_piece(first_prefix, piece);
+        }
+    }
+
+    /// Queues the answer to the next `request`, and returns true, if that has arrived early.
+    pub(super) fn queue_early_piece(&mut self, request: TransferRequest) -> bool {
+        let TransferRequest::Segments { first_prefix } = request else {
+            return false;
+        };
+        let piece = self.read_ahead.take_piece(first_prefix);
+        piece.map(|piece| self.queue_piece(piece)).is_some()
     }
 
     pub(super) fn find_next_request(&self) -> Option<TransferRequest> {

@@ -444,6 +444,40 @@ fn snapshot_transfer_finishes_while_blocks_commit() {
 }
 
 #[test]
+fn transfer_has_pieces_in_flight_at_both_peers_and_outlasts_one_that_hangs() {
+    for is_second_peer_hung in [false, true] {
+        let mut cluster = Cluster::create_stopped(3);
+        let storage = &mut cluster.options.storage;
+        (storage.segment_count, storage.step_bytes) = (Some(16), 1);
+        cluster.start_nodes();
+        cluster.commit_blocks(5);
+        cluster.nodes[0].disk.wipe_contents();
+        for index in [1, 2] {
+            cluster.nodes[index].deferred_classes = vec![JobClass::Background];
+        }
+        cluster.restart_node(0);
+        let mut has_overlapped = false;
+        for _ in 0..60 {
+            let served_counts = [1, 2].map(|it| cluster.get_metric(it, "catch_up_served_requests"));
+            for index in 1..3 - usize::from(is_second_peer_hung) {
+                for job in std::mem::take(&mut cluster.nodes[index].deferred_jobs) {
+                    let now = cluster.now;
+                    cluster.get_endpoint(index).handle_completion(now, job());
+                }
+            }
+            cluster.run_heartbeats(100);
+            has_overlapped |= (1..).zip(served_counts).all(|(index, served_count)| {
+                cluster.get_metric(index, "catch_up_served_requests") > served_count
+            });
+        }
+        assert!(has_overlapped);
+        cluster.assert_current(0);
+        let failure_count = cluster.get_metric(0, "catch_up_failures");
+        assert_eq!(failure_count, u64::from(is_second_peer_hung));
+    }
+}
+
+#[test]
 fn request_moves_on_from_a_peer_that_is_silent_dead_or_lacks_the_target() {
     let faults: [fn(&mut Cluster); 3] = [
         |cluster| {

@@ -1,5 +1,7 @@
 //! The order in which a receiver requests segments and blocks.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use kiroa_trie::{SegmentHeader, SegmentRange};
 
@@ -37,6 +39,11 @@ impl TransferCursor {
     /// Returns the highest height of a received header or segment, which a source must have committed.
     pub fn last_height(&self) -> u64 {
         self.last_height
+    }
+
+    /// Returns the key prefixes for which no segment has arrived; `None` if there are none.
+    pub fn get_missing_prefixes(&self) -> Option<RangeInclusive<u64>> {
+        Some(find_next_prefix(self.partition, self.last_range)?..=self.partition.last())
     }
 
     /// Returns the request to send; `None` if everything has arrived. Blocks have priority, so
