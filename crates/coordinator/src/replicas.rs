@@ -252,6 +252,16 @@ impl Replicas {
         self.partitions.iter().flat_map(Partition::replicas)
     }
 
+    /// Returns the bytes of blocks in flight that the memory of every verified replica permits.
+    /// Keys are hashes, so each partition gets an equal share of a block.
+    pub(crate) fn find_window_bytes(&self) -> u64 {
+        let statuses = self.iter_members().filter_map(Replica::status);
+        let limits = statuses
+            .filter(|it| is_verified(it))
+            .map(|it| it.window_bytes);
+        (limits.min().unwrap_or(u64::MAX)).saturating_mul(self.partitions.len() as u64)
+    }
+
     /// Iterates over the voters and learners.
     pub(crate) fn iter_members(&self) -> impl Iterator<Item = &Replica> {
         self.partitions.iter().flat_map(Partition::members)

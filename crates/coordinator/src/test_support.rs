@@ -73,6 +73,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         damage: None,
         is_log_stalled: false,
         is_demotion_awaited: false,
+        window_bytes: u64::MAX,
         heartbeat: HeartbeatId::default(),
         incarnation: 1,
         sequence: 1,

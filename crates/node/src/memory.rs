@@ -40,6 +40,9 @@ const MAX_BUFFER_BYTES: u64 = 1 << 30;
 pub(crate) struct MemoryBudget {
     /// The retained versions and the uncommitted blocks.
     pub(crate) version_bytes: u64,
+    /// The half of those that uncommitted blocks may take, and the buffers. It is at most half of
+    /// `store_bytes`, whose cache must keep the buckets of those blocks until they are hashed.
+    pub(crate) pending_bytes: u64,
     /// The records, indexes and caches.
     pub(crate) store_bytes: u64,
 }
@@ -55,9 +58,11 @@ impl MemoryBudget {
     pub(crate) fn new(total_bytes: u64, max_version_bytes: u64) -> Self {
         let version_bytes = max_version_bytes.min(total_bytes / 8);
         let buffer_bytes = MAX_BUFFER_BYTES.min(total_bytes / 8);
+        let store_bytes = total_bytes - BASE_BYTES - version_bytes - buffer_bytes;
         Self {
             version_bytes,
-            store_bytes: total_bytes - BASE_BYTES - version_bytes - buffer_bytes,
+            pending_bytes: (version_bytes / 2 + buffer_bytes).min(store_bytes / 2),
+            store_bytes,
         }
     }
 }
@@ -81,12 +86,19 @@ mod tests {
 
     #[test]
     fn store_gets_what_the_versions_and_the_buffers_leave() {
-        for (total_mib, expected_mib) in
-            [(224, [28, 8]), (1024, [128, 608]), (16_384, [512, 14_688])]
-        {
+        for (total_mib, expected_mib) in [
+            (224, [28, 4, 8]),
+            (1024, [128, 192, 608]),
+            (16_384, [512, 1280, 14_688]),
+        ] {
             let budget = MemoryBudget::new(total_mib << 20, 512 << 20);
             assert_eq!(
-                [budget.version_bytes >> 20, budget.store_bytes >> 20],
+                [
+                    budget.version_bytes,
+                    budget.pending_bytes,
+                    budget.store_bytes
+                ]
+                .map(|it| it >> 20),
                 expected_mib
             );
         }

@@ -405,6 +405,8 @@ pub struct ReplicaStatus {
     pub is_log_stalled: bool,
     /// Whether the replica delays a clean stop until the leader has demoted a voter.
     pub is_demotion_awaited: bool,
+    /// The bytes of blocks whose outputs fit the replica's memory, if they all go to its partition.
+    pub window_bytes: u64,
 }
 
 impl ReplicaStatus {

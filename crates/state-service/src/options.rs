@@ -12,6 +12,8 @@ pub struct ReplicaOptions {
     /// Bound on the approximate memory of those versions, of which uncommitted blocks take up to
     /// half. A version that a live attempt reads stays whatever these two limits.
     pub retained_version_bytes: u64,
+    /// The memory for uncommitted blocks. A leader starts no more of them, but always one.
+    pub pending_block_bytes: u64,
     /// Time for which a committed header waits to share a block's fsync before it gets its own.
     pub watermark_flush_delay: Duration,
     /// Time between checkpoint steps while no final block is in progress.
@@ -39,6 +41,7 @@ impl Default for ReplicaOptions {
         Self {
             retained_version_count: 64,
             retained_version_bytes: 512 << 20,
+            pending_block_bytes: u64::MAX,
             watermark_flush_delay: Duration::from_millis(20),
             checkpoint_step_interval: Duration::from_millis(100),
             checkpoint_bytes_per_log_byte: 2,

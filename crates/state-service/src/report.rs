@@ -8,6 +8,10 @@ use crate::{
     state::LoadedState,
 };
 
+/// The memory that a byte of a block takes in its replicas until the commit: as keys, as outputs, as a
+/// staged version and in the cache. See `journal/memory.md`.
+const MEMORY_PER_BLOCK_BYTE: u64 = 10;
+
 /// The components that a status describes.
 pub(crate) struct StatusSources<'a> {
     pub(crate) rules: &'a Rules,
@@ -55,6 +59,7 @@ impl StatusSources<'_> {
             damage: state.and_then(LoadedState::get_damage).cloned(),
             is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
             is_demotion_awaited: self.is_demotion_awaited,
+            window_bytes: self.slot.options().pending_block_bytes / MEMORY_PER_BLOCK_BYTE,
         }
     }
 }

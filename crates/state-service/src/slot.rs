@@ -64,6 +64,10 @@ impl StateSlot {
         }
     }
 
+    pub(crate) fn options(&self) -> &ReplicaOptions {
+        &self.options
+    }
+
     /// Sets whether later loads may count on another replica of the partition.
     pub(crate) fn set_has_peers(&mut self, has_peers: bool) {
         self.loader.has_peers = has_peers;

@@ -49,6 +49,7 @@ pub(super) fn start_attempts(
     context: &mut PipelineContext<'_>,
 ) -> Vec<(SessionId, ApiError)> {
     let (mut block_count, mut byte_count, mut slice_count) = (0, 0, 0);
+    let max_bytes = (options.pipeline_bytes as u64).min(context.replicas.find_window_bytes());
     // The versions whose children cannot start.
     let (mut unstarted, mut content_errors) = (Vec::new(), Vec::new());
     for session in sessions.iter() {
@@ -65,7 +66,7 @@ pub(super) fn start_attempts(
             true => {
                 block_count == 1
                     || (block_count <= options.pipeline_depth.min(window.block_count)
-                        && byte_count <= options.pipeline_bytes
+                        && byte_count as u64 <= max_bytes
                         && slice_count <= MAX_WINDOW_SLICES
                         && !awaits_links(session, context))
             }

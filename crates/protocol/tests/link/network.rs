@@ -51,6 +51,7 @@ fn create_status() -> Message {
         damage: None,
         is_log_stalled: false,
         is_demotion_awaited: false,
+        window_bytes: u64::MAX,
     }))
 }
 

@@ -468,6 +468,22 @@ fn a_stalled_block_does_not_repeat_the_backlog_behind_it() {
 
 /// P5: the lowest block starts whatever its size, and later ones only within both bounds.
 #[test]
+fn backlog_starts_only_within_the_memory_of_the_replicas() {
+    for (byte_count, is_concurrent) in [(16 << 20, true), (0, false)] {
+        let mut scenario = build_scenario(build_topology(1, 2, 2, 3), millis(100), Vec::new());
+        scenario.client.burst_length = 4;
+        scenario.options.coordinator.pipeline_depth = 8;
+        scenario.options.replica.pending_block_bytes = byte_count;
+        let coverage = assert_scenario_passes(scenario, &["check.commit_durable"]);
+        assert_eq!(
+            coverage.get_count("run.concurrent_attempts") > 0,
+            is_concurrent,
+            "pending_block_bytes {byte_count}"
+        );
+    }
+}
+
+#[test]
 fn backlog_starts_only_within_the_bounds_on_blocks_and_bytes() {
     for (depth, byte_count, is_concurrent) in
         [(8, 1 << 20, true), (1, 1 << 20, false), (8, 0, false)]
