@@ -107,6 +107,14 @@ pub enum Message {
         /// Keys of the replica's partition.
         keys: KeyList,
     },
+    /// Between paged replicas of one partition: buckets that the sender has read from its disk. It
+    /// only fills a cache, and the receiver checks each against its own hash tree.
+    OpenBuckets {
+        /// Height of the block that needs them; `u64::MAX` if it is not ordered yet.
+        height: u64,
+        /// In the store's encoding.
+        buckets: Bytes,
+    },
 }
 
 impl From<Envelope> for Message {
@@ -154,7 +162,7 @@ impl Message {
             + match self {
                 Self::Session(envelope) => envelope.estimate_bytes(),
                 Self::PathProbe(probe) => probe.padding.len(),
-                Self::CatchUp(bytes) => bytes.len(),
+                Self::CatchUp(bytes) | Self::OpenBuckets { buckets: bytes, .. } => bytes.len(),
                 Self::StoreKeys(keys) | Self::OpenKeys { keys, .. } => keys.as_bytes().len(),
                 Self::Run(block_run) => block_run.run.count_bytes(),
                 Self::ReplicaStatus(status) => status

@@ -108,6 +108,7 @@ impl Message {
             | Self::CatchUp(_)
             | Self::KeySubscription { .. }
             | Self::OpenKeys { .. }
+            | Self::OpenBuckets { .. }
             | Self::Run(_) => true,
         }
     }

@@ -96,13 +96,16 @@ impl Scope<'_> {
     }
 
     /// Lets the subscribed replicas of `read` open `changed` while the slice executes, so that a
-    /// quorum does not wait for its disks again after the output.
+    /// quorum does not wait for its disks again after the output. If the replica that answers the
+    /// read is one of them, it alone reads its disk, and sends the buckets to the others.
     fn send_changed_keys(&mut self, read: &PartitionRead, changed: &ChangedKeys) {
         let (environment, height) = (&self.environment, self.live.session.height);
+        let reader = (read.get_target(0)).filter(|it| environment.key_subscribers.contains(it));
         for peer in read.iter_nodes() {
             if environment.key_subscribers.contains(&peer)
+                && reader.is_none_or(|reader| reader == peer)
                 && !environment.unreachable.contains(&peer)
-                && let Some(keys) = changed.select_keys(read.get_target(0) == Some(peer))
+                && let Some(keys) = changed.select_keys(reader.is_some())
             {
                 self.outbox
                     .send_message(peer, Message::OpenKeys { height, keys });

@@ -13,7 +13,7 @@ use crate::{
     chain::Chain,
     contributions::{Contributions, Insertion},
     error::Result,
-    opening::Subscriptions,
+    opening::{OpenInput, Subscriptions},
     reads::{Read, ReadAction, ReadResult, Reads, check_readable},
     slot::StateSlot,
     state::LoadedState,
@@ -75,12 +75,8 @@ impl Intake {
         (self.reads.drain_actions().map(IntakeAction::Read)).chain(self.actions.drain(..))
     }
 
-    /// Keeps `keys` for a later request that names their digest, and opens them.
-    pub(crate) fn store_keys(&mut self, keys: KeyList, slot: &mut StateSlot) {
-        if let Some(state) = slot.get_loaded_mut() {
-            // The batch has no height yet, so it yields to every block and delays none.
-            state.open_keys(u64::MAX, keys.clone());
-        }
+    /// Keeps `keys` for a later request that names their digest.
+    pub(crate) fn store_keys(&mut self, keys: KeyList) {
         let (digest, byte_count) = (keys.get_digest(), keys.as_bytes().len());
         self.stored_keys.insert_value(digest, keys, byte_count);
     }
@@ -102,7 +98,7 @@ impl Intake {
                 if let Some(state) = slot.get_loaded_mut()
                     && check_readable(state.chain(), version) == Ok(false)
                 {
-                    state.open_keys(live.session.height, keys.clone());
+                    state.open_buckets(live.session.height, OpenInput::Keys(keys.clone()));
                 }
                 let (chain, read) = (slot.get_readable_chain(), Read::new(shard, id, keys));
                 (self.reads).handle_request(chain, (version, tag), live.read_version, read);
@@ -174,7 +170,7 @@ impl Intake {
         match slot.get_loaded_mut() {
             Some(state) if !state.is_resident() => {
                 self.subscriptions.postpone_request(now, shard);
-                state.open_keys(height, keys);
+                state.open_buckets(height, OpenInput::Keys(keys));
             }
             _ => self
                 .actions

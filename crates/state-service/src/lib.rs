@@ -55,6 +55,7 @@ mod replica;
 mod report;
 mod scrubber;
 mod segment_repair;
+mod sharing;
 mod slot;
 mod staging;
 mod startup;

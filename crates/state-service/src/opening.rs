@@ -4,34 +4,64 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use kiroa_protocol::Timestamp;
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{KeyList, NodeId};
 
-/// Bound on the key bytes of the running jobs. Later keys are dropped: the disk is saturated, and
+/// Bound on the input bytes of the running jobs. Later inputs are dropped: the disk is saturated, and
 /// their buckets would evict those of the blocks before them.
-const MAX_PENDING_KEY_BYTES: usize = 32 << 20;
+const MAX_PENDING_BYTES: usize = 32 << 20;
 /// Time after which a shard that sends outputs but no keys is asked for them again.
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_secs(1);
 
+pub(crate) enum OpenInput {
+    /// Keys whose buckets this replica reads.
+    Keys(KeyList),
+    /// Buckets that a peer has read.
+    Buckets(Bytes),
+}
+
+impl OpenInput {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Keys(keys) => keys.as_bytes().len(),
+            Self::Buckets(bytes) => bytes.len(),
+        }
+    }
+}
+
 pub(crate) struct OpenJob {
     height: u64,
-    keys: KeyList,
+    input: OpenInput,
 }
 
 pub(crate) struct OpenResult {
     height: u64,
-    key_bytes: usize,
-    result: Result<(), StoreError>,
+    input_bytes: usize,
+    /// The buckets that the job has read from disk.
+    result: Result<Bytes, StoreError>,
 }
 
 impl OpenJob {
     pub(crate) fn run(self, store: &Store) -> OpenResult {
         OpenResult {
             height: self.height,
-            key_bytes: self.keys.as_bytes().len(),
-            result: store.open_keys(self.keys.as_keys()),
+            input_bytes: self.input.count_bytes(),
+            result: match self.input {
+                OpenInput::Keys(keys) => store.open_keys(keys.as_keys()),
+                OpenInput::Buckets(bytes) => {
+                    store.import_buckets(&bytes);
+                    Ok(Bytes::new())
+                }
+            },
         }
+    }
+}
+
+impl OpenResult {
+    pub(crate) fn height(&self) -> u64 {
+        self.height
     }
 }
 
@@ -39,7 +69,7 @@ impl OpenJob {
 pub(crate) struct Opening {
     /// The number of running jobs for each height.
     job_counts: BTreeMap<u64, usize>,
-    pending_key_bytes: usize,
+    pending_bytes: usize,
     dropped_key_count: u64,
 }
 
@@ -48,19 +78,21 @@ impl Opening {
         self.dropped_key_count
     }
 
-    /// Returns the job that opens the `keys` of the block at `height`, unless too many are pending.
-    pub(crate) fn start_job(&mut self, height: u64, keys: KeyList) -> Option<OpenJob> {
-        if self.pending_key_bytes >= MAX_PENDING_KEY_BYTES {
-            self.dropped_key_count += keys.len() as u64;
+    /// Returns the job that opens `input` for the block at `height`, unless too many are pending.
+    pub(crate) fn start_job(&mut self, height: u64, input: OpenInput) -> Option<OpenJob> {
+        if self.pending_bytes >= MAX_PENDING_BYTES {
+            if let OpenInput::Keys(keys) = input {
+                self.dropped_key_count += keys.len() as u64;
+            }
             return None;
         }
-        self.pending_key_bytes += keys.as_bytes().len();
+        self.pending_bytes += input.count_bytes();
         *self.job_counts.entry(height).or_default() += 1;
-        Some(OpenJob { height, keys })
+        Some(OpenJob { height, input })
     }
 
-    pub(crate) fn finish_job(&mut self, result: OpenResult) -> Result<(), StoreError> {
-        self.pending_key_bytes -= result.key_bytes;
+    pub(crate) fn finish_job(&mut self, result: OpenResult) -> Result<Bytes, StoreError> {
+        self.pending_bytes -= result.input_bytes;
         let job_count = self.job_counts.get_mut(&result.height);
         let job_count = job_count.expect("a job is counted until it finishes");
         *job_count -= 1;
@@ -109,9 +141,17 @@ mod tests {
     #[test]
     fn only_the_jobs_of_uncommitted_heights_delay_staging_and_their_keys_are_bounded() {
         let (mut opening, chain) = (Opening::default(), create_chain());
-        let keys = KeyList::from_keys(&vec![Hash::ZERO; MAX_PENDING_KEY_BYTES / 32 / 4]);
-        let jobs = [3, 5, 5, 7].map(|height| opening.start_job(height, keys.clone()).unwrap());
-        assert!(opening.start_job(8, keys.clone()).is_none());
+        let keys = KeyList::from_keys(&vec![Hash::ZERO; MAX_PENDING_BYTES / 32 / 4]);
+        let jobs = [3, 5, 5, 7].map(|height| {
+            opening
+                .start_job(height, OpenInput::Keys(keys.clone()))
+                .unwrap()
+        });
+        assert!(
+            opening
+                .start_job(8, OpenInput::Keys(keys.clone()))
+                .is_none()
+        );
         assert_eq!(opening.dropped_key_count(), keys.len() as u64);
         assert_eq!(opening.get_opened_height(2), 2);
         let heights = jobs.map(|job| {
@@ -119,6 +159,6 @@ mod tests {
             opening.get_opened_height(3)
         });
         assert_eq!(heights, [4, 4, 6, u64::MAX]);
-        assert_eq!(opening.pending_key_bytes, 0);
+        assert_eq!(opening.pending_bytes, 0);
     }
 }

@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use kiroa_protocol::{Body, Envelope, JobClass, Metrics, ReadId, ReadRefusal, Tag};
 use kiroa_trie::{PrefetchedValues, Store, StoreError};
 use kiroa_types::{KeyList, NodeId, StateVersion, ValueList, limits::MAX_LIVE_SESSIONS};
@@ -71,6 +72,8 @@ pub(crate) struct ReadResult {
     reads: Vec<Read>,
     /// The values of each read; `None` after a prefetch.
     values: Option<Vec<Result<ValueList, StoreError>>>,
+    /// For each read of a paged store, the buckets that it took from disk.
+    buckets: Vec<Bytes>,
 }
 
 impl ReadJob {
@@ -91,6 +94,10 @@ impl ReadJob {
             mut reads,
             prefetch_version,
         } = self;
+        // The read itself reports a failure.
+        let buckets = (reads.iter().filter(|_| !store.is_resident()))
+            .filter_map(|read| store.open_keys(read.keys.as_keys()).ok())
+            .collect();
         let values = match prefetch_version {
             Some(version) => {
                 for read in &mut reads {
@@ -108,13 +115,22 @@ impl ReadJob {
                     .collect(),
             ),
         };
-        ReadResult { key, reads, values }
+        ReadResult {
+            key,
+            reads,
+            values,
+            buckets,
+        }
     }
 }
 
 impl ReadResult {
     pub(crate) fn get_tag(&self) -> Tag {
         self.key.1
+    }
+
+    pub(crate) fn buckets(&self) -> &[Bytes] {
+        &self.buckets
     }
 
     pub(crate) fn iter_errors(&self) -> impl Iterator<Item = &StoreError> {
@@ -320,7 +336,9 @@ impl Reads {
 
     /// Handles the result of a job. It is dropped unless its attempt `is_live`.
     pub(crate) fn finish_job(&mut self, chain: Option<&Chain>, result: ReadResult, is_live: bool) {
-        let ReadResult { key, reads, values } = result;
+        let ReadResult {
+            key, reads, values, ..
+        } = result;
         match values {
             _ if !is_live => self.subtract_reads(&reads),
             None => self.dispatch_reads(chain, key, reads, false),

@@ -21,12 +21,14 @@ use crate::{
     headers::is_header_chain,
     intake::Intake,
     lease::Lease,
+    opening::OpenInput,
     options::ReplicaOptions,
     promisees::Promisees,
     queries::{Answer, Queries, ReplicaRequest, ReplicaResponse},
     read_failure::{READ_FAILURE_TIMEOUT, ReadFailure, is_state_redundant},
     reads::ReadResult,
     report::StatusSources,
+    sharing::Sharing,
     slot::StateSlot,
     startup::{Loaded, ReplicaDisk},
     state::StateEvent,
@@ -77,6 +79,7 @@ pub struct Replica {
     lease: Lease,
     rules_fence: RulesFence,
     intake: Intake,
+    sharing: Sharing,
     queries: Queries,
     catch_up: CatchUp,
     stop: Stop,
@@ -115,6 +118,7 @@ impl Replica {
             lease: Lease::default(),
             rules_fence: RulesFence::new(disk.rules.clone()),
             intake: Intake::new(partitioning, disk.identity.partition),
+            sharing: Sharing::new(&disk.identity),
             queries: Queries::default(),
             catch_up: CatchUp::new(&disk.identity, incarnation, &options),
             stop: Stop::default(),
@@ -178,6 +182,7 @@ impl Replica {
             Input::Completion(Completion(event)) => self.handle_event(now, *event, outbox)?,
             Input::Request { id, request } => self.handle_request(now, id, request, outbox),
             Input::Reachability { peer, is_reachable } => {
+                self.sharing.set_reachability(peer, is_reachable);
                 self.catch_up.set_reachability(now, peer, is_reachable);
                 self.request_pass();
             }
@@ -245,7 +250,19 @@ impl Replica {
                     .handle_keys(now, from, height, keys, &mut self.slot)
             }
             (NodeId::Shard(_), Message::StoreKeys(keys)) => {
-                self.intake.store_keys(keys, &mut self.slot)
+                if let Some(state) = self.slot.get_loaded_mut().filter(|it| !it.is_resident()) {
+                    let keys = self
+                        .sharing
+                        .select_keys(state.log().durable_record(), &keys);
+                    // The batch has no height yet, so it yields to every block and delays none.
+                    state.open_buckets(u64::MAX, OpenInput::Keys(keys));
+                }
+                self.intake.store_keys(keys)
+            }
+            (NodeId::State { .. }, Message::OpenBuckets { height, buckets }) => {
+                if let Some(state) = self.slot.get_loaded_mut() {
+                    state.open_buckets(height, OpenInput::Buckets(buckets));
+                }
             }
             (NodeId::Coordinator(_), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, from, heartbeat)?
@@ -404,6 +421,13 @@ impl Replica {
                 self.request_pass();
             }
             Event::Read(result) => {
+                let (record, height) = (
+                    self.slot.get_durable_record(),
+                    result.get_tag().session.height,
+                );
+                for buckets in result.buckets() {
+                    self.sharing.send_buckets(record, height, buckets, outbox);
+                }
                 if let Some(state) = self.slot.get_loaded()
                     && result
                         .iter_errors()

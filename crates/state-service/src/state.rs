@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
 use kiroa_trie::{EarlyUpdates, Store, StoreError};
-use kiroa_types::{Header, KeyList, SessionId, StateVersion, SubtreeRoot};
+use kiroa_types::{Header, SessionId, StateVersion, SubtreeRoot};
 
 use crate::{
     attempts::Attempts,
@@ -22,7 +23,7 @@ use crate::{
     headers::Headers,
     log::Log,
     maintenance::{Maintenance, MaintenanceAction, MaintenanceEvent},
-    opening::{OpenResult, Opening},
+    opening::{OpenInput, OpenResult, Opening},
     options::ReplicaOptions,
     replay::{ReplayedBlocks, is_replay_due, iter_replayable, replay_blocks},
     staging::{Change, Staging, StagingJob, StagingResult},
@@ -49,6 +50,8 @@ pub(crate) enum StateAction {
     ReportProgress,
     /// A peer that holds the version must answer the request, for [`LoadedState::accept_repair`].
     RequestRepair(TransferRequest, StateVersion),
+    /// The peers need these buckets for the block at this height.
+    ShareBuckets(u64, Bytes),
     CountInvalidOutput,
     /// A fetched record was invalid, and all were dropped.
     RejectPeer,
@@ -154,10 +157,10 @@ impl LoadedState {
         self.chain.store().is_resident()
     }
 
-    /// Starts to read the buckets of `keys`, which the block at `height` needs, unless that is too late.
-    pub(crate) fn open_keys(&mut self, height: u64, keys: KeyList) {
+    /// Starts to cache the buckets that the block at `height` needs, unless that is too late.
+    pub(crate) fn open_buckets(&mut self, height: u64, input: OpenInput) {
         let is_useful = !self.is_resident() && height > self.chain.get_watermark().height;
-        if is_useful && let Some(job) = self.opening.start_job(height, keys) {
+        if is_useful && let Some(job) = self.opening.start_job(height, input) {
             self.run_job(JobClass::Disk { height }, |store, _| {
                 StateEvent::Opened(job.run(store))
             });
@@ -185,8 +188,8 @@ impl LoadedState {
         self.has_replay_failed.then_some(self.replay_height)
     }
 
-    pub(crate) fn drain_actions(&mut self) -> impl Iterator<Item = StateAction> {
-        self.actions.drain(..)
+    pub(crate) fn take_actions(&mut self) -> Vec<StateAction> {
+        std::mem::take(&mut self.actions)
     }
 
     /// Returns whether `version` is committed, or is staged with the build of `live`.
@@ -314,8 +317,12 @@ impl LoadedState {
     ) -> Result {
         match event {
             StateEvent::Opened(result) => {
-                if let Err(error) = self.opening.finish_job(result) {
-                    report_store_error(&self.storage, &error);
+                let height = result.height();
+                match self.opening.finish_job(result) {
+                    Ok(buckets) => self
+                        .actions
+                        .push(StateAction::ShareBuckets(height, buckets)),
+                    Err(error) => _ = report_store_error(&self.storage, &error),
                 }
             }
             StateEvent::Staged(results) => {

@@ -32,6 +32,11 @@ pub(crate) fn collect_store_metrics(store: &Store, storage: &Storage, metrics: &
             counts.byte_count,
         ),
         (
+            "imported_buckets",
+            "Buckets that another replica has read and sent.",
+            counts.imported_count,
+        ),
+        (
             "merged_bytes",
             "Bytes that merges have written to segment files.",
             storage.count_merged_bytes(),

@@ -60,6 +60,8 @@ pub struct ReadCounts {
     pub bucket_count: u64,
     /// Their size.
     pub byte_count: u64,
+    /// Number of buckets that another replica has read for this one.
+    pub imported_count: u64,
 }
 
 impl Store {

@@ -15,6 +15,7 @@ mod overlay;
 mod position;
 mod prove;
 mod reads;
+mod sharing;
 mod snapshot;
 mod sparse;
 mod update;
@@ -34,6 +35,7 @@ pub(crate) use self::{
     open::OpenKeys,
     prove::prove_paged_key,
     reads::{BucketReads, Stall, complete_attempt},
+    sharing::{SharedBucket, SharedBuckets},
     snapshot::Snapshot,
     sparse::Stub,
     update::NodeChange,

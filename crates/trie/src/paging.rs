@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 use crate::{
     Store, StoreError,
     merge::SerialReader,
-    paged::{BucketReads, Stall},
+    paged::{BucketReads, SharedBucket, SharedBuckets, Stall},
     reader::Reader,
     record::{RecordRef, Slot, ValuePool, compare_keys},
     shape::PrefixRange,
@@ -102,7 +102,8 @@ impl Store {
     }
 
     /// Reads the buckets of `keys` into the cache, so that later calls probably need no file.
-    pub fn open_keys(&self, keys: &[Key]) -> Result<(), StoreError> {
+    /// Returns the buckets that it has read, for another replica's [`Self::import_buckets`].
+    pub fn open_keys(&self, keys: &[Key]) -> Result<Bytes, StoreError> {
         let check_key = |key| self.layout.check_key(key).map(|()| (key.get_prefix(), key));
         let groups = self
             .layout
@@ -110,10 +111,27 @@ impl Store {
         let tasks = (self.stripes.iter().zip(groups))
             .filter(|(stripe, keys)| !stripe.is_resident() && !keys.is_empty())
             .map(|(stripe, keys)| (stripe, sort_keys(keys.into_iter())));
-        self.run_attempts(tasks.collect(), keys.len(), |(stripe, keys), reads| {
-            stripe.view_open_keys(keys, reads, |_, _, _| Ok(()))
+        let parts = self.run_attempts(tasks.collect(), keys.len(), |(stripe, keys), reads| {
+            stripe.view_open_keys(keys, reads, |_, table, keys| Ok(table.export_buckets(keys)))
         })?;
-        Ok(())
+        Ok(parts.concat().into())
+    }
+
+    /// Caches the buckets in a result of [`Self::open_keys`] that have this store's hashes, and
+    /// ignores the others. It reads no file, and `bytes` need not be trusted.
+    pub fn import_buckets(&self, bytes: &[u8]) {
+        let shared = SharedBuckets::decode(bytes);
+        let mut buckets = shared.hash_buckets();
+        buckets.retain(|it| self.layout.get_partition_range().covers(it.range));
+        let find_stripe = |bucket: &SharedBucket<'_>| self.layout.find_stripe(bucket.range.first);
+        let bucket_count: u64 = buckets
+            .chunk_by(|left, right| find_stripe(left) == find_stripe(right))
+            .map(|buckets| (&self.stripes[find_stripe(&buckets[0])], buckets))
+            .filter(|(stripe, _)| !stripe.is_resident())
+            .map(|(stripe, buckets)| stripe.import_buckets(buckets))
+            .sum();
+        self.read_counts.lock().imported_count += bucket_count;
+        self.trim_caches();
     }
 
     /// Returns the hashes of the paged buckets that `version` changed, hashing it if necessary:

@@ -16,7 +16,7 @@ use crate::{
     encoding::{Entry, apply_entries},
     hash_tree::HashTree,
     node::is_leaf,
-    paged::{BucketReads, NodeChange, OpenKeys, PagedTable, Stall},
+    paged::{BucketReads, NodeChange, OpenKeys, PagedTable, SharedBucket, Stall},
     path::Path,
     record::RecordRef,
     shape::PrefixRange,
@@ -188,6 +188,15 @@ impl Stripe {
         let result = result.and_then(|open_keys| Ok(visit(&contents.cursor, table, &open_keys)?));
         *self.usage.lock() = table.measure_memory();
         result
+    }
+
+    /// Caches those of a peer's `buckets` that match the paged table, and returns their number.
+    pub(crate) fn import_buckets(&self, buckets: &[SharedBucket<'_>]) -> u64 {
+        let mut contents = self.contents.write();
+        let table = contents.table.as_paged_mut();
+        let bucket_count = table.import_buckets(buckets);
+        *self.usage.lock() = table.measure_memory();
+        bucket_count
     }
 
     /// Evicts buckets of the paged table until its cache takes at most `limit_bytes`.

@@ -202,8 +202,8 @@ fn requested_status_names_what_each_slice_lacks() {
     }
 }
 
-#[test]
-fn only_subscribed_replicas_get_the_changed_keys_that_no_read_brings_them() {
+/// Checks the indexes of the keys that each replica gets, if replica 0 answers the slice's read.
+fn check_opened_keys(subscriptions: &[(u16, bool)], expected: &[(u16, Vec<u8>)]) {
     let mut cluster = Cluster::new(0, 1, ShardOptions::default());
     let list_transactions =
         |operation, keys: std::ops::Range<u8>| keys.map(move |key| vec![operation, key]);
@@ -211,7 +211,7 @@ fn only_subscribed_replicas_get_the_changed_keys_that_no_read_brings_them() {
         .chain(list_transactions(toy::CREDIT, 20..40))
         .chain(list_transactions(toy::READ, 40..60));
     cluster.block = toy::build_block(2, &Vec::from_iter(transactions));
-    for (replica, is_subscribed) in [(0, true), (1, true), (2, true), (2, false)] {
+    for &(replica, is_subscribed) in subscriptions {
         cluster.deliver_packet(Packet {
             from: get_replica(replica),
             to: NodeId::Shard(0),
@@ -225,14 +225,22 @@ fn only_subscribed_replicas_get_the_changed_keys_that_no_read_brings_them() {
         _ => None,
     });
     let sent = Vec::from_iter(sent);
-    let list_keys = |indexes: &mut dyn Iterator<Item = u8>| {
-        let keys = indexes.map(toy::derive_key);
-        Vec::from_iter(keys.filter(|key| cluster.topology.partitioning.find_partition(key) == 0))
+    let derive_keys = |(replica, indexes): &(u16, Vec<u8>)| {
+        let keys = indexes.iter().copied().map(toy::derive_key);
+        let keys = keys.filter(|key| cluster.topology.partitioning.find_partition(key) == 0);
+        (get_replica(*replica), Vec::from_iter(keys))
     };
-    let expected = [
-        (get_replica(0), list_keys(&mut (20..40))),
-        (get_replica(1), list_keys(&mut (20..40).chain(0..20))),
-    ];
-    assert_eq!(sent, expected);
+    assert_eq!(sent, Vec::from_iter(expected.iter().map(derive_keys)));
     assert_eq!(take_requests(&mut cluster)[0].0, 0);
+}
+
+#[test]
+fn subscribed_reader_alone_gets_the_changed_keys_that_its_read_lacks() {
+    check_opened_keys(&[(0, true), (1, true)], &[(0, (20..40).collect())]);
+}
+
+#[test]
+fn subscribed_replicas_get_all_changed_keys_if_the_reader_is_resident() {
+    let expected = [(1, (20..40).chain(0..20).collect())];
+    check_opened_keys(&[(1, true), (2, true), (2, false)], &expected);
 }

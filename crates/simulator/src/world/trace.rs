@@ -134,6 +134,9 @@ fn describe_message(message: &Message) -> String {
         Message::CatchUp(bytes) => format!("catch-up of {} bytes", bytes.len()),
         Message::KeySubscription { is_subscribed } => format!("key subscription {is_subscribed}"),
         Message::OpenKeys { height, keys } => format!("{} keys of height {height}", keys.len()),
+        Message::OpenBuckets { height, buckets } => {
+            format!("{} bytes of buckets of height {height}", buckets.len())
+        }
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(

@@ -22,12 +22,8 @@ pub(super) fn run_job(
 impl Replica {
     pub(super) fn perform_state_actions(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
         let load_count = self.slot.load_count();
-        for action in self
-            .slot
-            .get_loaded_mut()
-            .into_iter()
-            .flat_map(LoadedState::drain_actions)
-        {
+        let actions = self.slot.get_loaded_mut().map(LoadedState::take_actions);
+        for action in actions.unwrap_or_default() {
             match action {
                 StateAction::Run(class, job) => {
                     run_job(outbox, class, move || Event::State(load_count, job()))
@@ -35,6 +31,10 @@ impl Replica {
                 StateAction::RecordStage(session, stage) => outbox.record_stage(session, stage),
                 StateAction::ReportProgress => {
                     self.coordinators.record_progress(self.epochs.promise())
+                }
+                StateAction::ShareBuckets(height, buckets) => {
+                    let record = self.slot.get_durable_record();
+                    self.sharing.send_buckets(record, height, &buckets, outbox)
                 }
                 StateAction::CountInvalidOutput => self.counters.invalid_output_count += 1,
                 StateAction::RequestRepair(request, target) => {

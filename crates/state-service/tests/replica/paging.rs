@@ -225,6 +225,32 @@ fn keys_of_a_preloaded_batch_are_opened_before_it_is_ordered() {
 }
 
 #[test]
+fn buckets_of_one_replicas_read_spare_the_others_their_disks() {
+    let mut cluster = create_paged_cluster(3);
+    let attempt = cluster.announce_next_block();
+    (0..3).for_each(|index| cluster.send_read(index, &attempt, 0, &list_keys()[..1]));
+    let replies = [0, 1, 2].map(|index| cluster.take_read_replies(index, &attempt));
+    assert!(replies[0][0].is_ok() && replies.iter().all(|it| *it == replies[0]));
+    let counts = [0, 1, 2]
+        .map(|index| ["bucket_reads", "imported_buckets"].map(|it| cluster.get_metric(index, it)));
+    assert_eq!(counts, [[1, 0], [0, 1], [0, 1]]);
+}
+
+#[test]
+fn replicas_divide_the_keys_of_a_preloaded_batch() {
+    let mut cluster = create_paged_cluster(3);
+    let keys = KeyList::from_keys(&list_keys()[..1]);
+    let read_counts = [0, 1, 2].map(|index| {
+        cluster.nodes[index].deferred_classes = vec![JobClass::Disk { height: u64::MAX }];
+        cluster.send_message(SHARD, index, Message::StoreKeys(keys.clone()));
+        // Its result is withheld, so that no peer gets the bucket.
+        cluster.nodes[index].deferred_jobs.remove(0)();
+        cluster.get_metric(index, "bucket_reads")
+    });
+    assert_eq!(read_counts.iter().sum::<u64>(), 1);
+}
+
+#[test]
 fn parked_read_does_not_repeat_the_reads_that_open_its_keys() {
     let mut cluster = create_paged_cluster(1);
     let parent = cluster.announce_next_block();

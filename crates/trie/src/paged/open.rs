@@ -23,7 +23,7 @@ pub(super) const HASHED_BUCKET_COUNT: usize = 32;
 /// A bucket, and the sorted records in it whose keys a call needs. Their values do not matter here.
 pub(super) type Group<'a> = (Location, &'a [RecordRef<'a>]);
 
-fn get_prefix((key, _): &RecordRef<'_>) -> u64 {
+pub(super) fn get_prefix((key, _): &RecordRef<'_>) -> u64 {
     key.get_prefix()
 }
 
@@ -82,7 +82,7 @@ impl ExpandedBuckets {
 impl PagedTable {
     /// Returns the bucket at `location` as the cache has it, or else as the one stub in `closed`.
     #[inline]
-    fn view_bucket<'a>(
+    pub(super) fn view_bucket<'a>(
         &'a self,
         location: Location,
         closed: &'a mut Option<Stub>,
@@ -173,7 +173,10 @@ impl PagedTable {
     ) -> Result<Option<OpenKeys<'a>>, Stall> {
         let groups = self.group_by_bucket(records, get_prefix);
         let is_open = self.select_closed_groups(&groups, reads)?.is_empty();
-        Ok(is_open.then_some(OpenKeys(groups)))
+        Ok(is_open.then_some(OpenKeys {
+            groups,
+            read_groups: Vec::new(),
+        }))
     }
 
     /// Caches the keys of sorted `records`, and returns their buckets. It evicts nothing.
@@ -183,16 +186,17 @@ impl PagedTable {
         reads: &mut BucketReads,
     ) -> Result<OpenKeys<'a>, Stall> {
         let groups = self.group_by_bucket(records, get_prefix);
-        for batch in self
-            .select_closed_groups(&groups, reads)?
-            .chunks(HASHED_BUCKET_COUNT)
-        {
+        let read_groups = self.select_closed_groups(&groups, reads)?;
+        for batch in read_groups.chunks(HASHED_BUCKET_COUNT) {
             let buckets = self.expand_stubs(batch, reads)?;
             for (&(location, _), bucket) in batch.iter().zip(buckets.list_buckets()) {
                 self.cache_bucket(location, bucket);
             }
         }
-        Ok(OpenKeys(groups))
+        Ok(OpenKeys {
+            groups,
+            read_groups,
+        })
     }
 
     pub(super) fn cache_bucket(&mut self, location: Location, bucket: OpenBucket<'_>) {
@@ -353,7 +357,7 @@ impl PagedTable {
         keys: &OpenKeys<'_>,
         mut visit: impl FnMut(&Key, &'a [u8]),
     ) {
-        for &(location, keys) in &keys.0 {
+        for &(location, keys) in &keys.groups {
             let bucket = self.cache.get_bucket(self.get_bucket(location).slot);
             let mut records = bucket.unwrap_or_default().list_records().peekable();
             for &(key, _) in keys {
@@ -378,4 +382,8 @@ impl PagedTable {
 }
 
 /// Keys that are under no stub, for as long as the table's lock is held and nothing is evicted.
-pub(crate) struct OpenKeys<'a>(pub(super) Vec<Group<'a>>);
+pub(crate) struct OpenKeys<'a> {
+    pub(super) groups: Vec<Group<'a>>,
+    /// Those of `groups` whose bucket this call has read from its file.
+    pub(super) read_groups: Vec<Group<'a>>,
+}

@@ -125,6 +125,7 @@ impl BucketReads {
         ReadCounts {
             bucket_count: reads.len() as u64,
             byte_count: reads.iter().map(|read| read.length as u64).sum(),
+            imported_count: 0,
         }
     }
 }

@@ -84,7 +84,7 @@ impl PagedTable {
         min_depth: u32,
         reads: &mut BucketReads,
     ) -> Result<Vec<NodeChange>, Stall> {
-        let groups = self.open_keys(changes, reads)?.0;
+        let groups = self.open_keys(changes, reads)?.groups;
         let (mut locations, mut node_changes) = (
             Vec::with_capacity(groups.len()),
             Vec::with_capacity(groups.len()),

@@ -100,6 +100,48 @@ fn a_cold_key_costs_one_read_from_its_opening_to_its_root() {
 }
 
 #[test]
+fn imported_buckets_replace_the_reads_and_join_those_that_are_partly_open() {
+    let [reader, mut chain] = [(); 2].map(|()| Chain::new(KEY_COUNT, MEMORY_LIMIT));
+    let mut keys = chain.keys.clone();
+    keys.sort();
+    // Each store has opened other keys of the same buckets.
+    let select_keys = |first: usize| Vec::from_iter(keys[first..300].iter().step_by(7).copied());
+    let mut shared_keys = select_keys(0);
+    shared_keys.extend(draw_keys(&mut chain.rng, 30, 0.0));
+    reader.store.open_keys(&select_keys(2)[..10]).unwrap();
+    chain.store.open_keys(&select_keys(4)).unwrap();
+    let read_count = chain.count_reads();
+    let buckets = reader.store.open_keys(&shared_keys).unwrap();
+    assert_eq!(reader.store.open_keys(&shared_keys).unwrap().len(), 0);
+    chain.store.import_buckets(&buckets);
+    shared_keys.extend(select_keys(4));
+    check_records(&chain.store, GENESIS, &chain.records, &shared_keys);
+    chain.commit_block(&create_credits(&shared_keys));
+    assert_eq!(chain.count_reads(), read_count);
+    chain.check_state(&chain.store);
+}
+
+#[test]
+fn p2_outdated_or_altered_buckets_change_no_value() {
+    let [reader, mut chain] = [(); 2].map(|()| Chain::new(KEY_COUNT, MEMORY_LIMIT));
+    let keys = chain.keys[..4].to_vec();
+    let buckets = reader.store.open_keys(&keys[..3]).unwrap();
+    for bit_index in 0..8 * buckets.len() {
+        let mut altered = buckets.to_vec();
+        altered[bit_index / 8] ^= 1 << (bit_index % 8);
+        chain.store.import_buckets(&altered[..]);
+        chain.store.import_buckets(&buckets[..bit_index / 8]);
+    }
+    chain.check_state(&chain.store);
+    let outdated = reader.store.open_keys(&keys[3..]).unwrap();
+    chain.commit_block(&create_credits(&keys));
+    let imported_count = chain.store.get_read_counts().imported_count;
+    chain.store.import_buckets(&outdated);
+    assert_eq!(chain.store.get_read_counts().imported_count, imported_count);
+    chain.check_state(&chain.store);
+}
+
+#[test]
 fn the_keys_of_one_stripe_can_use_the_whole_cache() {
     let chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
     let stripe = chain.files.layout.list_stripe_ranges().next().unwrap();

@@ -1,0 +1,78 @@
+//! Dividing the reads of cold keys among the voters of a partition. See `journal/cold-keys.md`.
+//!
+//! One replica reads each bucket and sends it to the others. Nothing waits for such a message: a
+//! staging reads what it still lacks.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use kiroa_protocol::{Message, Outbox};
+use kiroa_storage::Identity;
+use kiroa_types::{Key, KeyList, MembershipRecord, NodeId};
+
+use crate::Replica;
+
+/// A peer whose link has this much in transit gets no buckets, since its own disk is then faster.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
+
+pub(crate) struct Sharing {
+    partition: u16,
+    replica: u16,
+    unreachable: BTreeSet<NodeId>,
+}
+
+impl Sharing {
+    pub(crate) fn new(identity: &Identity) -> Self {
+        Self {
+            partition: identity.partition,
+            replica: identity.replica,
+            unreachable: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn set_reachability(&mut self, peer: NodeId, is_reachable: bool) {
+        match is_reachable {
+            true => self.unreachable.remove(&peer),
+            false => self.unreachable.insert(peer),
+        };
+    }
+
+    fn get_node(&self, replica: u16) -> NodeId {
+        let partition = self.partition;
+        NodeId::State { partition, replica }
+    }
+
+    /// Lists the other reachable voters of `record`.
+    fn list_peers(&self, record: Option<&MembershipRecord>) -> BTreeSet<u16> {
+        let sets = record.into_iter().flat_map(MembershipRecord::list_sets);
+        (sets.flat_map(|set| set.voters.iter().copied()))
+            .filter(|&it| it != self.replica && !self.unreachable.contains(&self.get_node(it)))
+            .collect()
+    }
+
+    /// Returns this replica's share of `keys`, all of which its peers have received too.
+    pub(crate) fn select_keys(&self, record: Option<&MembershipRecord>, keys: &KeyList) -> KeyList {
+        let peers = self.list_peers(record);
+        let rank = peers.range(..self.replica).count();
+        let is_own = |key: &Key| usize::from(key.0[31]) % (peers.len() + 1) == rank;
+        KeyList::from_keys(&Vec::from_iter(
+            keys.as_keys().iter().copied().filter(is_own),
+        ))
+    }
+
+    /// Sends the peers the `buckets` that this replica has read for the block at `height`.
+    pub(crate) fn send_buckets(
+        &self,
+        record: Option<&MembershipRecord>,
+        height: u64,
+        buckets: &Bytes,
+        outbox: &mut Outbox<Replica>,
+    ) {
+        for peer in self.list_peers(record.filter(|_| !buckets.is_empty())) {
+            let (peer, buckets) = (self.get_node(peer), buckets.clone());
+            if outbox.backlogs().count_bytes(peer) < MAX_BACKLOG_BYTES {
+                outbox.send_message(peer, Message::OpenBuckets { height, buckets });
+            }
+        }
+    }
+}
