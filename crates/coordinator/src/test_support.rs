@@ -74,6 +74,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
         is_log_stalled: false,
         is_demotion_awaited: false,
         window_bytes: u64::MAX,
+        read_rate: 0,
         heartbeat: HeartbeatId::default(),
         incarnation: 1,
         sequence: 1,

@@ -22,7 +22,8 @@ pub struct Assignment {
     /// Whether a slice waits for a run that the shard lacks. Otherwise the shard reports
     /// [`SliceFailure::RunMissing`](crate::SliceFailure::RunMissing) at once.
     pub are_runs_awaited: bool,
-    /// For each partition, the replicas that the coordinator considers prompt. It is advice: any
+    /// For each partition, the replicas that the coordinator considers prompt. The slices take its
+    /// entries in turn, so a faster replica may have several. It is advice: any
     /// replica either answers at the requested version or refuses.
     pub read_replicas: Vec<Vec<u16>>,
 }

@@ -415,6 +415,9 @@ pub struct ReplicaStatus {
     pub is_demotion_awaited: bool,
     /// The bytes of blocks whose outputs fit the replica's memory, if they all go to its partition.
     pub window_bytes: u64,
+    /// The bytes of open buckets that the replica's disk jobs yield in a millisecond; 0 if it has
+    /// read too few for a rate.
+    pub read_rate: u32,
 }
 
 impl ReplicaStatus {

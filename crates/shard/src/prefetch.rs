@@ -73,12 +73,12 @@ impl PartitionRead {
         advised: &[u16],
         rotation: usize,
     ) -> Self {
-        let (mut replicas, others): (Vec<_>, Vec<_>) = members
-            .iter_replicas()
-            .partition(|replica| advised.contains(replica));
-        let shift = rotation.checked_rem(replicas.len()).unwrap_or(0);
-        replicas.rotate_left(shift);
-        replicas.extend(others);
+        let (earlier, later) = advised.split_at(rotation.checked_rem(advised.len()).unwrap_or(0));
+        let mut replicas = Vec::from_iter(members.iter_replicas());
+        replicas.sort_by_key(|replica| {
+            let position = later.iter().chain(earlier).position(|it| it == replica);
+            position.unwrap_or(usize::MAX)
+        });
         Self {
             partition,
             values: keys.is_empty().then(ValueList::default),

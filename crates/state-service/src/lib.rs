@@ -30,6 +30,7 @@ mod checkpoints;
 mod collected;
 mod contributions;
 mod deadlines;
+mod disk_meter;
 mod epochs;
 mod error;
 mod fetched;

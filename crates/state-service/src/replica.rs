@@ -16,6 +16,7 @@ use self::{actions::run_job, recovery::Attachment};
 use crate::{
     catch_up::{CatchUp, CatchUpEvent, TransferProgress},
     deadlines::Deadlines,
+    disk_meter::DiskMeter,
     epochs::Epochs,
     error::{ReplicaError, Result, report_store_error},
     headers::is_header_chain,
@@ -46,7 +47,10 @@ kiroa_protocol::define_counters! {
 }
 
 /// The result of one of a [`Replica`]'s jobs.
-pub struct Completion(Box<Event>);
+pub struct Completion {
+    event: Box<Event>,
+    class: JobClass,
+}
 
 enum Event {
     Loaded(Result<Loaded>),
@@ -80,6 +84,7 @@ pub struct Replica {
     rules_fence: RulesFence,
     intake: Intake,
     sharing: Sharing,
+    disk_meter: DiskMeter,
     queries: Queries,
     catch_up: CatchUp,
     stop: Stop,
@@ -119,6 +124,7 @@ impl Replica {
             rules_fence: RulesFence::new(disk.rules.clone()),
             intake: Intake::new(partitioning, disk.identity.partition),
             sharing: Sharing::new(&disk.identity),
+            disk_meter: DiskMeter::default(),
             queries: Queries::default(),
             catch_up: CatchUp::new(&disk.identity, incarnation, &options),
             stop: Stop::default(),
@@ -170,6 +176,7 @@ impl Replica {
         outbox: &mut Outbox<Self>,
     ) -> Result {
         self.lease.advance_time(now);
+        self.disk_meter.advance_time(now);
         match input {
             Input::Message { from, .. } if !self.known_nodes.contains(&from) => {
                 self.counters.ignored_message_count += 1
@@ -179,7 +186,12 @@ impl Replica {
                 message: Message::PathProbe(probe),
             } => outbox.send_message(from, probe.into_reply()),
             Input::Message { from, message } => self.handle_message(now, from, message)?,
-            Input::Completion(Completion(event)) => self.handle_event(now, *event, outbox)?,
+            Input::Completion(Completion { event, class }) => {
+                if let JobClass::Disk { .. } = class {
+                    self.disk_meter.finish_job();
+                }
+                self.handle_event(now, *event, outbox)?
+            }
             Input::Request { id, request } => self.handle_request(now, id, request, outbox),
             Input::Reachability { peer, is_reachable } => {
                 self.sharing.set_reachability(peer, is_reachable);
@@ -426,6 +438,7 @@ impl Replica {
                     result.get_tag().session.height,
                 );
                 for buckets in result.buckets() {
+                    self.disk_meter.record_buckets(buckets.len());
                     self.sharing.send_buckets(record, height, buckets, outbox);
                 }
                 if let Some(state) = self.slot.get_loaded()
@@ -531,6 +544,7 @@ impl Replica {
             rules: self.rules_fence.rules(),
             intake: &self.intake,
             is_demotion_awaited: self.stop.is_demotion_awaited(),
+            read_rate: self.disk_meter.compute_rate(),
         };
         while self.is_attached()
             && let Some((recipient, status)) = self.coordinators.poll_status(deadlines, &sources)
@@ -688,6 +702,12 @@ impl Machine for Replica {
             self.epochs.durable_promise(),
         );
         self.counters.collect_metrics(metrics);
+        let help = "Bytes of open buckets that the disk jobs yield in a millisecond.";
+        metrics.add_gauge(
+            "bucket_read_rate",
+            help,
+            self.disk_meter.compute_rate().into(),
+        );
         self.intake.collect_metrics(metrics);
         self.catch_up.collect_metrics(metrics);
     }

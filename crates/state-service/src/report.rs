@@ -23,6 +23,7 @@ pub(crate) struct StatusSources<'a> {
     pub(crate) lease: &'a Lease,
     pub(crate) intake: &'a Intake,
     pub(crate) is_demotion_awaited: bool,
+    pub(crate) read_rate: u32,
 }
 
 impl StatusSources<'_> {
@@ -59,6 +60,7 @@ impl StatusSources<'_> {
             damage: state.and_then(LoadedState::get_damage).cloned(),
             is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
             is_demotion_awaited: self.is_demotion_awaited,
+            read_rate: self.read_rate,
             window_bytes: self.slot.options().pending_block_bytes / MEMORY_PER_BLOCK_BYTE,
         }
     }

@@ -1,18 +1,23 @@
 //! Which shards receive work, and which replicas receive reads.
 
 mod connectivity;
+mod read_shares;
 
 use std::collections::BTreeMap;
 
 use kiroa_protocol::{Build, ShardStatus, Timestamp, api::ApiError, get_epoch_owner};
 use kiroa_types::{BuildId, NodeId};
 
-use self::connectivity::select_connected;
+use self::{connectivity::select_connected, read_shares::divide_slices};
 use crate::{
     CoordinatorOptions,
     detector::{FailureDetector, PeerState, SampleHistory},
     replicas::{Partition, Replica, Replicas, get_durable_height},
 };
+
+/// A paged replica receives reads while it is at most this many blocks behind its peers. Being the
+/// last of them does not exclude it, since it may have the only fast disk.
+const MAX_READER_LAG_BLOCKS: u64 = 2;
 
 /// What a shard and `cluster.toml` say about it.
 #[derive(Default)]
@@ -199,18 +204,39 @@ impl Health {
         }
     }
 
-    /// Lists the replicas of each partition that should receive reads.
+    /// Lists the replicas of each partition that should receive the reads of the `slice_count` slices
+    /// at `height`.
     pub(crate) fn list_read_replicas(
         &self,
         now: Timestamp,
         epoch: u64,
         replicas: &Replicas,
+        height: u64,
+        slice_count: usize,
     ) -> Vec<Vec<u16>> {
         let is_prompt = |replica: &Replica| {
             let lags = self.replica_lags.get(&replica.node());
             replica.is_usable(now, epoch) && !lags.is_some_and(|lags| lags.is_slow())
         };
         let list_indexes = |partition: &Partition| {
+            let usable = partition
+                .iter_voters()
+                .filter(|it| it.is_usable(now, epoch));
+            let statuses = Vec::from_iter(usable.filter_map(|it| Some((it.index(), it.status()?))));
+            if statuses.iter().any(|(_, status)| status.read_rate > 0) {
+                let heights = statuses
+                    .iter()
+                    .map(|(_, status)| get_durable_height(status));
+                let min_height = heights
+                    .fold(0, u64::max)
+                    .saturating_sub(MAX_READER_LAG_BLOCKS);
+                let current = statuses
+                    .iter()
+                    .filter(|it| get_durable_height(it.1) >= min_height);
+                let rates =
+                    Vec::from_iter(current.map(|(index, status)| (*index, status.read_rate)));
+                return divide_slices(&rates, height, slice_count);
+            }
             let prompt = partition.iter_voters().filter(|it| is_prompt(it));
             prompt.map(Replica::index).collect()
         };

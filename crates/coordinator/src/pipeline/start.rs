@@ -141,8 +141,13 @@ fn start_attempt(
     }
     let (mut assignment, unsupplied) =
         placer.place_block(block, attempts.get_retired(&id), &selection, health)?;
-    assignment.read_replicas =
-        health.list_read_replicas(context.now, context.epoch, context.replicas);
+    assignment.read_replicas = health.list_read_replicas(
+        context.now,
+        context.epoch,
+        context.replicas,
+        id.height,
+        block.runs.len(),
+    );
     let executor = placer.select_executor(&selection, options);
     // One slice needs no message at all unless it overlaps with its parent.
     let is_chained = block.runs.len() > 1 || !sessions.is_runnable(session);

@@ -52,6 +52,7 @@ fn create_status() -> Message {
         is_log_stalled: false,
         is_demotion_awaited: false,
         window_bytes: u64::MAX,
+        read_rate: 0,
     }))
 }
 

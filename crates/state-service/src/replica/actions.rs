@@ -5,6 +5,7 @@ use kiroa_protocol::{JobClass, Message, Outbox, Timestamp};
 use super::{Completion, Event, Replica};
 use crate::{
     catch_up::CatchUpAction,
+    disk_meter::DiskMeter,
     intake::IntakeAction,
     queries::{Answer, QueryAction},
     reads::ReadAction,
@@ -16,7 +17,23 @@ pub(super) fn run_job(
     class: JobClass,
     job: impl FnOnce() -> Event + Send + 'static,
 ) {
-    outbox.run_job(class, move || Completion(Box::new(job())));
+    outbox.run_job(class, move || Completion {
+        event: Box::new(job()),
+        class,
+    });
+}
+
+/// As [`run_job`], for a job that may be of the class [`JobClass::Disk`].
+fn run_metered_job(
+    outbox: &mut Outbox<Replica>,
+    disk_meter: &mut DiskMeter,
+    class: JobClass,
+    job: impl FnOnce() -> Event + Send + 'static,
+) {
+    if let JobClass::Disk { .. } = class {
+        disk_meter.start_job();
+    }
+    run_job(outbox, class, job)
 }
 
 impl Replica {
@@ -26,13 +43,16 @@ impl Replica {
         for action in actions.unwrap_or_default() {
             match action {
                 StateAction::Run(class, job) => {
-                    run_job(outbox, class, move || Event::State(load_count, job()))
+                    run_metered_job(outbox, &mut self.disk_meter, class, move || {
+                        Event::State(load_count, job())
+                    })
                 }
                 StateAction::RecordStage(session, stage) => outbox.record_stage(session, stage),
                 StateAction::ReportProgress => {
                     self.coordinators.record_progress(self.epochs.promise())
                 }
                 StateAction::ShareBuckets(height, buckets) => {
+                    self.disk_meter.record_buckets(buckets.len());
                     let record = self.slot.get_durable_record();
                     self.sharing.send_buckets(record, height, &buckets, outbox)
                 }
@@ -51,7 +71,9 @@ impl Replica {
         for action in self.intake.drain_actions() {
             match action {
                 IntakeAction::Read(ReadAction::Run(job)) => {
-                    run_job(outbox, job.select_class(), || Event::Read(job.run()))
+                    run_metered_job(outbox, &mut self.disk_meter, job.select_class(), || {
+                        Event::Read(job.run())
+                    })
                 }
                 IntakeAction::Read(ReadAction::Reply(shard, reply)) => {
                     outbox.send_message(shard, reply)
