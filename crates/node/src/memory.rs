@@ -40,7 +40,7 @@ const MAX_BUFFER_BYTES: u64 = 1 << 30;
 pub(crate) struct MemoryBudget {
     /// The retained versions and the uncommitted blocks.
     pub(crate) version_bytes: u64,
-    /// The half of those that uncommitted blocks may take, and the buffers. It is at most half of
+    /// Uncommitted blocks: half of the versions' eighth, and the buffers' eighth. It is at most half of
     /// `store_bytes`, whose cache must keep the buckets of those blocks until they are hashed.
     pub(crate) pending_bytes: u64,
     /// The records, indexes and caches.
@@ -61,7 +61,7 @@ impl MemoryBudget {
         let store_bytes = total_bytes - BASE_BYTES - version_bytes - buffer_bytes;
         Self {
             version_bytes,
-            pending_bytes: (version_bytes / 2 + buffer_bytes).min(store_bytes / 2),
+            pending_bytes: (total_bytes / 16 * 3).min(store_bytes / 2),
             store_bytes,
         }
     }
@@ -89,7 +89,7 @@ mod tests {
         for (total_mib, expected_mib) in [
             (224, [28, 4, 8]),
             (1024, [128, 192, 608]),
-            (16_384, [512, 1280, 14_688]),
+            (16_384, [512, 3072, 14_688]),
         ] {
             let budget = MemoryBudget::new(total_mib << 20, 512 << 20);
             assert_eq!(

@@ -466,7 +466,6 @@ fn a_stalled_block_does_not_repeat_the_backlog_behind_it() {
     assert_eq!(coverage.get_count("node.attempt_retries"), 0);
 }
 
-/// P5: the lowest block starts whatever its size, and later ones only within both bounds.
 #[test]
 fn backlog_starts_only_within_the_memory_of_the_replicas() {
     for (byte_count, is_concurrent) in [(16 << 20, true), (0, false)] {
@@ -483,6 +482,7 @@ fn backlog_starts_only_within_the_memory_of_the_replicas() {
     }
 }
 
+/// P5: the lowest block starts whatever its size, and later ones only within both bounds.
 #[test]
 fn backlog_starts_only_within_the_bounds_on_blocks_and_bytes() {
     for (depth, byte_count, is_concurrent) in
