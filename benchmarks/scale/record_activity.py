@@ -27,6 +27,9 @@ THREAD_PATTERNS = {
     DISK: "log-|read-|jbd2",
 }
 SWITCH = re.compile(r"\[(\d+)\] +(\d+)\.(\d{6}):.*prev_comm=(.*) prev_pid=(\d+) .*prev_state=(\w+)")
+# A thread that reads segments waits for the disk in this system call.
+RING_CALL = re.compile(r"(\d+)\.(\d{6}): +syscalls:sys_(enter|exit)_io_uring_enter")
+EVENTS = "sched:sched_switch,syscalls:sys_enter_io_uring_enter,syscalls:sys_exit_io_uring_enter"
 
 
 @cache
@@ -43,7 +46,12 @@ def list_changes(lines: Iterable[str]) -> list[tuple[int, int, int]]:
     changes, boot_time_us = [], (time.time_ns() - time.monotonic_ns()) // 1000
     switch_times_us: dict[str, int] = {}
     sync_times_us: dict[str, int] = {}
-    for match in filter(None, map(SWITCH.search, lines)):
+    for line in lines:
+        if not (match := SWITCH.search(line)):
+            if call := RING_CALL.search(line):
+                time_us = boot_time_us + int(call[1] + call[2])
+                changes.append((time_us, DISK, 1 if call[3] == "enter" else -1))
+            continue
         core, seconds, fraction, name, thread, state = match.groups()
         end_us, activity = boot_time_us + int(seconds + fraction), classify_thread(name)
         start_us = sync_times_us.pop(thread, switch_times_us.get(core, end_us))
@@ -76,11 +84,11 @@ def main() -> None:
     output = parser.parse_args().output
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         trace = f"{directory}/perf.data"
-        flags = "-q -a -B -N -k CLOCK_MONOTONIC --no-bpf-event -e sched:sched_switch -o"
+        flags = f"-q -a -B -N -k CLOCK_MONOTONIC --no-bpf-event -e {EVENTS} -o"
         recorder = subprocess.Popen(["perf", "record", *flags.split(), trace])
         signal.signal(signal.SIGTERM, lambda *_: recorder.send_signal(signal.SIGINT))
         recorder.wait()
-        command = ["perf", "script", "-F", "trace:cpu,time,trace", "-i", trace]
+        command = ["perf", "script", "-F", "trace:cpu,time,event,trace", "-i", trace]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
             rows = sum_activities(list_changes(reader.stdout or []))
     with lzma.open(output, "wt", preset=1) as file:
