@@ -71,7 +71,8 @@ mod tests {
         };
         assert_eq!(run_blocks(1, 0, 0), 0);
         assert_eq!(run_blocks(10, 20, 400_000), 20_000);
-        assert!((1800..2400).contains(&run_blocks(30, 200, 400_000)));
+        // A halving during a job misses the bytes of that job.
+        assert!((2000..2600).contains(&run_blocks(30, 200, 400_000)));
         assert_eq!(run_blocks(30, 200, 0), 0);
     }
 }

@@ -44,10 +44,10 @@ mod tests {
         ] {
             let rates = Vec::from_iter((0..).zip(rates));
             for slice_count in [1, 4, 16] {
-                let readers = (0..1000).flat_map(|it| divide_slices(&rates, it, slice_count));
+                let readers = (0..10_000).flat_map(|it| divide_slices(&rates, it, slice_count));
                 let mut counts = [0; 3];
                 readers.for_each(|reader| counts[usize::from(reader)] += 1);
-                let percentages = counts.map(|count| (count / slice_count + 5) / 10);
+                let percentages = counts.map(|count| (count / slice_count + 50) / 100);
                 assert_eq!(percentages, expected_percentages, "{slice_count} slices");
             }
         }
