@@ -28,6 +28,40 @@ A slice reads from one replica, and never reads the keys that it only credits. W
 Read-only keys are left out, because only the reading replica needs them. The keys of a preloaded batch already go to every replica, which opens
 them all. The gain of the hints by themselves is not measured.
 
+## One read for all replicas
+
+Each of three replicas read the bucket of every changed key: 3.33 reads for a transfer on each disk, where the partition needs 4 in all.
+
+| option | result |
+|---|---|
+| A filter for absent keys | Saves a tenth, and its answers are not checked against the tree. Not built. |
+| Each replica reads a third of every slice's keys, and waits for the other two thirds | The reader needs all of its keys, so this adds a hop to each read, and a timeout for each peer. Not built. |
+| Each replica reads its own share first, and then the others' until their buckets arrive | Needs no timeout, but all three finish at once and would repeat each other's last jobs. Not built. |
+| **The replica that answers a slice's read also opens its credited keys, and sends the open buckets to its peers** | Chosen. The buckets leave before the read's reply, so they normally arrive before the output, and nothing waits for them. A staging reads what it lacks. |
+
+An open bucket is a Merkle proof, so the receiver trusts nothing: it hashes about 6 nodes instead of 48, and compares the result with its own bucket hash. A bucket that changed in
+between is dropped. One check was not obvious. A lone leaf's hash is the same at every depth, so a leaf below a branch with an empty side would match and still
+present its true position as empty. Such a branch is refused.
+
+With 5 billion keys at base load, reads fell from 3.31 to 1.47 a transfer on each replica, and the replicas' CPU from 310 to 229 µs. The messages of a block grew from 18 to 48 MB.
+That is one run each, and both had a backlog.
+
+## Disks of different speeds
+
+That run was meant to show why base load took 260 ms. It took 10.3 s before the sharing, and 7.7 s with it. The guesses had been serial phases, two cores, and suspicions.
+`/proc/diskstats` showed another cause: 30 disks answered in 1.4 to 3.9 ms and were 7 to 24% busy, but 18 took 12 to 42 ms, and those that were saturated did 5,500 to 15,400 reads a second.
+`fio` had been run on one partition's three machines, and its 110,000 is the speed of the better kind. Each block waits for the slowest of 16 partitions, and one had three slow disks.
+The run also showed that replica 0 read 7,700 buckets a second and the others 4,200: under a backlog a block has four slices, and slice `i` read replica `i mod 3`.
+
+| option | result |
+|---|---|
+| Hedged reads | Already there: 3,464 in that run. The second replica lacks the credited keys, so all three read them while staging. |
+| Leave out the replica that is usually last | Already there, and it cannot tell a slow disk from a slow processor beside the only fast disk. |
+| A periodic probe of random buckets | A probe that tells 10,000 from 100,000 needs about 500 reads. Not built. |
+| **Shares in proportion to the measured rate** | Chosen. A replica reports the bytes that its disk jobs opened for each millisecond in which any was pending. A 32nd of the fastest share keeps measuring a slow one. |
+
+The keys of a preloaded batch are still divided equally, since the replicas do not know each other's rates.
+
 ## Failed reads
 
 The first version of the repair asked a peer for the segment at the replica's committed version and nothing else. A replica that cannot hash stays at that

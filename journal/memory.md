@@ -42,3 +42,21 @@ uncommitted blocks. The tables took about 190 MB, and the allocator kept most of
 
 The live heap now peaks at 620 MB. On an idle machine, alternately, with 60 blocks at 100 ms, the mean peak of the four
 nodes fell from 1,311, 1,324 and 1,325 MB to 1,127, 1,148 and 1,134 MB.
+
+## A backlog under a small limit
+
+**Problem.** With `storage.memory_bytes` of 224 MiB, a node reached 248 to 317 under a backlog. The leader started up to 112 blocks and 448 MiB, whatever the replicas' memory. Their
+buckets also evicted each other from the cache before they were hashed. With 256 MiB, 4 million keys and 150 unpaced blocks of 2,000 on an overloaded machine, one run each:
+
+| `coordinator.pipeline_bytes` | peak memory, MiB | reads a transfer on each replica |
+|---|---|---|
+| 448 MiB | 218 | 7.1 |
+| 2 MB | 198 | 4.9 |
+
+| option | assessment |
+|---|---|
+| A replica drops the outputs that exceed its memory | The leader retries them, which adds load. |
+| The coordinator reads `storage.memory_bytes` | The default depends on the replica's host. |
+| **Each replica reports a window in bytes of blocks, and the leader takes the smallest** | Chosen. |
+
+A transfer of 175 bytes takes about 600 as outputs and a staged version, and 1,200 in the cache, so a byte counts as ten. The window does not bound a replica that lags behind the commits.

@@ -51,6 +51,16 @@ are only rough upper bounds. No run on an idle machine exists yet.
   The list now follows the installation.
 - **A resident start need not read the indexes.** It ignored a flipped bit there, so whether a directory was damaged depended on the memory limit.
 
+## Pieces in flight
+
+A transfer requested a piece only once the previous one had arrived. A piece of 3.2 MB took 46 ms, of which the source merged for 18, so 13.2 GB needed over 190 s.
+
+| option | result |
+|---|---|
+| The source prepares the next piece while it sends one | Saves the 18 ms, but one source then spends most of a core on it, and every commit needs that source. Not built. |
+| Several cursors, one for each part of the key space | The manifest of a transfer would have gaps. Not built. |
+| **Three requests in flight, for the prefixes that the last two pieces predict** | Chosen. They go to the peer with the fewest, so each source does half. The cursor, the files and the messages are unchanged, and a wrong prediction only wastes two pieces. |
+
 ## Left open
 
 - A merge hashes all of its records, on one thread. That dominates the profile, and bounds both the merge rate and a transfer's.
