@@ -62,3 +62,21 @@ threshold of early outputs, and are unchanged.
 |---|---|
 | Several rounds, as the early outputs arrive | Each round rehashes the upper levels and merges all keys again. One round already fills the executor's time. |
 | Early outputs for the smaller slices of whole blocks | By estimate 7 ms of 200 on separate machines, for 12 more messages for each of up to 64 slices. |
+
+## What remains on one machine
+
+[The manual](../docs/performance.md#one-machine) has the runs of `c7bc09df` against `3e42cad`: ratios of 0.54, 0.92 and 0.92, after 0.59, 0.83 and 0.97 at
+`894f2ae5`. The second ratio got worse because `3e42cad` took 305 ms on this machine and 349 on the earlier, busier one; the new build took 280 and 289.
+
+| row | goal, ms | measured | what stands in the way |
+|---|---|---|---|
+| preloaded | 82 | 88 | The replicas need 5.2 µs a transaction, which is 49 ms of all 32 cores, mostly after the first outputs. |
+| whole | 214 | 280 | All nodes need 21.6 µs a transaction, or 203 ms of all cores, and the shards 16 of them. The last signature is verified at 214 ms. |
+| base load, p99 | 37 | 56 | The last signature is verified at 27 ms in the median block, and five hops, the executor and the root follow. |
+
+Other parts were profiled and left alone:
+
+- **The serial executor** takes 40 ns a transaction, or 12 ms a peak block, of which 54% needs order (`benches/chains.rs` on a busy Xeon). No instruction of the
+  rules has 8% of their samples. On separate machines its requests take 13 ms on its link; identities of 12 bytes would save 1.5 ms of that, and stay rejected.
+- **A slice** takes 0.9 µs a transaction after ordering on that Xeon, and no function has more than 0.1. Packing its output without a hash table would save about 1 ms, by estimate.
+- **At base load** the I/O threads take about 13 of 35 µs there, and no function has more than 7% of that. Their cost follows the [wakeups](wakeups.md).
