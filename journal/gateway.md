@@ -61,8 +61,8 @@ one worker, memtables of different sizes, and a smaller level ratio.
 A queue of 32 blocks precedes them, so a `committed` answer does not wait for a write; every other read that could contradict
 it does.
 
-These changes were measured only together, and the two versions in separate sandboxes, so no single gain is known. The gateway's
-processor time fell from 102 to 110 µs a payment to 53 to 67. The second sandbox's processors waited for their host for 32 to 226 s in
+These changes were measured only together, and the two versions on separate virtual machines, so no single gain is known. The gateway's
+processor time fell from 102 to 110 µs a payment to 53 to 67. The second machine's processors waited for their host for 32 to 226 s in
 a run, against 5 to 12. The disk takes 100 to 300 MB/s.
 
 ## Look-ups
