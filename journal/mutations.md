@@ -149,6 +149,19 @@ The script needed 4 minutes for each mutation on a loaded machine, so this run u
 environment variable selected the edit. One edit no longer compiled, two texts had moved and one test was gone.
 Two mutations first seemed caught by a seed whose report was a [defect of the checker](replication-checks.md#defects-of-the-checker).
 
+### After the failure detector and paged records
+
+On `9d126483` the script finished 56 of the 129 mutations in 40 minutes of a loaded machine, and 55 are caught. Two more
+were interrupted. It did not reach the others, nor its runs without a mutation; the simulator's suite passes on that change.
+
+| mutation | result | now |
+|---|---|---|
+| no shard is ever suspected | Its scenario passes. | It names a unit test of the detector; at least eight fail. |
+| invalid live attempts are installed | No seed failed in 14 core-minutes. Seed 3 once did, and why it no longer does is unknown. | A new test of the fence fails. |
+| lower epochs are accepted | No seed failed in 11 core-minutes. Seed 116 once did. | It names a test of the replica, which fails. |
+
+The texts of two mutations had moved. The corrected one for the bytes in flight was not run.
+
 ### Survivors of the first run
 
 | mutation | survived | now caught by |

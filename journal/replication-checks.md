@@ -59,8 +59,20 @@ Each sweep ended when fixes had replaced its build, so the counts are lower boun
 | 90120000 | 2,000 | before `893fdae` | none |
 | 0 | 3,750 | `5b34f5b` | none |
 | 91000000 | 20,000 | `5b34f5b` | 2 |
+| 96000000 | 18,000 | `6e5cce50` | 4: [read errors in an installation](n-transient-read-error-at-start.md#the-load-is-repeated-in-the-process) 2, [a hung peer](snapshot-transfer-waits-for-hung-peer.md), checker |
+| 97000000 | 14,000 | `70b27b13` | 1: [a stop during a replacement](stop-during-a-replacement.md) |
+| 98000000 | the 157 of 4,000 with read errors and a recovery | before `9d126483` | 1: [a stale storage handle](stale-handle-after-an-installation.md) |
+| 97014000 | 10,000 | `9d126483`, before its rebase | none |
+| 97030000 | 1,000 | `a0835d71` | none |
 
 In seed 91006800 a spare staged a block as it left the record, and no leader told it to log or drop the block. Unlogged data was dropped only at a new epoch; it is now dropped whenever the replica has no leader.
+
+## Exits after a corrupted frame
+
+Nodes are assumed not to lie, and TLS rejects a changed frame, so only the simulator delivers one. A node that is told of
+its removal or of other rules must exit. The simulator first accepted such an exit of any node at any time after any
+corrupted frame, which would also hide an exit without that cause. It now accepts one only while the node handles the
+changed message. The 11,000 seeds since `9d126483` need no wider exception.
 
 ## Open failures
 

@@ -227,3 +227,24 @@ fn p5_message_of_an_unlisted_attempt_waits_until_the_attempt_is_listed() {
         Some(vec![message])
     );
 }
+
+#[test]
+fn p5_invalid_live_attempts_do_not_block_later_revisions() {
+    let tag = create_tag(1, 3, 7);
+    let alterations: [fn(&mut LiveAttempt); 6] = [
+        |live| live.attempt.epoch += 1,
+        |live| live.attempt.sequence = u64::MAX,
+        |live| live.session.height += 1,
+        |live| live.slice_count = 0,
+        |live| live.slice_count = u16::MAX,
+        |live| live.transaction_count = u32::MAX,
+    ];
+    for alter_attempt in alterations {
+        let mut fence = Fence::<u32>::default();
+        let mut invalid = create_live_attempts(u64::MAX, tag);
+        alter_attempt(&mut invalid.attempts[0]);
+        assert!(fence.install_live_attempts(invalid).is_none());
+        let valid = create_live_attempts(1, tag);
+        assert!(fence.install_live_attempts(valid).is_some());
+    }
+}
