@@ -40,3 +40,10 @@ at `3e42cad` and 365 s at `b430d46`, on 2 cores, with no election or retry. That
 Both changes lengthen the run. Their gain is not measured, because the failure rate is too low to compare two schedules.
 
 **Lints.** Ruff classified `kiroa.v1` as third-party in a checkout that had not generated it, so `ruff check --fix` there gave an order that CI refused. `known-first-party` now fixes the order.
+
+## One timed test left CI
+
+`test_fault_near_peak_throughput_delays_no_block_beyond_its_slot` runs `kiroa chaos` at 80% of a throughput that it has just measured. We
+extended its list of expected endings three times, and a review found two more: the blocks can run out after the last fault, and a drained
+backlog can trip the memory check. Its expected failure is not strict, so in CI it could only fail by chance. It now runs with `-m benchmark`.
+CI thereby loses its only check of roots under faults near peak load; the chaos tests check them at lower loads.

@@ -33,6 +33,8 @@ def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_c
     check_goal((counters["elections"], counters["attempt_retries"]) == (0, 0), f"{counters=}")
 
 
+# Its load is derived from a measurement, so how it ends depends on the machine's other work.
+@pytest.mark.benchmark
 @expect_known_issue(is_deterministic=False)
 def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot(capfd):
     layout = "--shards 4 --partitions 1 --replicas 3 --coordinators 2 --accounts 100000"
@@ -47,7 +49,7 @@ def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot(capfd):
         log = capfd.readouterr().err
         findings = set(re.findall(r"^(\w+) at [\d.]+ s:", log, re.MULTILINE))
         has_backlog = "the blocks ran out" in log or "until the backlog drains" in log
-        check_goal(not has_backlog or findings != {"Progress"}, "a backlog remains")
+        check_goal(not has_backlog or not findings <= {"Progress"}, "a backlog remains")
         raise AssertionError(log[-2000:]) from error
     max_latency_ms = report["latency_ms"]["max"]
     check_goal(max_latency_ms <= SLOT_MS, f"{max_latency_ms=}")
