@@ -1,9 +1,9 @@
 """Draws the plots of docs/performance.md and docs/scale.md. It needs matplotlib.
 
-    python3 benchmarks/plot.py OUTPUT_DIRECTORY docs/images
+    python3 benchmarks/plot.py REPORT_DIRECTORY docs/images
 
-OUTPUT_DIRECTORY is that of scale/run.sh on the client, with runs named healthy-WORKLOAD and
-tails-WORKLOAD.
+REPORT_DIRECTORY has the reports of scale/run.sh as MACHINE_SET/LOAD/RUN/report.json. Each set gets
+a panel, in which the runs of a load are pooled.
 """
 
 import csv
@@ -11,41 +11,33 @@ import json
 import sys
 from pathlib import Path
 from statistics import median
-from typing import Any
 
 import matplotlib.pyplot as plt
 
 WORKLOADS = ["uniform", "skewed"]
-CONDITIONS = {"healthy": "healthy", "tails": "1% of messages 2 s late"}
 THROUGHPUT_PATH = Path(__file__).parent / "scale" / "throughput.csv"
 
 
-def read_report(directory: Path, name: str) -> Any:
-    return json.loads((directory / name / "report.json").read_text())
+def read_latencies(load_directory: Path) -> list[float]:
+    reports = (json.loads(path.read_text()) for path in load_directory.glob("*/report.json"))
+    return [
+        block["latency_ms"]
+        for report in reports
+        for block in report["blocks"][report["warmup_block_count"] :]
+    ]
 
 
 def plot_latency(report_directory: Path, output_path: Path) -> None:
-    figure, all_axes = plt.subplots(1, len(CONDITIONS), figsize=(10, 3.4), layout="constrained")
-    for axes, (condition, title) in zip(all_axes, CONDITIONS.items(), strict=True):
-        for workload in WORKLOADS:
-            blocks = read_report(report_directory, f"{condition}-{workload}")["blocks"]
-            axes.ecdf([block["latency_ms"] for block in blocks], complementary=True, label=workload)
-        axes.set(title=title, xlabel="commit latency, ms", ylabel="share of slower blocks")
-        axes.set(xlim=(0, 300), yscale="log")
+    set_directories = sorted(report_directory.iterdir())
+    figure = plt.figure(figsize=(10, 3.4), layout="constrained")
+    for index, set_directory in enumerate(set_directories):
+        axes = figure.add_subplot(1, len(set_directories), index + 1)
+        for directory in sorted(set_directory.iterdir()):
+            axes.ecdf(read_latencies(directory), complementary=True, label=directory.name)
+        axes.set(xlabel="commit latency, ms", ylabel="share of slower blocks")
+        axes.set(title=set_directory.name, xlim=(0, 600), ylim=(1e-3, 1.1), yscale="log")
         axes.grid(alpha=0.3)
-        axes.legend()
-    figure.savefig(output_path)
-
-
-def plot_stages(report_directory: Path, output_path: Path) -> None:
-    report = read_report(report_directory, "healthy-skewed")
-    figure, axes = plt.subplots(figsize=(10, 3.8), layout="constrained")
-    for stage in reversed(report["stages"]):
-        times_ms = [stage["first_node_ms"]["p50"], stage["last_node_ms"]["p50"]]
-        axes.plot(times_ms, [stage["stage"]] * 2, "o-", color="C0")
-    axes.set(title=report["setup"]["workload"]["kind"], xlim=(0, None))
-    axes.set(xlabel="median ms after the scheduled time, first to last node")
-    axes.grid(alpha=0.3)
+        axes.legend(loc="upper right")
     figure.savefig(output_path)
 
 
@@ -76,7 +68,6 @@ def plot_throughput(output_path: Path) -> None:
 def main() -> None:
     report_directory, output_directory = map(Path, sys.argv[1:])
     plot_latency(report_directory, output_directory / "latency.png")
-    plot_stages(report_directory, output_directory / "stages.png")
     plot_throughput(output_directory / "throughput.png")
 
 

@@ -126,7 +126,7 @@ Alternating runs, without early outputs; each cell is p50 / p90 / slowest in ms:
 
 The placement gives the gain at peak load. Reads and receipts were not separated, and the noise hides their gain there, except in single steps: the
 last read ended 5 to 8 ms after the plan in two runs without them, and within 1 ms of it with all changes. At base load it ended 3 to 8 ms after the plan, and now 1 to 2.
-Whole peak blocks gain nothing. The second read costs 3 MB for a preloaded block, 1 MB at base load and 15 MB for a whole peak block, and up to 0.5 µs a transaction.
+Whole peak blocks gain nothing, and on slower processors the second batch [delays the signatures](time-breakdown.md#what-stands-in-the-way-of-twice-the-limit). The second read costs 3 MB for a preloaded block, 1 MB at base load and 15 MB for a whole peak block, and up to 0.5 µs a transaction.
 
 | tried and dropped | result |
 |---|---|

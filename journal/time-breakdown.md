@@ -146,3 +146,121 @@ Over the whole block, up to the last 90%: coordinator: 2 / 42 / 0 / 56; shard: 1
 | `skewed`, unpaced, blocks of 300,000 from one client, no late messages | 100 | 3.56 million a second | the client's link, at 3.6 Gbit/s; the nodes use 28 of their 88 cores |
 
 So the machines mostly waited, and for the tail. [The changes](peak-latency.md#waiting-for-slow-machines) move work off slow machines and repeat reads.
+
+## After: `c7bc09df`
+
+These machines were slower and busier than the first: EPYC family 25 instead of 26, with half as much again of CPU time for a transaction, and up to 5 s stolen for
+each second of work. **The tables do not compare with those above,** and the limit was not counted again; its CPU steps would grow by half, to about 55 ms for a preloaded block.
+[The manual](../docs/performance.md#target-loads) has alternating runs.
+
+### Peak, preloaded
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 23 / 23 / 23 | 0 / 26 / 0 / 74 | the client | |
+| assigned | 7 / 9 / 11 | 26 / 29 / 29 | 28 / 19 / 0 / 53 | the assignment, or the run | `shard-11` in 14%; +2 ms |
+| summarized | 9 / 11 / 15 | 28 / 30 / 32 | 52 / 33 / 0 / 15 | the run | `shard-9` in 17%; +9 ms |
+| prefetched | 17 / 22 / 31 | 36 / 41 / 54 | 18 / 49 / 0 / 33 | the replicas' values | `shard-11` in 13%; +14 ms |
+| verified | 7 / 28 / 68 | 27 / 44 / 89 | 34 / 21 / 0 / 45 | the run | `shard-8` in 12%; +65 ms |
+| planned | 36 / 36 / 36 | 78 / 78 / 78 | 41 / 39 / 0 / 20 | the summaries | |
+| executed | 104 / 106 / 108 | 291 / 297 / 350 | 23 / 24 / 0 / 53 | the program and the serial executor | `shard-4` in 20%; +19 ms |
+| collected | 111 / 112 / 114 | 359 / 363 / 365 | 20 / 46 / 0 / 34 | the shards' outputs | `state-2-2` in 33%; +16 ms |
+| staged | 116 / 121 / 123 | 363 / 368 / 370 | 92 / 5 / 0 / 3 | the shards' outputs | `state-2-2` in 43%; +26 ms |
+| logged | 121 / 129 / 135 | 370 / 385 / 385 | 68 / 6 / 0 / 26 | the outputs, or the next block | `state-2-2` in 42%; +31 ms |
+| committed | 132 / 132 / 132 | 381 / 381 / 381 | 0 / 73 / 0 / 27 | the replicas' votes | |
+| hashed | 126 / 135 / 143 | 376 / 389 / 405 | 27 / 19 / 0 / 54 | the outputs, or the next block | `state-2-2` in 44%; +34 ms |
+| result | 145 | 388 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 5 / 44 / 0 / 51; shard: 20 / 25 / 0 / 54; state: 23 / 21 / 0 / 56.
+
+### Peak, whole
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 23 / 23 / 23 | 25 / 25 / 25 | 0 / 39 / 0 / 61 | the client | |
+| assigned | 108 / 117 / 128 | 79 / 83 / 92 | 57 / 24 / 0 / 20 | the assignment, or the run | `shard-0` in 30%; +20 ms |
+| summarized | 110 / 121 / 138 | 84 / 86 / 98 | 70 / 12 / 0 / 18 | the run | `shard-0` in 31%; +25 ms |
+| prefetched | 117 / 132 / 153 | 94 / 122 / 127 | 48 / 14 / 0 / 39 | the replicas' values | `shard-0` in 47%; +36 ms |
+| verified | 125 / 148 / 173 | 104 / 116 / 126 | 32 / 13 / 0 / 54 | the run | `shard-0` in 31%; +42 ms |
+| planned | 154 / 154 / 154 | 154 / 154 / 154 | 42 / 24 / 0 / 34 | the summaries | |
+| executed | 208 / 216 / 224 | 309 / 312 / 312 | 14 / 19 / 0 / 67 | the program and the serial executor | `shard-0` in 33%; +37 ms |
+| collected | 228 / 240 / 257 | 319 / 336 / 344 | 37 / 39 / 0 / 24 | the shards' outputs | `state-0-1` in 41%; +42 ms |
+| staged | 234 / 252 / 277 | 326 / 362 / 366 | 62 / 10 / 0 / 28 | the shards' outputs | `state-0-1` in 44%; +59 ms |
+| logged | 241 / 266 / 305 | 333 / 385 / 391 | 35 / 11 / 1 / 53 | the outputs, or the next block | `state-0-1` in 49%; +80 ms |
+| committed | 273 / 273 / 273 | 430 / 430 / 430 | 1 / 53 / 0 / 46 | the replicas' votes | |
+| hashed | 252 / 290 / 326 | 347 / 401 / 463 | 22 / 11 / 1 / 65 | the outputs, or the next block | `state-0-1` in 49%; +92 ms |
+| result | 282 | 455 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 3 / 49 / 0 / 47; shard: 27 / 20 / 0 / 53; state: 17 / 24 / 0 / 58.
+
+### Sustained
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 2 / 2 / 2 | 0 / 28 / 0 / 72 | the client | |
+| assigned | 15 / 20 / 24 | 13 / 16 / 16 | 26 / 35 / 0 / 39 | the assignment, or the run | `shard-5` in 16%; +5 ms |
+| summarized | 18 / 25 / 30 | 17 / 24 / 28 | 77 / 16 / 0 / 8 | the run | `shard-0` in 17%; +9 ms |
+| planned | 38 / 38 / 38 | 32 / 32 / 32 | 11 / 43 / 0 / 46 | the summaries | |
+| prefetched | 26 / 39 / 48 | 24 / 31 / 35 | 36 / 26 / 0 / 38 | the replicas' values | `shard-0` in 25%; +19 ms |
+| verified | 32 / 43 / 52 | 31 / 35 / 37 | 25 / 26 / 0 / 49 | the run | `shard-5` in 15%; +17 ms |
+| executed | 66 / 70 / 72 | 145 / 153 / 166 | 8 / 24 / 0 / 68 | the program and the serial executor | `shard-3` in 23%; +15 ms |
+| collected | 78 / 86 / 95 | 169 / 171 / 188 | 24 / 39 / 0 / 37 | the shards' outputs | `state-0-1` in 48%; +16 ms |
+| staged | 80 / 93 / 105 | 171 / 177 / 205 | 43 / 15 / 0 / 41 | the shards' outputs | `state-0-1` in 48%; +20 ms |
+| committed | 94 / 94 / 94 | 182 / 182 / 182 | 0 / 47 / 0 / 53 | the replicas' votes | |
+| logged | 84 / 102 / 119 | 174 / 182 / 228 | 17 / 13 / 2 / 68 | the outputs, or the next block | `state-0-1` in 53%; +38 ms |
+| hashed | 86 / 111 / 126 | 178 / 188 / 228 | 16 / 12 / 3 / 69 | the outputs, or the next block | `state-0-1` in 61%; +39 ms |
+| result | 97 | 186 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 2 / 39 / 0 / 59; shard: 16 / 24 / 0 / 60; state: 12 / 26 / 0 / 62.
+
+### Base
+
+The slowest block had an election without a fault.
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 106 / 258 / 258 | 0 / 54 / 0 / 46 | the client | `coordinator-1` in 85%; +0 ms |
+| assigned | 7 / 9 / 10 | 261 / 270 / 270 | 31 / 33 / 0 / 36 | the assignment, or the run | `shard-14` in 18%; +1 ms |
+| summarized | 9 / 12 / 14 | 262 / 270 / 270 | 66 / 16 / 0 / 18 | the run | `shard-12` in 13%; +3 ms |
+| planned | 18 / 18 / 18 | 277 / 277 / 277 | 16 / 60 / 0 / 24 | the summaries | `coordinator-1` in 85%; +0 ms |
+| prefetched | 15 / 20 / 22 | 269 / 275 / 275 | 43 / 26 / 0 / 31 | the replicas' values | `shard-7` in 12%; +5 ms |
+| verified | 17 / 23 / 24 | 261 / 270 / 270 | 24 / 25 / 0 / 51 | the run | `shard-0` in 13%; +5 ms |
+| executed | 32 / 33 / 33 | 286 / 286 / 286 | 11 / 25 / 0 / 64 | the program and the serial executor | `shard-15` in 15%; +2 ms |
+| collected | 36 / 43 / 49 | 291 / 294 / 303 | 26 / 41 / 1 / 32 | the shards' outputs | `state-1-0` in 27%; +13 ms |
+| staged | 37 / 46 / 55 | 293 / 295 / 305 | 33 / 22 / 1 / 45 | the shards' outputs | `state-1-0` in 29%; +16 ms |
+| committed | 50 / 50 / 50 | 304 / 304 / 304 | 0 / 58 / 0 / 42 | the replicas' votes | `coordinator-1` in 85%; +0 ms |
+| logged | 40 / 54 / 68 | 295 / 302 / 311 | 16 / 21 / 1 / 63 | the outputs, or the next block | `state-1-0` in 29%; +24 ms |
+| hashed | 41 / 56 / 68 | 296 / 302 / 316 | 14 / 21 / 1 / 64 | the outputs, or the next block | `state-1-0` in 31%; +27 ms |
+| result | 53 | 308 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 2 / 51 / 0 / 47; shard: 16 / 24 / 0 / 59; state: 11 / 30 / 0 / 59.
+
+### On the first machines
+
+A development build with the same changes took 77, 71 and 69 ms for preloaded blocks, which is 1.6 times the limit. Its trace of messages, in the last of those runs:
+
+| step, median ms | half | 90% | last | limit |
+|---|---|---|---|---|
+| summaries arrive | 7 | 8 | 9 | 6.5 |
+| programs arrive | 13 | 14 | 16 | 9.5 |
+| requests arrive | 28 | 31 | 32 | 26.5 |
+| replies leave | 41 | 41 | 41 | 26.5 |
+| replicas have all outputs, of those before the result | | | 53 | 29.5 |
+| committed | | | 66 | 43 |
+| result | | | 69 | 44 |
+
+## What stands in the way of twice the limit
+
+The typical peak block is within twice the limit on the first machines, preloaded or whole, and base load is at 2.2 times. No p99 is, and nothing is on the second machines.
+
+1. **Stolen cores of the machines that have no substitute.** Placement avoids slow shards, but not a slow leader. On the first machines, of the three slowest blocks of each of six runs after
+   the changes, 7 of 18 had four or more summaries or requests about 20 ms late at once. On the second, the plan came after 31 to 35 ms under one coordinator, and after 84 to 104 under the other, which had 5 s stolen for each
+   second. The leader was not replaced, perhaps because [the rule](../docs/protocol.md#handover) discounts the delay that large blocks explain. Choosing the leader by its stolen time was not built.
+2. **Slow machines change faster than an estimate.** Several other slow blocks waited 40 to 65 ms for a shard that the estimate had kept. Removing that needs every slice on two
+   shards, which doubles the client's upload and the signatures.
+3. **A second batch is not free on slow processors.** On the second machines, the last signature was verified 54 to 61 ms after the scheduled time, against 11 to 13 with `70b27b13` under the same leader; see
+   the row `verified`. The bound of 16 capacities grows with the measured round trip, so it is too generous on busy hosts. A bound in time, from the lead that the client observes, was not built. With that leader the
+   median was no worse (134 to 150 ms against 136 and 163), and the p90 was 234 to 415 against 193 and 265.
+4. **One link and one core for the dependent transactions:** 24 ms from the median request's departure to the replies, against a limit of 15. The requests share the link and all end together, so the rules cannot overlap with them.
+5. **At base load,** nine hops and the upload are 13 of the limit's 18 ms. A hop takes 1.4 ms in the median and 2 to 3 for the last of eight.
+6. **Unpaced,** the client's link carries 3.6 Gbit/s. Feeders were not run, because each would first sign all 180 million transactions of a 60 s run.

@@ -77,7 +77,7 @@ arrives after 16 ms instead of 10, which is long before its signatures are verif
 
 ## The final runs, and why they miss
 
-[The manual](../docs/performance.md#target-loads) has the rows of `894f2ae5`. They are worse than those of `646e9e2`, but on other machines. I first suspected a
+`894f2ae5` had a p50 / p99 of 56 / 124 ms at base load, 110 / 221 sustained and 312 / 708 at peak load. These are worse than those of `646e9e2`, but on other machines. I first suspected a
 regression. `/proc/stat` then showed that the hosts were busy: over the runs, the client's cores had waited 186 s for 427 s of work, the active
 coordinator's 230 for 139, and one replica's 356 for 196. Steps that no change touched were also slower; the last of a sustained block's runs
 arrived after 29 ms instead of 19.
