@@ -48,3 +48,6 @@ A block is in flight for a seventh of its interval, so these runs need not inclu
 ## Wrong guesses
 
 - The test first waited for every shard to be usable. While builds are mixed, only the shards of the most common build are.
+
+At `1aeb69ed`, three more upgrades under base load had slowest blocks of 139, 266 and 116 ms, against 70 to 96 earlier. Each came while the coordinators
+restarted, and no other block took over 82 ms. The two series ran on different machines and did not alternate, and the cause of the difference was not established.
