@@ -37,7 +37,7 @@ at `3e42cad` and 365 s at `b430d46`, on 2 cores, with no election or retry. That
 | nextest phases: tests that only compute, then the random scenarios alone, then 10 tests with real timers at a time | no test computes beside a node; a test with `threads-required = "num-test-threads"` is the barrier, so one command still runs all | yes |
 | the Rust tests, the Python tests and the histories one after another | the same for the other stages | yes |
 
-Both changes lengthen the run. Their gain is not measured, because the failure rate is too low to compare two schedules.
+At `a8bf2e1b`, on 22 cores, the Rust tests took 514 s, the Python tests 158 s and the histories 48 s, and all passed. The gain is not measured, because the failure rate is too low to compare two schedules.
 
 **Lints.** Ruff classified `kiroa.v1` as third-party in a checkout that had not generated it, so `ruff check --fix` there gave an order that CI refused. `known-first-party` now fixes the order.
 

@@ -29,9 +29,13 @@ One test failed with `EAGAIN` when it created a thread, while other test runs sh
 
 ## Later failures under load
 
+A loop ran single tests 11,695 times, at about two for each core beside other builds, on five builds from `70b27b13` to `a8bf2e1b`. They were 8,334 end-to-end tests, 1,422 Python tests, 30 runs of the checker and 1,909 other tests. In 7,423 runs, a preloaded library delayed process starts, `fsync`, `rename`, `unlink`, `listen`, `writev` and file copies at random by up to 400 ms.
+
+Eight runs failed. Five are in the table, all with those delays. Two paired an older program or package with newer tests or documents. In one, another program had a reserved port, probably a cluster with fixed ports on the same machine. The last build passed its 514 runs. The tests of known issues, except the two of overload, ran three times with one failure.
+
 | Test | Cause | Fix |
 |---|---|---|
 | `spare_replaces_a_silent_replica_which_is_then_removed` | In the product: each brief loss of one of the two remaining voters restarted the silent replica's 60 s. Two of them postponed the spare beyond the test's 120 s. | An interruption of the majority only pauses the 60 s. The 2 s before a demotion still restart. |
 | `test_waiting_streams_do_not_hold_back_their_predecessor` | Each block's predecessor had to arrive within 5 s, of which the test sleeps 2. | With a long `request_timeout`, the defect is a deadlock. That alone changed nothing, as a run with the old window showed: the wait had its own constant, and now follows the setting. |
-| `test_fault_near_peak_throughput_delays_no_block_beyond_its_slot` | It recognized its known issue, a growing backlog, only if the 600 blocks ran out within the 60 s of the wait. On slower cores the wait ends first. | It accepts either. After that timeout `kiroa chaos` first waits for one more block, so a stall has another message and still fails the test. |
-| `payment_that_cannot_pay_is_refused_but_not_rejected` | In the product: the gateway reported a payment before the sequencer had that block's result, so the mempool refused the recipient's next payment with `fee_unpaid`. | A submission carries the gateway's height, and the mempool waits for it. |
+| `test_fault_near_peak_throughput_delays_no_block_beyond_its_slot` | It recognized its known issue, a growing backlog, only if the 600 blocks ran out within the 60 s of the wait. On slower cores the wait ends first. | It accepts either. After that timeout `kiroa chaos` first waits for one more block, so a stall has another message and still fails the test; no run has taken that branch yet. The test can also time out while the nodes rejoin, and is now a benchmark outside CI. |
+| `payment_that_cannot_pay_is_refused_but_not_rejected` | In the product: the gateway reported a payment before the sequencer had that block's result, so the mempool refused the recipient's next payment with `fee_unpaid`. | A submission carries the gateway's height, and the mempool waits for it. It failed 3 of 53 runs before, and 0 of 71 after. |
