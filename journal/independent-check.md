@@ -303,3 +303,60 @@ Most ports only name a block's parent, use segment files, or read a replica's st
 
 The check's own mistakes: its ledger did not sum two balances of one address, its background processes ignored SIGINT, and it first ran on a binary of
 unknown origin. Those runs were discarded and repeated.
+
+## Fifth round: early hashing, shared reads and the memory window
+
+Another model that had written none of the code checked a release build with the sources of `a8bf2e1b`, except for the fault injector of `kiroa chaos`, which no run used.
+It had six cores of a shared machine for 25 minutes, so **no latency or throughput was checked**. Its scripts are not in the repository. All nodes were separate processes on
+loopback addresses, and no run lost unsynced writes. **It found no loss, no wrong answer and no lasting stall.**
+
+### Histories with large and paged blocks
+
+The fourth round's recorder ran ten new histories with 6,850 blocks and 156,070 events. Their faults were 188 kills, 133 clean stops, 108 pauses and 155 cut links, with 20 empty and
+11 old disks, during 10 changes of the replica count, 7 rounds of moves and 3 splits.
+
+| histories | blocks | state | expected results from |
+|---|---|---|---|
+| 2 | `skewed`, 8,000 transactions on 4 shards, and 30,000 on 10; the second had small blocks from height 91 on | resident | `kiroa reference` |
+| 3 | `contended-payouts`, 4,000 transactions; two had mostly rival proposals, and late messages | resident | `kiroa reference` |
+| 3 | `skewed`, 8,000 transactions, on 2 million accounts | paged in 240 MiB, or 224 to 1,024 MiB at each start | `kiroa reference` |
+| 2 | up to 250 transactions | paged in 224 MiB, or likewise | the recorder's own ledger |
+
+Every header of the final chains was the expected one, all 106,369 reported headers were in those chains, and the proofs of 15,271 answers verified. Of the large proposals that lost to a
+rival, only 13 were compared with the reference. The histories with large blocks had no feed and no rule on memory, and did not check subtree roots.
+
+The nodes' counters were sampled every second, so these totals are lower bounds:
+
+| path | count |
+|---|---|
+| early hashings | 1,109 |
+| buckets read from disk; imported from a peer | 11.7 million; 2.6 million |
+| backup slices; retried attempts; hedged reads | 1,019; 141; 681 |
+| snapshot transfers | 62 |
+
+No counter shows a move of the serial executor or of preloaded batches, a read at two replicas, early receipts, or an early piece of a transfer. The runs had the
+layouts and sizes for those paths, but did not confirm that they reached them.
+
+### Other checks
+
+| check | result |
+|---|---|
+| Members' signatures and exchanges in free assets: 241 transactions built from [the format](../docs/ledger.md#rules-2), on a native and on an upgraded chain | All 482 statuses were the documented ones. |
+| `kiroa up` while its configuration and credentials are rewritten in place | All 16 starts served blocks, 13 of them after restarts of nodes. An unchanged damaged bundle still ends the command. |
+| Two backlogs of 260 blocks of 8,000 transactions on a paged state, with a paused and then an emptied replica | The results were the reference's, and the longest gap between commits was 5.5 s. |
+| A replica's peak resident memory in those runs | With a limit of 256 MiB, 198 before the faults and 246 after its pause. With 224 MiB and preloading, 175 and **235, which exceeds the limit**. |
+| Four runs of `kiroa recover` on a paged state under load, two during a split; `replace-host`; a spare | All 41 expectations were met. |
+| Three validators with different layouts, 600 blocks of `sweeps`, 290 faults | They agreed at every height. |
+| A history of the fourth round with a backup and mixed budgets: 4,245 blocks, 141 faults | No rule was broken. |
+| `kiroa-checker`: two runs of `random` and one of `restarts` | No rule was broken in 79,406 checks of results. |
+| 50 of the 141 regression scripts | All passed. The others did not run. |
+| A leader that is killed after each election | The longest gap was 0.56 s. |
+| A killed zone of 226 nodes, on six idle cores, in one run | It meets the script's bound of a quarter: 16 of 28 blocks, with a gap of 7.1 s, against 14 of 14 with the zone paused. The cores were saturated, and the latency had risen to 8.2 s at the end. No reference checked its roots. |
+
+### Reported violations
+
+| report | cause |
+|---|---|
+| A node exited by itself. | The check's shell ended while the node was paused, so Linux sent it SIGHUP. The same seed passed in its own session, and only that run is counted above. |
+| A move did not complete, in another history of the fourth round. | The recorder killed a new replica before it had a data directory, failed while copying that directory, and never restarted the node. The move completed within a second of the final restart. That history is not counted, and was not repeated. |
+| The status had no problem after 2 s without a commit, in the history with 10 shards. | It reported a lost quorum for 2.5 s. It then had no problem for the 0.9 s until a block of 30,000 transactions committed. The recorder's rule counts from the submission, while [the protocol](../docs/protocol.md) counts 1.5 s without progress. |
