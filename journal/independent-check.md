@@ -350,7 +350,7 @@ layouts and sizes for those paths, but did not confirm that they reached them.
 | A history of the fourth round with a backup and mixed budgets: 4,245 blocks, 141 faults | No rule was broken. |
 | `kiroa-checker`: two runs of `random` and one of `restarts` | No rule was broken in 79,406 checks of results. |
 | 50 of the 141 regression scripts | All passed. The others did not run. |
-| A leader that is killed after each election | The longest gap was 0.56 s. |
+| A leader that is killed after each election, on six idle cores | 66 blocks committed in 20 s, and the longest gap was 0.61 s. |
 | A killed zone of 226 nodes, on six idle cores, in one run | It meets the script's bound of a quarter: 16 of 28 blocks, with a gap of 7.1 s, against 14 of 14 with the zone paused. The cores were saturated, and the latency had risen to 8.2 s at the end. No reference checked its roots. |
 
 ### Reported violations
