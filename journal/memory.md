@@ -60,3 +60,4 @@ buckets also evicted each other from the cache before they were hashed. With 256
 | **Each replica reports a window in bytes of blocks, and the leader takes the smallest** | Chosen. |
 
 A transfer of 175 bytes takes about 600 as outputs and a staged version, and 1,200 in the cache, so a byte counts as ten. The window does not bound a replica that lags behind the commits.
+With it, an independent run of a backlog on 256 MiB peaked at 246. The load that had reached 317 was not repeated.

@@ -1,0 +1,44 @@
+# Where the time goes with 5 billion keys
+
+**Question.** Why did base load take 260 ms with 16 partitions, when one partition alone took 110? Only 48 separate disks can answer that.
+
+16 partitions of 3 replicas and 16 shards on two cores, 2 coordinators on four, a round trip of 3 ms, CUBIC, and 1% of messages 2 s late. Every final root was verified.
+[The manual](../docs/scale.md#5-billion-keys) has the results, and [cold-keys.md](cold-keys.md) the changes.
+
+## Base load on uneven disks
+
+EPYC family 25 without AVX-512, with up to a quarter of a replica's cores stolen. 200 `uniform` blocks, one run each on the same genesis: first with
+buckets shared among the replicas, then `70b27b13`. Neither divided reads by the disks' rates.
+
+**The limit.** A partition needs 5,000 reads a block. Three disks at 100,000 a second do them in 17 ms, and a resident block takes about 40, so the limit is about 57 ms.
+The worst partition's three disks did 35,000 together, which makes it 183 ms. `70b27b13` needs 4,170 reads on each of two disks, so it cannot keep pace where two do under 13,900 a second.
+
+Times are medians over the blocks, in ms after the scheduled time, from `benchmarks/scale/breakdown.py`. The shares cover a stage's machines from the previous row's 90% to its own.
+
+| stage, shared buckets | half / 90% / last | slowest 1% | computing / sending / disk / waiting, % | waiting for | why the last was last |
+|---|---|---|---|---|---|
+| assigned | 12 / 17 / 18 | 20 / 22 / 22 | 6 / 22 / 0 / 72 | the upload | no usual one |
+| verified | 53 / 68 / 70 | 66 / 86 / 86 | 51 / 14 / 0 / 35 | the run | slower machines, without IFMA |
+| values read | 6,455 / 6,663 / 6,663 | 9,486 / 9,619 / 9,619 | 4 / 15 / 0 / 81 | partition 6, which had not staged the read version | every shard waits for that partition |
+| executed | 6,669 / 6,676 / 6,676 | 11,034 / 11,037 / 11,037 | 22 / 27 / 0 / 51 | the serial executor | no usual one |
+| staged | 6,688 / 6,754 / 10,987 | 11,063 / 11,078 / 11,739 | 36 / 14 / 16 / 34 | the outputs | `state-6-1` in 46%: its disk did 5,500 reads a second |
+| hashed | 6,702 / 6,787 / 11,030 | 11,114 / 11,155 / 11,748 | 31 / 14 / 14 / 41 | the next block | the same |
+| committed | 7,686 | 11,849 | 0 / 35 / 0 / 64 | the second replica of partition 6 | its disk did 14,100, and was 94% busy |
+
+| | `70b27b13` | shared buckets |
+|---|---|---|
+| p50 / p99, ms | 10,267 / 18,299 | 7,674 / 11,826 |
+| transactions a second, of 67,000 | 51,000 | 56,000 |
+| reads a transfer on each replica | 3.31 | 1.47 |
+| staged: half / 90% / last | 2,785 / 13,165 / 19,620 | 6,688 / 6,754 / 10,987 |
+| partition that set the pace | 11, with two slow disks | 6, with three |
+
+So it was the tail. The median replica used 0.3 of its two cores, and 18 of the 48 disks were ten times as slow as the others. Their cause is outside the machines, and unknown.
+The disks' speeds also changed between the two runs, so these do not rank the builds' latency. The earlier 260 ms has no disk statistics; slow disks are the likely cause.
+
+## What went wrong in measuring
+
+- The genesis took 353 to over 600 s on these machines, not 180. A row was started before it had ended, which discarded it. `paged.sh` now refuses that.
+- That left time for two runs. The rows `payday` and `peak`, alternating repeats and a restart with a log were not measured.
+- The reference would need hours for the whole target's 240 million transfers. `predict_roots` sums their drafts instead, and a test compares it with the reference. Its scan of the genesis
+  still takes hours of CPU, so the committed roots came from a copy of it that gave each of 16 machines one partition.
