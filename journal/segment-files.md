@@ -61,6 +61,8 @@ A transfer requested a piece only once the previous one had arrived. A piece of 
 | Several cursors, one for each part of the key space | The manifest of a transfer would have gaps. Not built. |
 | **Three requests in flight, for the prefixes that the last two pieces predict** | Chosen. They go to the peer with the fewest, so each source does half. The cursor, the files and the messages are unchanged, and a wrong prediction only wastes two pieces. |
 
+With it, 13.2 GB were loaded after 130 s under sustained load, and the replica voted after 155 s (one run). No test commits blocks while early pieces are in flight.
+
 ## Left open
 
 - A merge hashes all of its records, on one thread. That dominates the profile, and bounds both the merge rate and a transfer's.

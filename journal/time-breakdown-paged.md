@@ -36,9 +36,30 @@ Times are medians over the blocks, in ms after the scheduled time, from `benchma
 So it was the tail. The median replica used 0.3 of its two cores, and 18 of the 48 disks were ten times as slow as the others. Their cause is outside the machines, and unknown.
 The disks' speeds also changed between the two runs, so these do not rank the builds' latency. The earlier 260 ms has no disk statistics; slow disks are the likely cause.
 
+## The whole target
+
+`a8bf2e1b`, with IFMA and disks of 45,000 to 121,000 reads a second. These are the 945 blocks of sustained load between the refill and the loss of the zone.
+
+**The limit.** A block has 15,000 keys for each partition, 28% of them cold, which three disks read in 16 ms. A resident block takes about 66, so the limit is about 82 ms. The median was 491.
+
+| stage | half / 90% / last | slowest 1% | usually last |
+|---|---|---|---|
+| assigned | 50 / 59 / 71 | 47 / 53 / 65 | `shard-12` in 16% |
+| verified | 66 / 92 / 120 | 63 / 85 / 204 | `shard-12` in 31% |
+| values read | 150 / 200 / 218 | 108 / 146 / 165 | no usual one |
+| planned | 263 | 408 | |
+| executed | 300 / 305 / 309 | 456 / 461 / 480 | `shard-12` in 26% |
+| staged | 333 / 379 / 1,298 | 514 / 575 / 1,968 | `state-13-2` in 61% |
+| hashed | 359 / 424 / 1,428 | 538 / 622 / 2,092 | `state-13-2` in 61% |
+| committed | 480 | 1,508 | the second replica of the slowest partition |
+
+Context switches were not recorded in this run. Over all of it, a replica used 0.67 of its two cores and a shard 0.20, so the machines mostly waited. A block longer than its interval overlaps
+the next one, and the planner then waits for later blocks. The slowest 1% lose a second after execution, in a partition with two lagging replicas. There were 57,307 hedged reads, and a hedge
+repeats a read on a second disk; their cost is not measured. What stands in the way is the slowest machines, whose share of the reads can shrink, but whose hashing and merges cannot.
+
 ## What went wrong in measuring
 
 - The genesis took 353 to over 600 s on these machines, not 180. A row was started before it had ended, which discarded it. `paged.sh` now refuses that.
 - That left time for two runs. The rows `payday` and `peak`, alternating repeats and a restart with a log were not measured.
 - The reference would need hours for the whole target's 240 million transfers. `predict_roots` sums their drafts instead, and a test compares it with the reference. Its scan of the genesis
-  still takes hours of CPU, so the committed roots came from a copy of it that gave each of 16 machines one partition.
+  still takes hours of CPU, so the run's roots came from a copy of it that gave each of 16 machines one partition. The committed program later gave the same two, and the reference's root for `base`.
