@@ -40,7 +40,7 @@ The disks' speeds also changed between the two runs, so these do not rank the bu
 
 `a8bf2e1b`, with IFMA and disks of 45,000 to 121,000 reads a second. These are the 945 blocks of sustained load between the refill and the loss of the zone.
 
-**The limit.** A block has 15,000 keys for each partition, 28% of them cold, which three disks read in 16 ms. A resident block takes about 66, so the limit is about 82 ms. The median was 491.
+**The limit.** A block has 15,000 keys for each partition, at most 28% of them cold, which three disks read in 16 ms. A resident block takes about 66, so the limit is about 82 ms. The median was 491.
 
 | stage | half / 90% / last | slowest 1% | usually last |
 |---|---|---|---|
@@ -53,8 +53,18 @@ The disks' speeds also changed between the two runs, so these do not rank the bu
 | hashed | 359 / 424 / 1,428 | 538 / 622 / 2,092 | `state-13-2` in 61% |
 | committed | 480 | 1,508 | the second replica of the slowest partition |
 
-Context switches were not recorded in this run. Over all of it, a replica used 0.67 of its two cores and a shard 0.20, so the machines mostly waited. A block longer than its interval overlaps
-the next one, and the planner then waits for later blocks. The slowest 1% lose a second after execution, in a partition with two lagging replicas. There were 57,307 hedged reads, and a hedge
+Context switches were not recorded in this run. These shares are from `/proc/stat` and `/proc/diskstats`, in percent of the two cores and of the disk:
+
+| replica | user | kernel, the network included | stolen by the host | idle | disk busy |
+|---|---|---|---|---|---|
+| median | 27 | 17 | 5 | 51 | 21 |
+| `state-13-2` | 25 | 20 | 47 | 8 | 34 |
+| `state-13-0` | 36 | 22 | 26 | 16 | 26 |
+| median at peak load, without a zone | 26 | 16 | 6 | 52 | 21 |
+| `state-2-2`, then last in 56% of the blocks | 31 | 23 | 42 | 4 | 45 |
+
+So this time the tail was processor time, not the disks. Even the median replica needs 0.9 cores for 300,000 a second, so two cores cannot carry the peak load of a million. A block longer than its interval overlaps
+the next one, and the planner then waits for later blocks. The slowest 1% lose a second between execution and the commit. There were 57,307 hedged reads, and a hedge
 repeats a read on a second disk; their cost is not measured. What stands in the way is the slowest machines, whose share of the reads can shrink, but whose hashing and merges cannot.
 
 ## What went wrong in measuring
