@@ -360,3 +360,9 @@ layouts and sizes for those paths, but did not confirm that they reached them.
 | A node exited by itself. | The check's shell ended while the node was paused, so Linux sent it SIGHUP. The same seed passed in its own session, and only that run is counted above. |
 | A move did not complete, in another history of the fourth round. | The recorder killed a new replica before it had a data directory, failed while copying that directory, and never restarted the node. The move completed within a second of the final restart. That history is not counted, and was not repeated. |
 | The status had no problem after 2 s without a commit, in the history with 10 shards. | It reported a lost quorum for 2.5 s. It then had no problem for the 0.9 s until a block of 30,000 transactions committed. The recorder's rule counts from the submission, while [the protocol](../docs/protocol.md) counts 1.5 s without progress. |
+
+## Installation and two cores
+
+Installations from the packages and from a git URL, as docs/integration.md describes them, each ran `kiroa demo` on two cores with all roots verified.
+At `70b27b13`, `cargo nextest run --workspace` took 95 minutes on two cores, without the build and without a memory limit. 1,585 of 1,586 tests passed.
+The other expects a niceness of 19, and failed because we had started the run at -15.
