@@ -103,10 +103,11 @@ pub(crate) struct Driver<M: Machine> {
 impl<M: Machine> Driver<M> {
     /// Starts the timer task in the current tokio runtime.
     pub(crate) fn start(
-        endpoint: Endpoint<M>,
+        mut endpoint: Endpoint<M>,
         config: &ClusterConfig,
         resources: Arc<Resources>,
     ) -> io::Result<Arc<Self>> {
+        endpoint.set_protocol_version(config.protocol_version);
         let core = Core {
             endpoint,
             pending_requests: HashMap::new(),
@@ -218,6 +219,12 @@ impl<M: Machine> Driver<M> {
             minimums: (nodes.map(|node| (node, get_minimum(&node.to_string())))).collect(),
         };
         self.process_input(|core, _| core.endpoint.set_generations(generations));
+    }
+
+    /// Makes the transport and the machine write `protocol_version`.
+    pub(crate) fn set_protocol_version(self: &Arc<Self>, protocol_version: u16) {
+        (self.resources.transport).set_protocol_version(protocol_version);
+        self.process_input(|core, _| core.endpoint.set_protocol_version(protocol_version));
     }
 
     /// Returns the size of the bulk messages that `peer` has not acknowledged.

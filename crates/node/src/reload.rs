@@ -139,7 +139,7 @@ impl<M: Machine> Reloader<M> {
             return Err(Departure::NewHistory(config.history_id));
         }
         check_protocol_version(config.protocol_version)?;
-        transport.set_protocol_version(config.protocol_version);
+        driver.set_protocol_version(config.protocol_version);
         // Addresses change first, so that no moved peer's new generation is sent to its old address.
         if config.nodes != self.config.nodes || config.list_members() != self.config.list_members()
         {

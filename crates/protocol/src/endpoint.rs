@@ -62,6 +62,7 @@ pub struct Endpoint<M: Machine> {
     /// outlive a node that has left, or be wrong for one that joins later.
     are_peers_named: bool,
     generations: Generations,
+    protocol_version: u16,
     link_deadlines: DeadlineTable<NodeId>,
     backlogs: Backlogs,
     /// Peers whose link may have frames to transmit.
@@ -83,6 +84,7 @@ impl<M: Machine> Endpoint<M> {
             links: BTreeMap::new(),
             are_peers_named: false,
             generations: Generations::default(),
+            protocol_version: kiroa_types::PROTOCOL_VERSION,
             link_deadlines: DeadlineTable::new(),
             backlogs: Backlogs::default(),
             dirty_peers: BTreeSet::new(),
@@ -118,6 +120,11 @@ impl<M: Machine> Endpoint<M> {
     /// Replaces the revocations. The transport must already enforce them on direct connections.
     pub fn set_generations(&mut self, generations: Generations) {
         self.generations = generations;
+    }
+
+    /// Sets [`Outbox::get_protocol_version`], which is this build's latest version until then.
+    pub fn set_protocol_version(&mut self, protocol_version: u16) {
+        self.protocol_version = protocol_version;
     }
 
     fn add_peer(&mut self, peer: NodeId) {
@@ -291,7 +298,10 @@ impl<M: Machine> Endpoint<M> {
         self.last_input_at = Some(now);
         let mut loopback = VecDeque::new();
         let mut next_input = Some(input);
-        let mut outbox = Outbox::default();
+        let mut outbox = Outbox {
+            protocol_version: self.protocol_version,
+            ..Outbox::default()
+        };
         while let Some(input) = next_input.filter(|_| !self.is_stopped) {
             outbox.backlogs = std::mem::take(&mut self.backlogs);
             self.machine.handle_input(now, input, &mut outbox);

@@ -100,9 +100,9 @@ impl Frame {
     /// As [`Self::encode`], in the form of `protocol_version`, which this build must support.
     pub fn encode_for(&self, protocol_version: u16, buffer: Vec<u8>) -> Vec<u8> {
         match protocol_version {
-            6 => self.encode(buffer),
+            6 | 7 => self.encode(buffer),
             #[cfg(feature = "next-protocol")]
-            7 => next::encode_frame(self, buffer),
+            8 => next::encode_frame(self, buffer),
             _ => unreachable!("a node stops before it uses protocol {protocol_version}"),
         }
     }

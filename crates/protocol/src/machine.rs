@@ -153,6 +153,7 @@ pub(crate) enum Output<M: Machine> {
 pub struct Outbox<M: Machine> {
     pub(crate) outputs: Vec<Output<M>>,
     pub(crate) backlogs: crate::Backlogs,
+    pub(crate) protocol_version: u16,
 }
 
 impl<M: Machine> Default for Outbox<M> {
@@ -160,6 +161,7 @@ impl<M: Machine> Default for Outbox<M> {
         Self {
             outputs: Vec::new(),
             backlogs: Default::default(),
+            protocol_version: kiroa_types::PROTOCOL_VERSION,
         }
     }
 }
@@ -168,6 +170,12 @@ impl<M: Machine> Outbox<M> {
     /// Returns the bulk data in transit, without the messages of this call.
     pub fn backlogs(&self) -> &crate::Backlogs {
         &self.backlogs
+    }
+
+    /// Returns the `protocol` of the node's `cluster.toml`, which never decreases. The machine must
+    /// not send or store a form of a later version.
+    pub fn get_protocol_version(&self) -> u16 {
+        self.protocol_version
     }
 
     /// Sends `message` to `peer`.

@@ -218,20 +218,20 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
     wait_until("the finalization names an old node", || {
         let output = create_finalize("--timeout 0s").output().unwrap();
         assert!(!output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("state-0-1 runs a build of protocol 6")
+        String::from_utf8_lossy(&output.stderr).contains("state-0-1 runs a build of protocol 7")
     });
     cluster.run_under_load(&mut submit, &mut height, |it| it.restart_host(1, true));
-    assert_eq!(read_directory_version(&cluster.fixture, replica), 4);
+    assert_eq!(read_directory_version(&cluster.fixture, replica), 5);
     wait_until("the status shows the unfinished upgrade", || {
         let output = cluster.fixture.create_command("status").output().unwrap();
         String::from_utf8_lossy(&output.stdout)
-            .contains("using protocol 6 until the upgrade is finalized")
+            .contains("using protocol 7 until the upgrade is finalized")
     });
 
     // A shard goes back after the finalization, before any host has it.
     assert_eq!(
         run_successfully(&mut create_finalize("--timeout 120s")),
-        b"protocol 7\n"
+        b"protocol 8\n"
     );
     let shard = NodeId::Shard(2);
     cluster.next_supervisor.stop_nodes([shard]).unwrap();
@@ -248,7 +248,7 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
     wait_until("the old shard is refused", || {
         let log = fs::read_to_string(stale_supervisor.get_log_path(shard).unwrap()).unwrap();
         log.contains(
-            "the peer uses protocol 7 and reads 6 to 7, but this node uses 6 and reads 6 to 6",
+            "the peer uses protocol 8 and reads 6 to 8, but this node uses 7 and reads 6 to 7",
         )
     });
     stale_supervisor.kill_node(shard).unwrap();
@@ -260,7 +260,7 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
     );
 
     cluster.run_under_load(&mut submit, &mut height, |it| it.restart_host(0, true));
-    assert_eq!(read_directory_version(&cluster.fixture, replica), 5);
+    assert_eq!(read_directory_version(&cluster.fixture, replica), 6);
     cluster.run_under_load(&mut submit, &mut height, |it| {
         it.next_supervisor.stop_nodes([replica]).unwrap();
         fs::remove_dir_all(stale_directory.join("data")).unwrap();
@@ -268,11 +268,11 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
         for (directory, cause) in [
             (
                 &directory,
-                "cluster.toml has protocol 7, but this build supports 6 to 6",
+                "cluster.toml has protocol 8, but this build supports 6 to 7",
             ),
             (
                 &stale_directory,
-                "has format version 5, but this build reads version 4",
+                "has format version 6, but this build reads version 5",
             ),
         ] {
             let mut command = create_program_command(
