@@ -2,7 +2,8 @@
 //!
 //! A chain's changes outlive the attempts that made them, so they cannot be in an attempt's state.
 //! They are fenced by chain instead: only the admitted requests of the chain's live attempts reach
-//! them, and they are dropped with its last attempt (P2).
+//! them, and they are dropped with its last attempt (P2). A chain can leave a shard and return under
+//! the same key, so a job's completion names no key, but the instance that started it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,12 +30,14 @@ const MAX_JOB_BLOCKS: usize = 3;
 
 /// The result of a serial executor's job.
 pub(crate) struct SerialCompletion {
-    key: ChainKey,
+    instance_id: u64,
     executor: Box<SerialExecutor>,
     results: Vec<(Tag, GroupResult)>,
 }
 
 struct HostedChain {
+    /// No other chain of this process has it, not even an earlier one with the same key.
+    instance_id: u64,
     /// `None` while a job has it.
     executor: Option<Box<SerialExecutor>>,
     /// From the read version of the last started block to its base version, and to the version that
@@ -68,6 +71,7 @@ impl HostedChain {
 #[derive(Default)]
 pub(crate) struct SerialHost {
     chains: BTreeMap<ChainKey, HostedChain>,
+    instance_count: u64,
     /// The memory of a retired chain. Every lone block starts a chain, and a first touch of a page
     /// costs up to 20 µs in a virtual machine.
     spare_executor: Option<SerialExecutor>,
@@ -116,18 +120,17 @@ impl SerialHost {
             groups.push((live.get_tag(), group));
         }
         for (key, groups) in jobs {
-            let executor = self
-                .chains
-                .get_mut(&key)
-                .and_then(|chain| chain.executor.take());
-            let mut executor = executor.expect("take_group returns requests of idle chains");
+            let chain = self.chains.get_mut(&key);
+            let idle_chain = chain.and_then(|it| Some((it.instance_id, it.executor.take()?)));
+            let (instance_id, mut executor) =
+                idle_chain.expect("take_group returns requests of idle chains");
             outbox.run_job(JobClass::Critical, move || {
                 let results = groups
                     .into_iter()
                     .map(|(tag, group)| (tag, group.execute_requests(&mut executor)))
                     .collect();
                 ShardCompletion(Completion::Serial(SerialCompletion {
-                    key,
+                    instance_id,
                     executor,
                     results,
                 }))
@@ -151,10 +154,14 @@ impl SerialHost {
         let has_block = chain.is_some_and(|chain| chain.tag == Some(scope.live.get_tag()));
         let work = &mut attempt.serial_work;
         let group = work.take_group(&attempt.exchange, has_block, scope)?;
-        let chain = self.chains.entry(key).or_insert_with(|| HostedChain {
-            executor: Some(Box::new(self.spare_executor.take().unwrap_or_default())),
-            versions: VecDeque::new(),
-            tag: None,
+        let chain = self.chains.entry(key).or_insert_with(|| {
+            self.instance_count += 1;
+            HostedChain {
+                instance_id: self.instance_count,
+                executor: Some(Box::new(self.spare_executor.take().unwrap_or_default())),
+                versions: VecDeque::new(),
+                tag: None,
+            }
         });
         if group.is_first && !chain.begin_block(scope.live) {
             work.fail_work(SliceFailure::ChainBroken, scope);
@@ -177,14 +184,21 @@ impl SerialHost {
         outbox: &mut Outbox<Shard>,
     ) {
         let SerialCompletion {
-            key,
+            instance_id,
             mut executor,
             results,
         } = completion;
         environment.counters.executed_transactions += executor.take_executed_count();
-        if let Some(chain) = self.chains.get_mut(&key) {
-            chain.executor = Some(executor);
-        }
+        let Some(chain) = (self.chains.values_mut()).find(|it| it.instance_id == instance_id)
+        else {
+            return;
+        };
+        let last_tag = results.last().map(|&(tag, _)| tag);
+        assert!(
+            chain.executor.is_none() && chain.tag == last_tag,
+            "a serial job's completion reaches only the chain that started it"
+        );
+        chain.executor = Some(executor);
         for (tag, result) in results {
             let Some((live, attempt)) = fence.get_state(&tag) else {
                 continue;

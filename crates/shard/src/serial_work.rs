@@ -29,6 +29,7 @@ impl RequestGroup {
             let slice_count = context.placements.len() as u16;
             executor.begin_block(&context.block, context.read_height, slice_count)?;
         }
+        executor.check_block(&context.block, context.read_height)?;
         for (slice, request) in &self.requests {
             replies = executor.add_request(&*context.runtime, *slice, request)?;
         }

@@ -115,6 +115,9 @@ pub struct Phase {
     pub client_interval: Option<Duration>,
     /// Faults that affect every frame independently.
     pub noise: NetworkNoise,
+    /// The probability that one job starts 20 ms to 3 s late during `duration`, and that its
+    /// completion arrives as late, while the node's other jobs proceed.
+    pub long_job_probability: f64,
     /// Scheduled faults.
     pub faults: Vec<Fault>,
 }

@@ -181,6 +181,8 @@ pub(crate) struct World<'a> {
     corrupted_messages: Vec<Message>,
     /// Whether the current input is one of `corrupted_messages`.
     is_input_corrupted: bool,
+    /// [`Phase::long_job_probability`](crate::Phase::long_job_probability), and when it ends.
+    long_jobs: (f64, Timestamp),
     /// The faults that wait for their trigger.
     armed_faults: Vec<Fault>,
     instant_event_count: u64,
@@ -255,6 +257,7 @@ impl<'a> World<'a> {
             has_corrupted_frame: false,
             corrupted_messages: Vec::new(),
             is_input_corrupted: false,
+            long_jobs: Default::default(),
             armed_faults: Vec::new(),
             instant_event_count: 0,
             block_latencies: Vec::new(),

@@ -114,6 +114,21 @@ impl SerialExecutor {
         Ok(())
     }
 
+    /// Fails unless the current block is the one with `context`, which prefetched at `read_height`.
+    pub(crate) fn check_block(
+        &self,
+        context: &BlockContext,
+        read_height: u64,
+    ) -> Result<(), ExecutionError> {
+        match &self.block {
+            Some(block) if block.context == *context => Ok(()),
+            _ => Err(ExecutionError::BrokenChain {
+                height: context.height,
+                read_height,
+            }),
+        }
+    }
+
     /// Adds the `request` of `slice` to the current block, and executes those that no longer wait for
     /// an earlier one. The block's last call returns all replies, each with its slice.
     pub fn add_request(

@@ -6,6 +6,7 @@ mod fuzzing;
 mod machine;
 mod preparation;
 mod reads;
+mod stale_jobs;
 mod streaming;
 mod support;
 mod verification;

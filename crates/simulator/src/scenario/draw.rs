@@ -23,10 +23,21 @@ impl Scenario {
         let mut scenario = Self::draw_resident(seed);
         draw_splits(&mut scenario, &mut Random::new(seed, 102));
         scenario.draw_paging(&mut Random::new(seed, 101));
+        scenario.draw_long_jobs(&mut Random::new(seed, 111));
         scenario
     }
 
-    /// As [`Self::from_seed`], without splits, a memory limit and the faults of paged stores.
+    /// Delays single jobs in some phases that have faults, and no limit or expected problem.
+    fn draw_long_jobs(&mut self, random: &mut Random) {
+        for phase in &mut self.phases {
+            let is_eligible = phase.latency_limit.is_none() && phase.expected_problem.is_none();
+            if !phase.faults.is_empty() && is_eligible && random.draw_bool(0.3) {
+                phase.long_job_probability = random.choose_item(&[0.002, 0.01, 0.03, 0.08]);
+            }
+        }
+    }
+
+    /// As [`Self::from_seed`], without splits, long jobs, a memory limit and the faults of paged stores.
     pub fn draw_resident(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
         let mut scenario = Self::draw_general(seed, random);

@@ -304,6 +304,12 @@ impl World<'_> {
     }
 
     fn draw_job_delay(&mut self) -> Duration {
+        let (probability, end) = self.long_jobs;
+        if self.now < end && self.random.draw_bool(probability) {
+            self.checker.coverage.count_event("fault.long_job");
+            let delay = self.random.draw_log_uniform(millis(20), millis(3000));
+            return delay.min(end - self.now);
+        }
         let factor = if self.random.draw_bool(0.02) { 10 } else { 1 };
         micros(1) + self.random.draw_delay(self.scenario.job_delay * factor)
     }

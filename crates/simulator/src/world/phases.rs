@@ -127,6 +127,7 @@ impl World<'_> {
                 Event::ArmFault(fault.clone().into()),
             );
         }
+        self.long_jobs = (phase.long_job_probability, self.now + phase.duration);
         match phase.latency_limit {
             Some(limit) => self.run_within_limit(phase.duration, limit)?,
             None => self.run_for(phase.duration)?,

@@ -232,3 +232,22 @@ fn serial_job_of_any_length_finishes() {
         assert_scenario_passes(scenario, &["node.backup_slices"]);
     }
 }
+
+/// A backup executor hosts only some blocks of a chain, so the chain leaves its shard and returns.
+/// The shard asserts that no job of the earlier instance reaches the later one (P1).
+#[test]
+fn serial_job_that_outlasts_its_chain_on_a_backup_shard_changes_no_result() {
+    let create_pause = |index: u64| {
+        let shard = Shard((index % 2) as u16);
+        Fault::new(millis(150 * index), millis(120), shard, FaultKind::Pause)
+    };
+    let faults = (0..20).map(create_pause).collect();
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(3000), faults);
+    scenario.phases[1].long_job_probability = 0.08;
+    scenario.options.coordinator.lookback_depth = 0;
+    scenario.client.query_probability = 0.0;
+    for seed in 0..600 {
+        scenario.seed = seed;
+        assert_run_passes(&scenario);
+    }
+}

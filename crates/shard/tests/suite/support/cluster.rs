@@ -63,6 +63,8 @@ pub(crate) struct Cluster {
     pub(crate) are_runs_withheld: bool,
     /// The shard that is the serial executor of each attempt, which is then a chain of one block.
     pub(crate) serial_executor: Option<u16>,
+    /// The chain of each attempt. By default each has its own.
+    pub(crate) chain_id: Option<u64>,
     /// How far below its base an attempt claims to read.
     pub(crate) lookback_depth: u64,
     pub(crate) failures: Vec<(u16, SliceFailure)>,
@@ -116,6 +118,7 @@ impl Cluster {
             silent_nodes: Vec::new(),
             are_runs_withheld: false,
             serial_executor: (seed % 2 == 1).then_some((seed / 2) as u16 % shard_count),
+            chain_id: None,
             lookback_depth: 0,
             failures: Vec::new(),
             assignment: None,
@@ -182,7 +185,8 @@ impl Cluster {
         slice_count: u16,
         edit: impl Fn(&mut Assignment),
     ) {
-        let (id, seed) = (self.live_attempts.next_sequence, Hash::ZERO);
+        let id = self.chain_id.unwrap_or(self.live_attempts.next_sequence);
+        let seed = Hash::ZERO;
         let chain = (self.serial_executor).map(|executor| ChainAssignment { id, seed, executor });
         let mut read_version = self.reference.header().version;
         read_version.height -= self.lookback_depth;
