@@ -1,12 +1,32 @@
-//! The sequencer's durable log, which is a block file.
+//! The sequencer's durable log: a block file, and a checksum file beside it.
+
+mod checksums;
+mod contents;
+mod reader;
+mod recovery;
+#[cfg(test)]
+mod tests;
 
 use std::{
     fs::{File, TryLockError},
-    io::{self, Seek, Write},
-    path::{self, Path},
+    io::{self, Write},
+    ops::RangeInclusive,
+    path::{self, Path, PathBuf},
+    sync::Arc,
 };
 
-use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockError, BlockFileError, BlockReader, Header};
+use kiroa_client::BlockResult;
+use kiroa_storage::DiskFile;
+use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockFileError, Hash, Rules};
+
+pub(crate) use self::recovery::ClusterState;
+use self::{
+    checksums::{BlockEntry, ChecksumFile, ResultEntry},
+    contents::needs_rules_2,
+    reader::open_reader,
+};
+
+const CHECKSUM_EXTENSION: &str = "checksums";
 
 /// The reason that a block log cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -20,26 +40,125 @@ pub enum BlockLogError {
     /// Another process has the file open.
     #[error("another sequencer is using it")]
     Locked,
+    /// The file does not exist, although the cluster is above its genesis.
+    #[error(
+        "it does not exist, but the cluster is at height {0}; copy the chain's block file there. For a cluster that is still at its snapshot, an empty file begins a new log, from which no gateway can build an index"
+    )]
+    MissingFile(u64),
     /// The log lacks the cluster's last block.
     #[error("the cluster has committed height {0}, but the log has no such block")]
     MissingBlock(u64),
+    /// The log lacks a block that its checksum file has.
+    #[error(
+        "its block of height {0} is missing or damaged, but its .checksums file shows that the block was synced; use a complete copy"
+    )]
+    LostBlock(u64),
+    /// A block differs from the one that was written.
+    #[error("its block of height {0} differs from its .checksums file; use an undamaged copy")]
+    ChecksumMismatch(u64),
+    /// The bytes after a block are neither the next block nor an interrupted append.
+    #[error(
+        "its block of height {height}, at byte offset {offset}, is damaged ({cause}); use an undamaged copy. Truncating it to {offset} bytes would give up that block and all later ones"
+    )]
+    InvalidTail {
+        /// The height that the block should have.
+        height: u64,
+        /// The file offset of the block.
+        offset: u64,
+        /// The violated rule.
+        cause: String,
+    },
+    /// A block without a checksum has a transaction that no mempool admits.
+    #[error(
+        "its block of height {height}, at byte offset {offset}, has no checksum, and a transaction that is malformed or has an invalid signature; use an undamaged copy. If no sequencer wrote the file, commit it with `kiroa submit` first"
+    )]
+    InvalidSignature {
+        /// The block's height.
+        height: u64,
+        /// The file offset of the block.
+        offset: u64,
+    },
     /// The log is of another chain.
     #[error("its block of height {0} is not the one that the cluster committed")]
     OtherChain(u64),
+    /// The log is of another chain or genesis, or has a damaged block.
+    #[error(
+        "its blocks of heights {first_height} to {last_height} do not give the cluster's lineage: one is damaged, or the file or the genesis is of another chain"
+    )]
+    OtherLineage {
+        /// The first compared height.
+        first_height: u64,
+        /// The cluster's height.
+        last_height: u64,
+    },
+    /// Nothing shows that the log is of the chain of a cluster that was created from a snapshot.
+    #[error(
+        "its block of height {0} would be committed, but nothing shows that the file is of this restored cluster's chain; copy its .checksums file beside it, or the chain's genesis.json into the cluster directory"
+    )]
+    UnprovenChain(u64),
+    /// The cluster would execute a block under other rules than the chain did.
+    #[error(
+        "its block of height {height} is of rules {version}, but the cluster's schedule is {rules}; create the cluster with the chain's --rules"
+    )]
+    OtherRules {
+        /// The block's height.
+        height: u64,
+        /// The rules version of the block.
+        version: u32,
+        /// The cluster's schedule.
+        rules: Rules,
+    },
+    /// The cluster's result of a block differs from the chain's.
+    #[error(
+        "its .checksums file has the header hash {recorded} for height {height}, but the cluster has {actual}: it has another genesis, chain or rules schedule"
+    )]
+    OtherResult {
+        /// The block's height.
+        height: u64,
+        /// The header hash in the checksum file.
+        recorded: Hash,
+        /// The cluster's header hash.
+        actual: Hash,
+    },
 }
 
-/// Each block is synced before it is submitted and before the next one is written. So only the
-/// last block can be incomplete, and no cluster has seen an incomplete one.
-#[derive(Debug)]
+/// The first block of rules 2 in a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RulesChange {
+    /// The block's height.
+    pub height: u64,
+    /// Whether the checksum file says so. Otherwise the block is the first whose contents need
+    /// rules 2, and they may have begun earlier.
+    pub is_recorded: bool,
+}
+
+/// Each block is synced, and then its checksum, before it is submitted and before the next one is
+/// written. So only the last block can be incomplete, and no cluster has seen it then.
 pub(crate) struct BlockLog {
-    file: File,
+    path: PathBuf,
+    blocks: Arc<dyn DiskFile>,
+    checksums: ChecksumFile,
+    /// 0 until [`Self::recover`] has succeeded.
+    end_offset: u64,
+}
+
+fn append_extension(path: &Path, extension: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(format!(".{extension}"));
+    name.into()
+}
+
+/// Finds the change to rules 2 in the log at `path`, for a new cluster that will replay it.
+pub fn find_rules_change(path: &Path) -> Result<Option<RulesChange>, BlockLogError> {
+    BlockLog::open(path)?.find_rules_change()
 }
 
 impl BlockLog {
     /// Opens or creates the log at `path`, and locks it.
     pub(crate) fn open(path: &Path) -> Result<Self, BlockLogError> {
         let mut options = File::options();
-        let mut file = options.read(true).append(true).create(true).open(path)?;
+        options.read(true).write(true).create(true).truncate(false);
+        let mut file = options.open(path)?;
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => BlockLogError::Locked,
             TryLockError::Error(cause) => cause.into(),
@@ -47,121 +166,110 @@ impl BlockLog {
         if file.metadata()?.len() == 0 {
             file.write_all(BLOCK_FILE_MAGIC)?;
         }
-        // The previous process may have ended between a write and its sync.
+        // The file may have just been copied here.
         file.sync_all()?;
+        let checksum_file = options.open(append_extension(path, CHECKSUM_EXTENSION))?;
         File::open(path::absolute(path)?.with_file_name("."))?.sync_all()?;
-        Ok(Self { file })
+        Self::from_files(path, Arc::new(file), Arc::new(checksum_file))
     }
 
-    /// Returns a reader of the blocks after `committed`, which must be in the log unless it is the
-    /// cluster's `base`. It removes an incomplete last block.
-    pub(crate) fn read_uncommitted(
-        &self,
-        committed: &Header,
-        base: &Header,
-    ) -> Result<impl Iterator<Item = Result<Block, BlockLogError>> + use<>, BlockLogError> {
-        let height = committed.version.height;
-        let mut file = self.file.try_clone()?;
-        file.rewind()?;
-        let mut reader = BlockReader::new(file)?;
-        if committed != base {
-            let block = reader.find_block(|it| it == height)?;
-            if block
-                .ok_or(BlockLogError::MissingBlock(height))?
-                .compute_hash()
-                != committed.block_hash
-            {
-                return Err(BlockLogError::OtherChain(height));
+    fn from_files(
+        path: &Path,
+        blocks: Arc<dyn DiskFile>,
+        checksum_file: Arc<dyn DiskFile>,
+    ) -> Result<Self, BlockLogError> {
+        Ok(Self {
+            path: path.to_owned(),
+            blocks,
+            checksums: ChecksumFile::open(checksum_file)?,
+            end_offset: 0,
+        })
+    }
+
+    /// It ends at a damaged block, which [`Self::recover`] reports.
+    fn find_rules_change(&self) -> Result<Option<RulesChange>, BlockLogError> {
+        for block in open_reader(&self.blocks)?.map_while(Result::ok) {
+            let height = block.context().height;
+            let result = self.checksums.read_result(height)?;
+            if result.map_or_else(|| needs_rules_2(&block), |it| it.rules_version == 2) {
+                return Ok(Some(RulesChange {
+                    height,
+                    is_recorded: result.is_some(),
+                }));
             }
         }
-        let mut file = self.file.try_clone()?;
-        let mut read_block = move || match reader.find_block(|it| it > height) {
-            // The two descriptors share their position. A block that is invalid before the end of
-            // the file is damage, and the blocks after it may be all that is left of the chain.
-            Err(BlockFileError::InvalidBlock {
-                offset,
-                cause: BlockError::Truncated(_),
-            }) if file.stream_position()? >= file.metadata()?.len() => {
-                tracing::warn!(offset, "removing the incomplete last block of the log");
-                file.set_len(offset)?;
-                file.sync_all()?;
-                Ok(None)
+        Ok(None)
+    }
+
+    /// Returns the highest of `heights` whose header hash is recorded.
+    pub(crate) fn find_recorded_result(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Option<u64>, BlockLogError> {
+        for height in (self.checksums.list_heights()?).filter(|it| heights.contains(it)) {
+            let entry = self.checksums.read_result(height)?;
+            if entry.is_some_and(|it| it.header_hash.is_some()) {
+                return Ok(Some(height));
             }
-            result => Ok(result?),
+        }
+        Ok(None)
+    }
+
+    /// Fails if the chain had another result at the height of `result`.
+    pub(crate) fn check_result(&self, result: &BlockResult) -> Result<(), BlockLogError> {
+        let (height, actual) = (result.header.version.height, result.compute_header_hash());
+        let entry = self.checksums.read_result(height)?;
+        match entry.and_then(|it| it.header_hash) {
+            Some(recorded) if recorded != actual => Err(BlockLogError::OtherResult {
+                height,
+                recorded,
+                actual,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks the `result` of a logged block, and stores it. The next append syncs it.
+    pub(crate) fn record_result(&self, result: &BlockResult) -> Result<(), BlockLogError> {
+        self.check_result(result)?;
+        let entry = ResultEntry {
+            rules_version: result.rules.version,
+            header_hash: Some(result.compute_header_hash()),
+        };
+        let height = result.header.version.height;
+        Ok(self.checksums.write_result(height, entry)?)
+    }
+
+    /// Returns the blocks above `height` of the recovered log, each checked against its checksum.
+    pub(crate) fn read_blocks_above(
+        &self,
+        height: u64,
+    ) -> Result<impl Iterator<Item = Result<Block, BlockLogError>>, BlockLogError> {
+        let mut reader = open_reader(&self.blocks)?;
+        let mut read_block = move || {
+            let Some(block) = reader.find_block(|it| it > height)? else {
+                return Ok(None);
+            };
+            let (height, entry) = (
+                block.context().height,
+                BlockEntry::new(&block, reader.offset()),
+            );
+            match self.checksums.read_block(height)? == Some(entry) {
+                true => Ok(Some(block)),
+                false => Err(BlockLogError::ChecksumMismatch(height)),
+            }
         };
         Ok(std::iter::from_fn(move || read_block().transpose()))
     }
 
     /// Returns once `block` is durable. After a failure, the log must be opened again.
     pub(crate) fn append_block(&mut self, block: &Block) -> io::Result<()> {
-        self.file.write_all(block.as_bytes())?;
-        self.file.sync_data()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use kiroa_types::{BlockContext, Hash, encode_batch};
-
-    use super::*;
-
-    fn create_block(height: u64) -> Block {
-        let context = BlockContext {
-            height,
-            fee_recipient: [0; 32],
-        };
-        Block::from_batches(context, &[encode_batch(&[[7; 20]])]).unwrap()
-    }
-
-    /// Returns the blocks that a sequencer would submit after the `committed` one.
-    fn recover_log(path: &Path, committed: Option<&Block>) -> Result<Vec<Block>, BlockLogError> {
-        let base = Header::from_genesis_root(Hash::ZERO);
-        let mut header = base;
-        if let Some(block) = committed {
-            header.version.height = block.context().height;
-            header.block_hash = block.compute_hash();
-        }
-        let log = BlockLog::open(path)?;
-        log.read_uncommitted(&header, &base)?.collect()
-    }
-
-    fn write_log(path: &Path, blocks: &[Block]) -> Vec<u8> {
-        let mut log = BlockLog::open(path).unwrap();
-        blocks.iter().for_each(|it| log.append_block(it).unwrap());
-        fs::read(path).unwrap()
-    }
-
-    #[test]
-    fn incomplete_last_block_is_removed_unless_it_is_committed() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let (path, blocks) = (file.path(), [1, 2, 3].map(create_block));
-        let bytes = write_log(path, &blocks);
-        for length in bytes.len() - blocks[2].as_bytes().len()..bytes.len() {
-            fs::write(path, &bytes[..length]).unwrap();
-            assert!(recover_log(path, Some(&blocks[2])).is_err());
-            assert_eq!(fs::read(path).unwrap().len(), length);
-            assert_eq!(recover_log(path, Some(&blocks[0])).unwrap(), blocks[1..2]);
-            assert_eq!(write_log(path, &blocks[2..]), bytes);
-        }
-    }
-
-    #[test]
-    fn damaged_foreign_or_locked_log_is_refused_and_unchanged() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let (path, blocks) = (file.path(), [1, 2, 3].map(create_block));
-        let mut bytes = write_log(path, &blocks);
-        let rival = Block::from_batches(*blocks[1].context(), &[] as &[Vec<u8>]).unwrap();
-        let result = recover_log(path, Some(&rival));
-        assert!(matches!(result, Err(BlockLogError::OtherChain(2))));
-        // The first block now declares more transactions than it has.
-        bytes[BLOCK_FILE_MAGIC.len() + 48] += 1;
-        fs::write(path, &bytes).unwrap();
-        let result = recover_log(path, None);
-        assert!(matches!(result, Err(BlockLogError::Damaged(_))));
-        assert_eq!(fs::read(path).unwrap(), bytes);
-        let _log = BlockLog::open(path).unwrap();
-        assert!(matches!(BlockLog::open(path), Err(BlockLogError::Locked)));
+        assert!(self.end_offset > 0, "the log is recovered before an append");
+        self.blocks.write_at(self.end_offset, block.as_bytes())?;
+        self.blocks.sync_data()?;
+        self.end_offset += block.as_bytes().len() as u64;
+        let entry = BlockEntry::new(block, self.end_offset);
+        self.checksums.write_block(block.context().height, entry)?;
+        self.checksums.sync_data()
     }
 }

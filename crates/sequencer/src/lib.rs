@@ -8,7 +8,7 @@ mod remote;
 mod sequencer;
 mod service;
 
-pub use block_log::BlockLogError;
+pub use block_log::{BlockLogError, RulesChange, find_rules_change};
 pub use remote::{MempoolClient, MempoolError, serve_mempool};
 pub use sequencer::{Sequencer, SequencerError, SequencerOptions};
 pub use service::{MempoolAnswer, MempoolService};

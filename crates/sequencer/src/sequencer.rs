@@ -2,13 +2,16 @@
 
 use std::{
     convert::Infallible,
+    fs::File,
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use kiroa_client::{BlockResult, Client, ClientError, Submission};
+use kiroa_ledger::GenesisRecords;
 use kiroa_mempool::{BlockLimits, MempoolOptions};
-use kiroa_types::BlockContext;
+use kiroa_types::{BlockContext, Header, StateVersion};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, MissedTickBehavior, interval, sleep},
@@ -16,7 +19,7 @@ use tokio::{
 
 use crate::{
     MempoolService,
-    block_log::{BlockLog, BlockLogError},
+    block_log::{BlockLog, BlockLogError, ClusterState},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -46,6 +49,14 @@ pub enum SequencerError {
         path: PathBuf,
         /// The failure.
         cause: BlockLogError,
+    },
+    /// The genesis file of a restored cluster cannot be read.
+    #[error("cannot use {path}: {cause}")]
+    Genesis {
+        /// The file's path.
+        path: PathBuf,
+        /// The failure.
+        cause: String,
     },
     /// The cluster refused a call for good.
     #[error(transparent)]
@@ -80,6 +91,25 @@ async fn commit_block(client: &Client, submission: Submission) -> Result<BlockRe
     retry_call(|| client.commit_block(submission.clone())).await
 }
 
+/// Returns the version of height 0, unless the genesis file at `path` is missing.
+fn read_genesis_version(
+    path: &Path,
+    spool_directory: &Path,
+) -> Result<Option<StateVersion>, SequencerError> {
+    let report_cause = |cause: String| SequencerError::Genesis {
+        path: path.to_owned(),
+        cause,
+    };
+    let file = match File::open(path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(|cause| report_cause(cause.to_string()))?,
+    };
+    let genesis = GenesisRecords::read(file, path, spool_directory)
+        .map_err(|cause| report_cause(cause.to_string()))?;
+    let root = kiroa_reference::compute_genesis_root(&genesis);
+    Ok(Some(Header::from_genesis_root(root).version))
+}
+
 impl Sequencer {
     /// Opens or creates the block file at `log_path`, and commits the blocks that the cluster lacks.
     pub async fn start(
@@ -91,13 +121,44 @@ impl Sequencer {
             path: log_path.to_owned(),
             cause,
         };
-        let log = BlockLog::open(log_path).map_err(locate_error)?;
+        let cluster = client.cluster();
+        let base = cluster.config.base;
         retry_call(|| client.prepare_uploads()).await?;
         let mut header = retry_call(|| client.get_committed_header()).await?;
-        let blocks = log.read_uncommitted(&header, &client.cluster().config.base);
-        for block in blocks.map_err(locate_error)? {
+        let start_height = header.version.height;
+        if start_height > 0 && !log_path.exists() {
+            return Err(locate_error(BlockLogError::MissingFile(start_height)));
+        }
+        let mut log = BlockLog::open(log_path).map_err(locate_error)?;
+        let recorded_height = log.find_recorded_result(base.version.height..=start_height);
+        let ancestor = match recorded_height.map_err(locate_error)? {
+            Some(height) => {
+                let result = retry_call(|| client.get_result(height)).await?;
+                log.check_result(&result).map_err(locate_error)?;
+                Some(result.header.version)
+            }
+            None if start_height > 0 && header == base => {
+                read_genesis_version(&cluster.get_genesis_path(), &cluster.directory)?
+            }
+            None => Some(base.version),
+        };
+        let state = ClusterState {
+            committed: header,
+            base,
+            rules: retry_call(|| client.get_runtime()).await?.rules,
+            ancestor,
+        };
+        log.recover(&state).map_err(locate_error)?;
+        // A recorded result spares the next start the proof of the lineage.
+        if ancestor.is_some() {
+            let result = retry_call(|| client.get_result(start_height)).await?;
+            log.record_result(&result).map_err(locate_error)?;
+        }
+        for block in log.read_blocks_above(start_height).map_err(locate_error)? {
             let block = block.map_err(locate_error)?;
-            header = commit_block(&client, block.into()).await?.header;
+            let result = commit_block(&client, block.into()).await?;
+            log.record_result(&result).map_err(locate_error)?;
+            header = result.header;
         }
         let committed_height = header.version.height;
         tracing::info!(committed_height, "the cluster has every logged block");
@@ -117,12 +178,13 @@ impl Sequencer {
     }
 
     /// Returns the Unix time in milliseconds, unless the rules of `height` have no timestamps.
-    fn read_timestamp(&self, height: u64) -> Option<u64> {
-        let has_timestamps = self.client.get_config().rules.get_version(height) >= 2;
+    async fn read_timestamp(&self, height: u64) -> Result<Option<u64>, ClientError> {
+        // The client's bundle may lack the coordinator's schedule.
+        let rules = retry_call(|| self.client.get_runtime()).await?.rules;
         let elapsed = SystemTime::UNIX_EPOCH.elapsed().ok();
-        elapsed
-            .filter(|_| has_timestamps)
-            .map(|it| it.as_millis() as u64)
+        Ok(elapsed
+            .filter(|_| rules.get_version(height) >= 2)
+            .map(|it| it.as_millis() as u64))
     }
 
     /// Commits one block at a time until a failure.
@@ -137,7 +199,7 @@ impl Sequencer {
                 fee_recipient: self.options.fee_recipient,
             };
             let limits = self.options.block_limits;
-            let timestamp_ms = self.read_timestamp(context.height);
+            let timestamp_ms = self.read_timestamp(context.height).await?;
             let block = self
                 .mempool
                 .build_block_at(context, timestamp_ms, [], limits);
@@ -149,11 +211,13 @@ impl Sequencer {
             let write = spawn_blocking(move || log.append_block(&logged_block).map(|()| log));
             let submission = self.mempool.preload_block(block.clone()).await;
             let written = write.await.expect("a write does not panic");
-            self.log = written.map_err(|cause| SequencerError::BlockLog {
+            let locate_error = |cause| SequencerError::BlockLog {
                 path: self.log_path.clone(),
-                cause: cause.into(),
-            })?;
+                cause,
+            };
+            self.log = written.map_err(|cause| locate_error(cause.into()))?;
             let result = commit_block(&self.client, submission).await?;
+            self.log.record_result(&result).map_err(locate_error)?;
             self.mempool.handle_commit(&block, &result);
             (self.committed_height, committed_at) = (context.height, Instant::now());
         }

@@ -14,6 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 use kiroa_config::{Cluster, DEFAULT_BASE_PORT};
 use kiroa_gateway::GatewayClient;
 use kiroa_ledger::GenesisRecords;
+use kiroa_sequencer::{RulesChange, find_rules_change};
+use kiroa_types::{Hash, Rules, Runtime};
 use rustix::process::{Pid, Signal};
 use tokio::{
     process::{Child, Command},
@@ -21,7 +23,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{gateway::ServerArguments, sequencer::BlockArguments};
+use super::{
+    gateway::ServerArguments,
+    sequencer::{BLOCK_LOG_NAME, BlockArguments},
+};
+use crate::layout::parse_rules;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -53,6 +59,10 @@ pub(crate) struct Arguments {
     /// For a new network: the number of state partitions
     #[arg(long, default_value_t = 2)]
     partitions: u16,
+    /// For a new network: the ledger's rules, such as 1,2@1000 [default: those of
+    /// DIRECTORY/blocks.bin.checksums, or of the genesis]
+    #[arg(long, value_name = "SCHEDULE", value_parser = parse_rules)]
+    rules: Option<Rules>,
     /// For a new network: override a default option; see docs/configuration.md
     #[arg(long = "set", value_name = "SECTION.NAME=VALUE")]
     assignments: Vec<String>,
@@ -76,27 +86,81 @@ impl Arguments {
         Ok(command)
     }
 
+    fn read_genesis(&self, path: &Path) -> Result<GenesisRecords> {
+        let context = || format!("cannot use {}", path.display());
+        let file = File::open(path).with_context(context)?;
+        GenesisRecords::read(file, path, &self.directory).with_context(context)
+    }
+
+    /// Refuses a genesis at `path` that is not that of `cluster`.
+    fn check_genesis(&self, cluster: &Cluster, path: &Path) -> Result<()> {
+        let own_path = cluster.get_genesis_path();
+        let digest = match cluster.config.genesis_digest {
+            Hash::ZERO if own_path.exists() => self.read_genesis(&own_path)?.get_digest(),
+            // A restored cluster knows no genesis. A new index checks this one against its lineage.
+            Hash::ZERO => {
+                let mut copy = tempfile::NamedTempFile::new_in(&self.directory)?;
+                let context = || format!("cannot use {}", path.display());
+                io::copy(&mut File::open(path).with_context(context)?, &mut copy)?;
+                GenesisRecords::read(copy.reopen()?, path, &self.directory)
+                    .with_context(context)?;
+                copy.as_file().sync_all()?;
+                copy.persist(own_path)?;
+                return Ok(());
+            }
+            digest => digest,
+        };
+        ensure!(
+            self.read_genesis(path)?.get_digest() == digest,
+            "{} has a network with another genesis than {}; its own is {}",
+            self.directory.display(),
+            path.display(),
+            own_path.display()
+        );
+        Ok(())
+    }
+
+    /// Returns the schedule of a new cluster, unless it is that of the genesis at `genesis_path`.
+    fn select_rules(&self, genesis_path: &Path) -> Result<Option<Rules>> {
+        let log_path = self.directory.join(BLOCK_LOG_NAME);
+        if !log_path.exists() {
+            return Ok(self.rules.clone());
+        }
+        let change = find_rules_change(&log_path)
+            .with_context(|| format!("cannot use the block log {}", log_path.display()))?;
+        let Some(RulesChange {
+            height: height @ 2..,
+            is_recorded,
+        }) = change
+        else {
+            return Ok(self.rules.clone());
+        };
+        let logged_rules = Rules::default().with_version(height, 2);
+        let rules = match &self.rules {
+            Some(rules) => rules.clone(),
+            None if is_recorded => logged_rules.clone(),
+            None => self.read_genesis(genesis_path)?.ledger().get_rules(),
+        };
+        ensure!(
+            rules.get_version(height) == 2 && (!is_recorded || rules == logged_rules),
+            "{} has a block of rules 2 at height {height}, and none before; pass the chain's schedule, such as --rules {logged_rules}",
+            log_path.display()
+        );
+        Ok(Some(rules))
+    }
+
     async fn prepare_cluster(&self) -> Result<()> {
         let directory = &self.directory;
         if directory.join("cluster.toml").exists() {
-            let digest = Cluster::open(directory)?.config.genesis_digest;
-            if let Some(path) = &self.genesis {
-                let context = || format!("cannot use {}", path.display());
-                let file = File::open(path).with_context(context)?;
-                let genesis = GenesisRecords::read(file, path, directory).with_context(context)?;
-                ensure!(
-                    genesis.get_digest() == digest,
-                    "{} has a network with another genesis than {}",
-                    directory.display(),
-                    path.display()
-                );
-            }
-            return Ok(());
+            let cluster = Cluster::open(directory)?;
+            return (self.genesis.iter()).try_for_each(|path| self.check_genesis(&cluster, path));
         }
         let genesis = self.genesis.as_ref();
+        let genesis = genesis.context("a new network needs --genesis")?;
         let mut command = self.create_command("init")?;
-        command.arg("--genesis");
-        command.arg(genesis.context("a new network needs --genesis")?);
+        command.arg("--genesis").arg(genesis);
+        let rules = self.select_rules(genesis)?;
+        command.args(rules.map(|it| format!("--rules={it}")));
         command.args([
             format!("--base-port={}", self.base_port),
             format!("--shards={}", self.shards),

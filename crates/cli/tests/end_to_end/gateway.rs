@@ -2,6 +2,7 @@
 
 mod faults;
 mod network;
+mod rebuilds;
 mod requests;
 mod rules_2;
 

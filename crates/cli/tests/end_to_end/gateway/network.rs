@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     path::PathBuf,
-    process::Command,
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
@@ -19,7 +19,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Process, THREAD_FLAGS, TIMEOUT, create_command, list_children, print_logs, wait_until,
+    Process, THREAD_FLAGS, TIMEOUT, create_command, list_children, print_logs, run_successfully,
+    wait_until,
 };
 
 pub(super) const BALANCE: u64 = 1_000_000_000;
@@ -106,7 +107,7 @@ pub(super) struct Devnet {
     process: Option<Process>,
     pub(super) client: GatewayClient,
     pub(super) address: String,
-    flags: String,
+    pub(super) flags: String,
     pub(super) directory: TempDir,
     _ports: PortReservation,
 }
@@ -196,7 +197,14 @@ impl Devnet {
         reader.unwrap().map_while(Result::ok).collect()
     }
 
-    /// Adds a block to the log of the stopped network, and returns its height.
+    /// Returns `kiroa` with `arguments`, in the parent of the network's directory.
+    pub(super) fn create_tool(&self, arguments: &str) -> Command {
+        let mut command = create_command(arguments);
+        command.current_dir(&self.directory);
+        command
+    }
+
+    /// Commits a block on the stopped network as another proposer would, and returns its height.
     pub(super) fn append_block(&self, transactions: &[&Vec<u8>]) -> u64 {
         let context = BlockContext {
             height: self.read_blocks().len() as u64 + 1,
@@ -207,6 +215,12 @@ impl Devnet {
             .append(true)
             .open(self.get_path("blocks.bin"));
         log.unwrap().write_all(block.as_bytes()).unwrap();
+        let mut nodes = self.create_tool("up --dir network --log-dir network/logs");
+        let mut nodes = Process(nodes.stdout(Stdio::null()).spawn().unwrap());
+        run_successfully(&mut self.create_tool("status --dir network --wait 120s"));
+        run_successfully(&mut self.create_tool("submit --dir network --blocks network/blocks.bin"));
+        send_signal(&nodes.0.id().to_string(), Signal::TERM);
+        nodes.0.wait().unwrap();
         context.height
     }
 

@@ -1,0 +1,75 @@
+//! What the bytes of a block file prove without a checksum file.
+
+use kiroa_ledger::{Ledger, Transaction, decode_timestamp};
+use kiroa_types::{Block, Runtime, limits::MAX_BLOCK_BATCHES};
+use rayon::prelude::*;
+
+/// The number of transactions in one parallel verification task.
+const VERIFICATION_CHUNK_SIZE: usize = 512;
+/// The unit that a power loss writes wholly or not at all.
+const SECTOR_BYTES: u64 = 512;
+
+/// Returns whether the mempool could have built `block`. It admits only valid signatures, and they
+/// cover every byte of a transaction.
+pub(super) fn has_valid_signatures(block: &Block) -> bool {
+    let transactions = block.iter_transactions();
+    let transactions = Vec::from_iter(transactions.filter(|it| decode_timestamp(it).is_none()));
+    transactions
+        .par_chunks(VERIFICATION_CHUNK_SIZE)
+        .all(|chunk| {
+            !Ledger::VERSION_2
+                .verify_transactions(chunk)
+                .contains(&false)
+        })
+}
+
+/// Returns whether `block` has something that the mempool includes only under rules 2.
+pub(super) fn needs_rules_2(block: &Block) -> bool {
+    block.iter_transactions().any(|bytes| {
+        decode_timestamp(bytes).is_some()
+            || Transaction::parse(bytes).is_some_and(|it| it.needs_version_2())
+    })
+}
+
+/// Returns whether `tail` begins like the block of `height`, if unwritten sectors read as zeros.
+pub(super) fn begins_with_height(tail: &[u8], height: u64) -> bool {
+    let mut pairs = tail.iter().zip(height.to_le_bytes());
+    pairs.all(|(&byte, expected)| byte == expected || byte == 0)
+}
+
+/// Returns whether `tail`, at the file's `offset`, is the start of one block, followed at most by
+/// sectors of zeros. A damaged length also reaches the end of the file, but it contradicts the
+/// lengths that it contains or is part of.
+pub(super) fn is_incomplete_block(tail: &[u8], offset: u64) -> bool {
+    let written_length = tail.iter().rposition(|&it| it != 0).map_or(0, |index| {
+        (offset + index as u64 + 1).next_multiple_of(SECTOR_BYTES) - offset
+    });
+    let written = &tail[..tail.len().min(written_length as usize)];
+    let read_length = |position: usize| {
+        let bytes = written.get(position..)?.first_chunk()?;
+        Some(u32::from_le_bytes(*bytes) as usize)
+    };
+    // `None` if the bytes end first, and otherwise the block is complete or inconsistent.
+    let find_end = || {
+        let (batch_count, mut position) = (read_length(40)?, 44);
+        if batch_count > MAX_BLOCK_BATCHES {
+            return Some(());
+        }
+        for _ in 0..batch_count {
+            let batch_end = position + 4 + read_length(position)?;
+            let transaction_count = read_length(position + 4)?;
+            position += 8;
+            for _ in 0..transaction_count {
+                if position + 4 > batch_end {
+                    return Some(());
+                }
+                position += 4 + read_length(position)?;
+            }
+            if position != batch_end {
+                return Some(());
+            }
+        }
+        (position <= written.len()).then_some(())
+    };
+    find_end().is_none()
+}

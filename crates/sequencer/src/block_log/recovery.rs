@@ -1,0 +1,256 @@
+//! Checking a log against its cluster at a start.
+//!
+//! Nothing is written or submitted until every uncommitted block has passed, so a refusal leaves
+//! both files and the cluster unchanged, and the next start refuses them again.
+
+use std::{fs::File, io::Write, path};
+
+use kiroa_types::{
+    BLOCK_FILE_MAGIC, Block, BlockFileError, Header, Rules, StateVersion, limits::MAX_BLOCK_BYTES,
+};
+
+use super::{
+    BlockLog, BlockLogError, append_extension,
+    checksums::{BlockEntry, ResultEntry},
+    contents::{begins_with_height, has_valid_signatures, is_incomplete_block, needs_rules_2},
+    reader::{LogReader, open_reader},
+};
+
+const FIRST_OFFSET: u64 = BLOCK_FILE_MAGIC.len() as u64;
+
+/// The cluster that a log must continue.
+pub(crate) struct ClusterState {
+    pub(crate) committed: Header,
+    pub(crate) base: Header,
+    pub(crate) rules: Rules,
+    /// A version at or below `committed`, from which the log's blocks must lead to its lineage. A
+    /// block's hash does not cover its parent, so two chains can have equal empty blocks.
+    pub(crate) ancestor: Option<StateVersion>,
+}
+
+/// The position after the blocks that have passed their checks.
+struct Scan {
+    reader: LogReader,
+    height: u64,
+    end_offset: u64,
+    last_block: Option<Block>,
+    /// The entries that the checksum file lacks, by height.
+    new_entries: Vec<(u64, BlockEntry)>,
+}
+
+impl Scan {
+    fn accept_block(&mut self, block: Block) {
+        (self.height, self.end_offset) = (block.context().height, self.reader.offset());
+        self.last_block = Some(block);
+    }
+}
+
+impl BlockLog {
+    /// Checks the log against `cluster`, removes an incomplete last block, and makes every other
+    /// block durable with its checksum.
+    pub(crate) fn recover(&mut self, cluster: &ClusterState) -> Result<(), BlockLogError> {
+        let committed_height = cluster.committed.version.height;
+        let mut scan = Scan {
+            reader: open_reader(&self.blocks)?,
+            height: committed_height,
+            end_offset: FIRST_OFFSET,
+            last_block: None,
+            new_entries: Vec::new(),
+        };
+        let mut first_height = self.read_first_height()?;
+        // The log of a cluster that was created from a snapshot may begin after its base.
+        let is_continuation = cluster.committed == cluster.base
+            && (committed_height == 0 || !(1..=committed_height).contains(&first_height))
+            && self.checksums.read_block(committed_height)?.is_none();
+        if is_continuation {
+            first_height = committed_height + 1;
+        }
+        let is_proven =
+            is_continuation || self.check_committed(&mut scan, cluster, first_height)?;
+        let defect = self.check_uncommitted(&mut scan, cluster, is_proven)?;
+        let recorded_height = self.checksums.find_last_height()?;
+        if recorded_height > Some(scan.height) {
+            return Err(BlockLogError::LostBlock(scan.height + 1));
+        }
+        if let Some(defect) = defect {
+            let is_all_recorded = match scan.last_block {
+                Some(_) => recorded_height == Some(scan.height),
+                None => self.checksums.has_header(),
+            };
+            self.remove_tail(&scan, defect, is_all_recorded)?;
+        }
+        if recorded_height.is_none() {
+            self.checksums.reset(first_height)?;
+        }
+        self.store_entries(&scan, cluster)?;
+        self.end_offset = scan.end_offset;
+        Ok(())
+    }
+
+    /// Returns 0 if the log has no block.
+    fn read_first_height(&self) -> Result<u64, BlockLogError> {
+        let mut bytes = [0; 8];
+        if self.blocks.get_length()? >= FIRST_OFFSET + 8 {
+            self.blocks.read_at(FIRST_OFFSET, &mut bytes)?;
+        }
+        Ok(u64::from_le_bytes(bytes))
+    }
+
+    /// Reads up to the cluster's last block. Returns whether the lineage proves the log's chain.
+    fn check_committed(
+        &self,
+        scan: &mut Scan,
+        cluster: &ClusterState,
+        first_height: u64,
+    ) -> Result<bool, BlockLogError> {
+        let committed = &cluster.committed;
+        let committed_height = committed.version.height;
+        let mut version = cluster.ancestor.filter(|it| it.height + 1 >= first_height);
+        let start_height = version.map_or(committed_height, |it| it.height + 1);
+        for height in start_height.min(committed_height)..=committed_height {
+            let block = scan.reader.find_block(|it| it == height)?;
+            let block = block.ok_or(BlockLogError::MissingBlock(committed_height))?;
+            let entry = BlockEntry::new(&block, scan.reader.offset());
+            match self.checksums.read_block(height)? {
+                Some(recorded) if recorded != entry => {
+                    return Err(BlockLogError::ChecksumMismatch(height));
+                }
+                Some(_) => {}
+                None => scan.new_entries.push((height, entry)),
+            }
+            if height == committed_height && entry.block_hash != committed.block_hash {
+                return Err(BlockLogError::OtherChain(height));
+            }
+            if let Some(version) = version.as_mut().filter(|it| it.height < height) {
+                *version = version.derive_child(&entry.block_hash);
+            }
+            scan.accept_block(block);
+        }
+        match version {
+            Some(version) if version != committed.version => Err(BlockLogError::OtherLineage {
+                first_height: start_height,
+                last_height: committed_height,
+            }),
+            _ => Ok(version.is_some()),
+        }
+    }
+
+    /// Reads the remaining blocks up to the end of the file, or up to the returned defect.
+    fn check_uncommitted(
+        &self,
+        scan: &mut Scan,
+        cluster: &ClusterState,
+        is_proven: bool,
+    ) -> Result<Option<Defect>, BlockLogError> {
+        loop {
+            let height = scan.height + 1;
+            let block = match scan.reader.next() {
+                None => return Ok(None),
+                Some(Err(BlockFileError::Io(cause))) => return Err(cause.into()),
+                Some(Err(cause)) => return Ok(Some(Defect::Framing(cause.to_string()))),
+                Some(Ok(block)) => block,
+            };
+            if block.context().height != height {
+                let cause = format!("it has height {}", block.context().height);
+                return Ok(Some(Defect::Framing(cause)));
+            }
+            let entry = BlockEntry::new(&block, scan.reader.offset());
+            match self.checksums.read_block(height)? {
+                Some(recorded) if recorded != entry => {
+                    return Err(BlockLogError::ChecksumMismatch(height));
+                }
+                Some(_) => {}
+                None if has_valid_signatures(&block) => scan.new_entries.push((height, entry)),
+                None => return Ok(Some(Defect::Signature)),
+            }
+            if !is_proven && block.transaction_count() > 0 {
+                return Err(BlockLogError::UnprovenChain(height));
+            }
+            let version = match self.checksums.read_result(height)? {
+                Some(result) => Some(result.rules_version),
+                None => needs_rules_2(&block).then_some(2),
+            };
+            if let Some(version) = version.filter(|&it| it != cluster.rules.get_version(height)) {
+                return Err(BlockLogError::OtherRules {
+                    height,
+                    version,
+                    rules: cluster.rules.clone(),
+                });
+            }
+            scan.accept_block(block);
+        }
+    }
+
+    /// Moves the bytes after `scan` to another file if they are one interrupted append. After the
+    /// last recorded block any of its sectors may be missing; elsewhere, only its last ones.
+    fn remove_tail(
+        &self,
+        scan: &Scan,
+        defect: Defect,
+        is_all_recorded: bool,
+    ) -> Result<(), BlockLogError> {
+        let (height, offset, length) =
+            (scan.height + 1, scan.end_offset, self.blocks.get_length()?);
+        let mut tail = vec![0; (length - offset).min(MAX_BLOCK_BYTES as u64) as usize];
+        self.blocks.read_at(offset, &mut tail)?;
+        let has_successor = matches!(defect, Defect::Signature) && scan.reader.offset() < length;
+        let is_interrupted_append = tail.len() as u64 == length - offset
+            && !has_successor
+            && begins_with_height(&tail, height)
+            && (is_all_recorded || is_incomplete_block(&tail, offset));
+        if !is_interrupted_append {
+            return Err(match defect {
+                Defect::Framing(cause) => BlockLogError::InvalidTail {
+                    height,
+                    offset,
+                    cause,
+                },
+                Defect::Signature => BlockLogError::InvalidSignature { height, offset },
+            });
+        }
+        let copy_path = append_extension(&self.path, &format!("removed-{offset}"));
+        let mut copy = File::options().create(true).append(true).open(&copy_path)?;
+        copy.write_all(&tail)?;
+        copy.sync_all()?;
+        File::open(path::absolute(&copy_path)?.with_file_name("."))?.sync_all()?;
+        let copy = copy_path.display();
+        tracing::warn!(offset, %copy, "removing the incomplete last block of the log");
+        self.blocks.set_length(offset)?;
+        Ok(self.blocks.sync_data()?)
+    }
+
+    fn store_entries(&self, scan: &Scan, cluster: &ClusterState) -> Result<(), BlockLogError> {
+        // After a failed sync the block stays readable, but no later sync writes it. Only the last
+        // block can be affected, and it has no entry then.
+        if let Some(block) = &scan.last_block
+            && self.checksums.read_block(scan.height)?.is_none()
+        {
+            let offset = scan.end_offset - block.as_bytes().len() as u64;
+            self.blocks.write_at(offset, block.as_bytes())?;
+            self.blocks.sync_data()?;
+        }
+        for &(height, entry) in &scan.new_entries {
+            self.checksums.write_block(height, entry)?;
+            if height <= cluster.committed.version.height
+                && self.checksums.read_result(height)?.is_none()
+            {
+                let result = ResultEntry {
+                    rules_version: cluster.rules.get_version(height),
+                    header_hash: None,
+                };
+                self.checksums.write_result(height, result)?;
+            }
+        }
+        // The same holds for the last entry.
+        if let Some(entry) = self.checksums.read_block(scan.height)? {
+            self.checksums.write_block(scan.height, entry)?;
+        }
+        Ok(self.checksums.sync_data()?)
+    }
+}
+
+/// The reason that the bytes after a block are not the next block.
+enum Defect {
+    Framing(String),
+    Signature,
+}
