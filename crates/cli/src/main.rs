@@ -47,7 +47,7 @@ struct Cli {
 
 /// Reads the whole executable, so it is not part of the definition of [`Cli`].
 fn print_versions() -> anyhow::Result<()> {
-    for (name, version) in kiroa_node::list_versions(&kiroa_ledger::Ledger)? {
+    for (name, version) in kiroa_node::list_versions(&kiroa_ledger::Ledger::VERSION_2)? {
         let name = if name == "release" { "kiroa" } else { name };
         writeln!(io::stdout(), "{name} {version}")?;
     }

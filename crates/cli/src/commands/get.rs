@@ -10,8 +10,9 @@ use anyhow::{Context, Result, ensure};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_ledger::{
     AssetRecord, ChainConfig, HoldId, HoldRecord, RecordId, decode_counter, decode_frozen,
+    resolve_authority,
 };
-use kiroa_types::{Hash, Key};
+use kiroa_types::{Hash, Header, Key};
 use serde_json::{Value, json};
 
 /// Query one record and check its proof against the state root.
@@ -146,6 +147,22 @@ impl RecordName {
     }
 }
 
+/// Returns the authority after `header` of a chain that has no authority record.
+async fn find_default_authority(client: &Client, header: &Header) -> Result<Option<Hash>> {
+    let height = header.version.height;
+    if client.get_runtime().await?.rules.get_version(height + 1) < 2 {
+        return Ok(None);
+    }
+    let key = RecordId::Asset(0).derive_key();
+    let (asset_header, mut records) = client.get_records(&[key], Some(height)).await?;
+    ensure!(
+        asset_header == *header,
+        "the cluster reports two headers for height {height}"
+    );
+    let asset = records.pop().context("the response has no record")?;
+    Ok(resolve_authority(&[], &asset.value).map(Hash))
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let options = ClientOptions {
@@ -167,8 +184,14 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     };
     let record = records.pop().context("the response has no record")?;
     let value = hex::encode(&record.value);
-    let fields = (arguments.record.decode_fields(&record.value))
+    let mut fields = (arguments.record.decode_fields(&record.value))
         .with_context(|| format!("key {key} holds {value}, which is not a record of this kind"))?;
+    if matches!(arguments.record, RecordName::Authority)
+        && value.is_empty()
+        && let Some(authority) = find_default_authority(&client, &header).await?
+    {
+        fields = json!({"authority": authority, "source": "the issuer of asset 0"});
+    }
     let mut output = io::stdout();
     if arguments.json {
         let object = json!({

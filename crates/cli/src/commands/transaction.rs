@@ -1,13 +1,15 @@
 //! `kiroa transaction`.
 
 use std::{
+    collections::{BTreeMap, HashMap},
     io::{self, Write},
     path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use kiroa_gateway::{GatewayClient, TransactionReport};
+use kiroa_gateway::{GatewayClient, TransactionReport, TransactionState};
+use kiroa_ledger::Envelope;
 use kiroa_types::Hash;
 
 use super::pack::read_transactions;
@@ -58,6 +60,60 @@ fn print_report(report: &TransactionReport) -> Result<()> {
     )?)
 }
 
+/// Returns the indexes of `transactions` in the order of submission. The transactions of each lane
+/// keep the lane's positions but take them by nonce, so that none waits for a later request.
+fn order_by_nonce(transactions: &[Vec<u8>]) -> Vec<usize> {
+    let mut lanes = HashMap::<_, Vec<_>>::new();
+    for (index, transaction) in transactions.iter().enumerate() {
+        if let Some(validity) = Envelope::parse(transaction).map(|it| it.derive_validity()) {
+            let lane = lanes.entry(validity.nonce_key).or_default();
+            lane.push((validity.nonce, index));
+        }
+    }
+    let mut order = Vec::from_iter(0..transactions.len());
+    for lane in lanes.into_values() {
+        let mut sorted = lane.clone();
+        sorted.sort_unstable();
+        for ((_, position), (_, index)) in lane.into_iter().zip(sorted) {
+            order[position] = index;
+        }
+    }
+    order
+}
+
+/// Prints and returns the report of each of `transactions`, in their order.
+async fn commit_all(
+    client: &GatewayClient,
+    transactions: &[Vec<u8>],
+    timeout: Duration,
+) -> Result<Vec<TransactionReport>> {
+    let max_length = transactions.iter().map(Vec::len).fold(1, usize::max);
+    let chunk_length = (REQUEST_BYTES / max_length).clamp(1, REQUEST_TRANSACTION_COUNT);
+    let (mut printed, mut unprinted) = (Vec::new(), BTreeMap::new());
+    for indexes in order_by_nonce(transactions).chunks(chunk_length) {
+        let chunk = Vec::from_iter(indexes.iter().map(|&index| &transactions[index]));
+        let reports = client.commit_transactions(&chunk, timeout).await?;
+        unprinted.extend(indexes.iter().copied().zip(reports));
+        while let Some(entry) = unprinted.first_entry()
+            && *entry.key() == printed.len()
+            && entry.get().state != TransactionState::Pending
+        {
+            print_report(entry.get())?;
+            printed.push(entry.remove());
+        }
+    }
+    for mut report in unprinted.into_values() {
+        // It may have committed during a later request.
+        if report.state == TransactionState::Pending {
+            let latest = client.get_transaction(&report.id, Duration::ZERO).await;
+            report = latest.unwrap_or(report);
+        }
+        print_report(&report)?;
+        printed.push(report);
+    }
+    Ok(printed)
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let client = GatewayClient::new(&arguments.gateway)?;
@@ -75,20 +131,18 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         Action::Submit { file, timeout } => (file, timeout),
     };
     let transactions = read_transactions(&file, |_| true)?;
-    let (count, mut failure_count) = (transactions.len(), 0);
+    let count = transactions.len();
     // A failed `kiroa pay` at the start of a pipe leaves no input.
     ensure!(count > 0, "{} has no transaction", file.display());
-    let max_length = transactions.iter().map(Vec::len).fold(1, usize::max);
-    let chunk_length = (REQUEST_BYTES / max_length).clamp(1, REQUEST_TRANSACTION_COUNT);
-    for transactions in transactions.chunks(chunk_length) {
-        for report in client.commit_transactions(transactions, timeout).await? {
-            failure_count += usize::from(report.status != Some(0));
-            print_report(&report)?;
-        }
-    }
+    let reports = commit_all(&client, &transactions, timeout).await?;
+    let failure_count = reports.iter().filter(|it| it.status != Some(0)).count();
+    let advice = match reports.iter().all(|it| it.state.is_final()) {
+        true => "",
+        false => "; one that is pending or unknown may still commit",
+    };
     ensure!(
         failure_count == 0,
-        "{failure_count} of {count} transactions have not succeeded; one that is pending or unknown may still commit"
+        "{failure_count} of {count} transactions have not succeeded{advice}"
     );
     Ok(())
 }
