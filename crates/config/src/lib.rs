@@ -15,6 +15,7 @@ mod files;
 mod first_commit;
 mod holder;
 mod identity;
+mod mempool_port;
 mod placement;
 mod ports;
 mod revocations;

@@ -5,6 +5,7 @@ use std::{
     env,
     fs::{self, File},
     io::{self, Write},
+    os::unix::process::ExitStatusExt,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -214,7 +215,7 @@ struct Component {
     log_path: PathBuf,
     process: Option<Child>,
     due_at: Instant,
-    /// Exits with an error code; a kill does not count.
+    /// Exits with an error code, and panics, which abort; a kill does not count.
     failure_count: u32,
 }
 
@@ -225,9 +226,9 @@ impl Component {
         {
             let (component, log) = (self.name, self.log_path.display());
             tracing::warn!(component, %status, %log, "a process exited; restarting it");
-            self.failure_count = self
-                .failure_count
-                .saturating_add(status.code().is_some().into());
+            let has_failed =
+                status.code().is_some() || status.signal() == Some(Signal::ABORT.as_raw());
+            self.failure_count = self.failure_count.saturating_add(has_failed.into());
             (self.process, self.due_at) = (None, Instant::now() + RESTART_DELAY);
         }
         if self.process.is_none() && self.due_at <= Instant::now() {

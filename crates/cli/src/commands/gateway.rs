@@ -40,7 +40,7 @@ pub(crate) struct Arguments {
     /// The block file to which consensus appends [default: DIRECTORY/blocks.bin]
     #[arg(long, value_name = "FILE")]
     blocks: Option<PathBuf>,
-    /// The genesis file, for a new index [default: DIRECTORY/genesis.json]
+    /// The genesis file, for an index that is new or below a restored height [default: DIRECTORY/genesis.json]
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// The mempool's address [default: that of `kiroa sequencer`]
@@ -68,7 +68,7 @@ async fn serve_requests(arguments: Arguments) -> Result<()> {
             .unwrap_or(directory.join("gateway")),
         block_path: arguments.blocks.unwrap_or(directory.join(BLOCK_LOG_NAME)),
         genesis_path: arguments.genesis.unwrap_or(cluster.get_genesis_path()),
-        mempool_address: get_mempool_address(arguments.mempool, &cluster.config)?,
+        mempool_address: get_mempool_address(arguments.mempool, cluster)?,
         rate_limits: RateLimits {
             requests_per_second: server.max_request_rate,
             transactions_per_second: server.max_transaction_rate,

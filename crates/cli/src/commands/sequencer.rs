@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kiroa_client::{Client, ClientOptions};
-use kiroa_config::ClusterConfig;
+use kiroa_config::Cluster;
 use kiroa_mempool::{BlockLimits, MempoolOptions};
 use kiroa_sequencer::{Sequencer, SequencerOptions, serve_mempool};
 use kiroa_types::Hash;
@@ -43,11 +43,11 @@ pub(crate) struct Arguments {
     /// The cluster directory, or a bundle with admin credentials
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
-    /// The block file [default: DIRECTORY/blocks.bin]
+    /// The block file, beside which it keeps FILE.checksums [default: DIRECTORY/blocks.bin]
     #[arg(long, value_name = "FILE")]
     blocks: Option<PathBuf>,
     /// The address at which gateways reach the mempool, without authentication [default: loopback,
-    /// with the port after the highest one of the nodes]
+    /// with the port in DIRECTORY/mempool.port, which is at first the one after the nodes' highest]
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
     #[command(flatten)]
@@ -56,10 +56,9 @@ pub(crate) struct Arguments {
 
 pub(super) fn get_mempool_address(
     flag: Option<SocketAddr>,
-    config: &ClusterConfig,
+    cluster: &Cluster,
 ) -> Result<SocketAddr> {
-    let ports = config.nodes.values().map(|address| address.port);
-    let port = ports.max().and_then(|port| port.checked_add(1));
+    let port = cluster.find_mempool_port();
     flag.or(port.map(|port| (Ipv4Addr::LOCALHOST, port).into()))
         .context("the nodes leave no port for the mempool")
 }
@@ -68,7 +67,13 @@ pub(super) fn get_mempool_address(
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let client = Client::open(directory, ClientOptions::default())?;
-    let address = get_mempool_address(arguments.listen, &client.cluster().config)?;
+    let address = get_mempool_address(arguments.listen, client.cluster())?;
+    // A bundle may be read-only.
+    if arguments.listen.is_none()
+        && let Err(cause) = client.cluster().reserve_mempool_port(address.port())
+    {
+        tracing::warn!(%cause, "cannot reserve the port of the mempool; pass --listen");
+    }
     let log_path = arguments.blocks.unwrap_or(directory.join(BLOCK_LOG_NAME));
     let options = SequencerOptions {
         block_interval: arguments.block.block_interval,

@@ -20,7 +20,8 @@ pub enum StatelessRole {
 }
 
 impl ClusterEditor {
-    /// Without `port`, selects the one after the host's highest, or the cluster's lowest.
+    /// Without `port`, selects the one after the host's highest, or the cluster's lowest. It skips
+    /// the port of the mempool.
     fn place_node(
         &mut self,
         node: NodeId,
@@ -34,6 +35,9 @@ impl ClusterEditor {
             Some(highest) => highest.checked_add(1),
             None => list_ports().min(),
         };
+        let mempool_port = self.cluster.read_mempool_port();
+        let default_port =
+            default_port.and_then(|first| (first..=u16::MAX).find(|&it| Some(it) != mempool_port));
         let Some(port) = port.or(default_port).filter(|&port| port > 0) else {
             return reject(format!("{node} needs a port from 1 to 65535 on {host}"));
         };
@@ -41,6 +45,11 @@ impl ClusterEditor {
             host: host.to_owned(),
             port,
         };
+        if Some(port) == mempool_port && address.get_loopback_ip().is_some() {
+            return reject(format!(
+                "{node} cannot have port {port}, which is the mempool's"
+            ));
+        }
         let mut others = config.clone();
         others.nodes.remove(&node);
         check_hosts(others.list_hosts().into_iter().chain([host]))?;
