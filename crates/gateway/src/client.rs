@@ -89,7 +89,7 @@ impl GatewayClient {
     /// Creates a client of the gateway at `url`. It connects on first use.
     pub fn new(url: &str) -> Result<Self, GatewayClientError> {
         let parsed = Url::parse(url).ok().filter(|it| it.scheme() == "http");
-        let builder = reqwest::Client::builder().no_proxy();
+        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
         Ok(Self {
             url: parsed.ok_or_else(|| GatewayClientError::InvalidUrl(url.to_owned()))?,
             http: builder.timeout(REQUEST_TIMEOUT).build()?,

@@ -2,14 +2,7 @@
 //!
 //! A block's transactions come from the block file, and its results from the change feed.
 
-use std::{
-    convert::Infallible,
-    fs::File,
-    path::{Path, PathBuf},
-    pin::pin,
-    sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, fs::File, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -26,7 +19,10 @@ use tokio::{
 
 use crate::{
     GatewayError, GatewayOptions,
-    index::{BlockEntries, Index, IndexError, IndexedChain, MAX_UNWRITTEN_BLOCKS},
+    index::{
+        BlockEntries, Index, IndexError, IndexedChain, MAX_UNWRITTEN_BLOCKS, compute_header_hash,
+    },
+    replay::compute_headers,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -51,6 +47,8 @@ pub(crate) struct Follower {
     reader: Option<BlockReader<File>>,
     /// The index may have been at this height before the start, so nothing is published below it.
     start_height: u64,
+    /// The headers from height 0 to the cluster's base, while the index is below that.
+    replayed_headers: Vec<Header>,
 }
 
 async fn wait_for_header(client: &Client, height: Option<u64>) -> Result<Header, ClientError> {
@@ -78,61 +76,86 @@ async fn fetch_ledger(client: &Client) -> Result<Ledger, GatewayError> {
     }
 }
 
-fn import_genesis(
-    client: &Client,
-    index: &Index,
-    path: &Path,
-    spool_directory: &Path,
-) -> Result<IndexedChain, GatewayError> {
-    let config = &client.cluster().config;
+fn read_genesis(client: &Client, options: &GatewayOptions) -> Result<GenesisRecords, GatewayError> {
+    let (config, path) = (&client.cluster().config, &options.genesis_path);
+    let base_height = config.base.version.height;
     let report_cause = |cause: String| GatewayError::Genesis {
-        path: path.to_owned(),
-        cause,
+        path: path.clone(),
+        cause: match base_height {
+            0 => cause,
+            _ => format!(
+                "{cause}; an index below the restored height {base_height} needs the chain's genesis"
+            ),
+        },
     };
-    if config.base.version.height > 0 {
-        let cause = "the cluster starts from a snapshot, and lacks the results of earlier blocks";
-        return Err(report_cause(cause.to_owned()));
-    }
     let file = File::open(path).map_err(|cause| report_cause(cause.to_string()))?;
-    let genesis = GenesisRecords::read(file, path, spool_directory)
+    let genesis = GenesisRecords::read(file, path, &options.index_directory)
         .map_err(|cause| report_cause(cause.to_string()))?;
-    if genesis.get_digest() != config.genesis_digest {
+    // A cluster from a snapshot has no digest, but its base confirms the genesis.
+    if config.genesis_digest != Hash::ZERO && genesis.get_digest() != config.genesis_digest {
         return Err(report_cause("the cluster has another genesis".to_owned()));
     }
-    tracing::info!("indexing the genesis");
-    Ok(index.import_genesis(&genesis, config.base.version)?)
+    Ok(genesis)
 }
 
 impl Follower {
-    /// Resumes from `index`, after checking that it is of the cluster's chain.
+    /// Resumes from `index`, after checking that it is whole and has the cluster's results.
     pub(crate) async fn start(
         client: Client,
         index: Arc<Index>,
         options: &GatewayOptions,
     ) -> Result<Self, GatewayError> {
-        let progress = index.read_progress()?;
-        // A stripe may have one block more than the others, and a recovery may have given it up.
-        for chain in &progress {
-            let header = wait_for_header(&client, Some(chain.version.height)).await?;
-            if header.version != chain.version {
-                return Err(GatewayError::OtherChain(chain.version.height));
+        let (base, end_heights) = (client.cluster().config.base, index.list_end_heights()?);
+        // The schedule is final only up to a committed height.
+        let highest = end_heights.last().map(|&it| it.max(base.version.height));
+        wait_for_header(&client, highest).await?;
+        let start_height = wait_for_header(&client, None).await?.version.height;
+        let ledger = fetch_ledger(&client).await?;
+        let chain = index.read_chain(ledger)?;
+        let indexed_height = chain.as_ref().map(|it| it.version.height);
+        let (mut genesis, mut replayed_headers) = (None, Vec::new());
+        if indexed_height < Some(base.version.height) {
+            let genesis = genesis.insert(block_in_place(|| read_genesis(&client, options))?);
+            replayed_headers = block_in_place(|| match base.version.height {
+                0 if client.cluster().config.genesis_digest != Hash::ZERO => Ok(vec![base]),
+                _ => compute_headers(genesis, ledger, &base, options),
+            })?;
+        }
+        for height in end_heights {
+            let header = match replayed_headers.get(height as usize) {
+                Some(header) => *header,
+                None => wait_for_header(&client, Some(height)).await?,
+            };
+            if !index.matches_result(&header, compute_header_hash(&header, ledger))? {
+                return Err(GatewayError::OtherChain(height));
             }
         }
-        let chain = match progress.into_iter().next() {
-            Some(chain) => chain,
-            None => block_in_place(|| {
-                let (path, directory) = (&options.genesis_path, &options.index_directory);
-                import_genesis(&client, &index, path, directory)
-            })?,
-        };
+        let chain = block_in_place(|| -> Result<_, GatewayError> {
+            let Some(chain) = chain else {
+                tracing::info!("indexing the genesis");
+                let genesis = genesis.expect("a new index is below every base");
+                return Ok(index.import_genesis(&genesis, &replayed_headers[0], ledger)?);
+            };
+            index.check_unnumbered_writes(chain.version.height, &options.block_path)?;
+            Ok(chain)
+        })?;
         Ok(Self {
-            start_height: wait_for_header(&client, None).await?.version.height,
+            start_height,
             client,
             index,
             chain,
             block_path: options.block_path.clone(),
             reader: None,
+            replayed_headers,
         })
+    }
+
+    /// Makes the schedule of `self.chain` final for the committed `height`.
+    async fn update_ledger(&mut self, height: u64) -> Result<(), GatewayError> {
+        if height > self.start_height {
+            self.chain.ledger = fetch_ledger(&self.client).await?;
+        }
+        Ok(())
     }
 
     /// Indexes blocks until a failure, and publishes its progress in `heights`.
@@ -176,28 +199,37 @@ impl Follower {
             received_height.send_replace(chain.version.height);
             queue.send(entries).await.ok();
         };
+        let next_height = self.chain.version.height as usize + 1;
+        let replayed_headers = std::mem::take(&mut self.replayed_headers);
+        let mut replayed_headers = replayed_headers.into_iter().skip(next_height);
         loop {
-            let mut feed = pin!(self.client.stream_changes(self.chain.version.height + 1));
-            loop {
-                match feed.next().await.expect("the feed has no end") {
-                    Ok(changes) => {
-                        let (block, offset) = self.load_block(&changes.header)?;
-                        add_block(&mut self, &block, offset, &changes).await;
+            let header = match replayed_headers.next() {
+                Some(header) => header,
+                None => {
+                    let mut feed = pin!(self.client.stream_changes(self.chain.version.height + 1));
+                    loop {
+                        match feed.next().await.expect("the feed has no end") {
+                            Ok(changes) => {
+                                self.update_ledger(changes.header.version.height).await?;
+                                let (block, offset) = self.load_block(&changes.header)?;
+                                add_block(&mut self, &block, offset, &changes).await;
+                            }
+                            Err(ClientError::Api(
+                                ApiError::NotRetained { .. } | ApiError::InvalidRequest(_),
+                            )) => break,
+                            Err(cause) if cause.is_retryable() => {
+                                tracing::warn!(%cause, "waiting for the change feed");
+                                sleep(RETRY_DELAY).await;
+                            }
+                            Err(cause) => return Err(cause.into()),
+                        }
                     }
-                    Err(ClientError::Api(
-                        ApiError::NotRetained { .. } | ApiError::InvalidRequest(_),
-                    )) => break,
-                    Err(cause) if cause.is_retryable() => {
-                        tracing::warn!(%cause, "waiting for the change feed");
-                        sleep(RETRY_DELAY).await;
-                    }
-                    Err(cause) => return Err(cause.into()),
+                    // The replicas keep changes for a limited time, but every header for good.
+                    wait_for_header(&self.client, Some(self.chain.version.height + 1)).await?
                 }
-            }
-            // The replicas keep changes for a limited time, but every header for good.
-            let height = self.chain.version.height + 1;
+            };
+            let height = header.version.height;
             tracing::debug!(height, "executing a block that the change feed lacks");
-            let header = wait_for_header(&self.client, Some(height)).await?;
             let (block, offset) = self.load_block(&header)?;
             if written_height
                 .wait_for(|&it| it == height - 1)
@@ -206,19 +238,15 @@ impl Follower {
             {
                 return std::future::pending().await;
             }
-            let ledger = fetch_ledger(&self.client).await?;
-            let changes = block_in_place(|| self.execute_block(ledger, &block, header))?;
+            self.update_ledger(height).await?;
+            let changes = block_in_place(|| self.execute_block(&block, header))?;
             add_block(&mut self, &block, offset, &changes).await;
         }
     }
 
     /// Computes the changes of `block` from the indexed state of its parent.
-    fn execute_block(
-        &self,
-        ledger: Ledger,
-        block: &Block,
-        header: Header,
-    ) -> Result<BlockChanges, GatewayError> {
+    fn execute_block(&self, block: &Block, header: Header) -> Result<BlockChanges, GatewayError> {
+        let ledger = self.chain.ledger;
         let transactions = Vec::from_iter(block.iter_transactions());
         let chunks = transactions.par_chunks(VERIFICATION_CHUNK_SIZE);
         let verdicts: Vec<_> = chunks

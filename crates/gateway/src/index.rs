@@ -4,28 +4,40 @@
 //! be complete and ignores later entries, and indexing a block again after a crash is harmless.
 //! Blocks are not synced, because the block file can supply them again.
 
+mod checks;
 mod layout;
 mod recent;
 mod store;
+mod stripe;
+#[cfg(test)]
+mod tests;
 
-use std::{path::Path, sync::Arc};
+use std::{
+    fs::{File, TryLockError},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use fjall::PersistMode;
 use kiroa_client::BlockChanges;
-use kiroa_ledger::{Address, Envelope, GenesisRecords, Status};
-use kiroa_types::{Block, GenesisSource, Hash, Key, Partitioning, StateVersion, Value};
+use kiroa_ledger::{Address, Envelope, GenesisRecords, Ledger, Status};
+use kiroa_types::{
+    Block, GenesisSource, Hash, Header, Key, Partitioning, Runtime, StateVersion, Value,
+    create_durable_directory,
+};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use self::layout::{
-    FORMAT_VERSION, PROGRESS_KEY, Progress, Table, decode_value, encode_key, encode_list_key,
-    encode_record_key, encode_value,
+    FORMAT_VERSION, PROGRESS_KEY, Progress, ResultId, Table, decode_value, encode_key,
+    encode_list_key, encode_record_key, encode_value, visit_receipt_keys,
 };
 pub(crate) use self::layout::{Position, Receipt, StoredResult};
 pub(crate) use self::recent::RecentBlock;
 use self::{
     recent::RecentBlocks,
     store::{Entry, Store},
+    stripe::Stripe,
 };
 use crate::ErrorDetail;
 
@@ -38,15 +50,37 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 /// A failure of the index.
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
-    /// The database failed.
-    #[error(transparent)]
-    Database(#[from] fjall::Error),
+    /// A database failed.
+    #[error("{path}: {cause}")]
+    Database {
+        /// The database's directory.
+        path: PathBuf,
+        /// The failure.
+        cause: fjall::Error,
+    },
+    /// Another process has the index open.
+    #[error("another gateway is using {0}")]
+    Locked(PathBuf),
+    /// A stripe has lost writes before its last one.
+    #[error(
+        "{0} is damaged, and lacks some blocks. Move it away, and it is built again from the genesis and the block file"
+    )]
+    Incomplete(PathBuf),
     /// A stored value cannot be decoded.
     #[error("a stored value is invalid")]
     InvalidValue,
     /// Another release wrote the index.
     #[error("it has format {0}, but this build has format {FORMAT_VERSION}")]
     OtherFormat(u32),
+}
+
+impl IndexError {
+    fn from_database(path: &Path, cause: impl Into<fjall::Error>) -> Self {
+        match (path.to_owned(), cause.into()) {
+            (path, fjall::Error::Locked) => Self::Locked(path),
+            (path, cause) => Self::Database { path, cause },
+        }
+    }
 }
 
 /// Selects a list of transactions.
@@ -61,6 +95,7 @@ type StripeEntries = [Vec<Entry>; STRIPE_COUNT];
 /// The entries that complete `chain`.
 pub(crate) struct BlockEntries {
     entries: StripeEntries,
+    result: ResultId,
     pub(crate) chain: IndexedChain,
 }
 
@@ -68,11 +103,30 @@ fn find_stripe(hash: &Hash) -> usize {
     usize::from(hash.0[0]) % STRIPE_COUNT
 }
 
+fn hash_height(height: u64) -> Hash {
+    Hash::digest(&height.to_le_bytes())
+}
+
+/// Returns the header hash of `header` on a chain of `ledger`.
+pub(crate) fn compute_header_hash(header: &Header, ledger: Ledger) -> Hash {
+    let rules = ledger.get_rules();
+    header.compute_hash(&rules.compute_digest(ledger.name(), header.version.height))
+}
+
+fn identify_result(header: &Header, ledger: Ledger) -> ResultId {
+    ResultId {
+        height: header.version.height,
+        header_hash: compute_header_hash(header, ledger),
+    }
+}
+
 pub(crate) struct Index {
-    stripes: Vec<Store>,
+    stripes: Vec<Stripe>,
     /// By id. A rejection cannot be derived from the blocks, so it is synced.
     rejections: Store,
     recent_blocks: Mutex<RecentBlocks>,
+    /// Locked, because opening an index may replace its databases.
+    _directory: File,
 }
 
 /// What an index holds in full.
@@ -80,66 +134,87 @@ pub(crate) struct Index {
 pub(crate) struct IndexedChain {
     pub(crate) version: StateVersion,
     pub(crate) asset_ids: Vec<u32>,
+    /// Has the coordinator's schedule, as of a time after the commit of `version`.
+    pub(crate) ledger: Ledger,
 }
 
 impl Index {
     pub(crate) fn open(directory: &Path) -> Result<Self, IndexError> {
+        let lock = create_durable_directory(directory).and_then(|()| File::open(directory));
+        let lock = lock.map_err(|it| IndexError::from_database(directory, it))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => IndexError::Locked(directory.to_owned()),
+            TryLockError::Error(cause) => IndexError::from_database(directory, cause),
+        })?;
         // The stripes fill at one rate. With equal memtables they would all compact at once, and
         // every sync on the disk would wait for that.
         let open_stripe = |index| {
             let memtable_bytes =
                 MEMTABLE_BYTES + MEMTABLE_BYTES * index as u64 / STRIPE_COUNT as u64;
-            Store::open(&directory.join(format!("stripe-{index}")), memtable_bytes)
+            Stripe::open(&directory.join(format!("stripe-{index}")), memtable_bytes)
         };
         let stripes = (0..STRIPE_COUNT).into_par_iter().map(open_stripe);
+        let stripes: Vec<_> = stripes.collect::<Result<_, _>>()?;
+        let mut rejections = Store::open(&directory.join("rejections"), MEMTABLE_BYTES)?;
+        // Only a stripe can show which chain the rejections are of.
+        if (stripes.iter()).all(|it| matches!(it.read_progress(), Ok(None))) {
+            rejections = rejections.clear(MEMTABLE_BYTES)?;
+        }
         Ok(Self {
-            rejections: Store::open(&directory.join("rejections"), MEMTABLE_BYTES)?,
+            stripes,
+            rejections,
             recent_blocks: Mutex::default(),
-            stripes: stripes.collect::<Result<_, _>>()?,
+            _directory: lock,
         })
     }
 
-    /// Returns what each stripe holds, lowest first; nothing if one lacks the genesis.
-    pub(crate) fn read_progress(&self) -> Result<Vec<IndexedChain>, IndexError> {
-        let mut chains = Vec::new();
-        for stripe in &self.stripes {
-            let Some(bytes) = stripe.read_latest_value(&PROGRESS_KEY)? else {
-                return Ok(Vec::new());
-            };
-            let format_version = decode_value(&bytes)?;
-            if format_version != FORMAT_VERSION {
-                return Err(IndexError::OtherFormat(format_version));
-            }
-            let Progress {
-                version, asset_ids, ..
-            } = decode_value(&bytes)?;
-            chains.push(IndexedChain { version, asset_ids });
-        }
-        chains.sort_by_key(|chain| chain.version.height);
-        Ok(chains)
+    fn get_store(&self, hash: &Hash) -> &Store {
+        &self.stripes[find_stripe(hash)].store
+    }
+
+    /// Returns what every stripe holds; `None` if one lacks the genesis.
+    pub(crate) fn read_chain(&self, ledger: Ledger) -> Result<Option<IndexedChain>, IndexError> {
+        let progress = self.stripes.iter().map(Stripe::read_progress);
+        let progress: Option<Vec<_>> = progress.collect::<Result<_, _>>()?;
+        let lowest = (progress.into_iter().flatten()).min_by_key(|it| it.version.height);
+        Ok(lowest.map(|progress| IndexedChain {
+            version: progress.version,
+            asset_ids: progress.asset_ids,
+            ledger,
+        }))
     }
 
     /// Writes `block` to all stripes at once.
     pub(crate) fn write_block(&self, block: BlockEntries) -> Result<(), IndexError> {
-        let BlockEntries { entries, chain } = block;
+        let BlockEntries {
+            entries,
+            result,
+            chain,
+        } = block;
         let progress = encode_value(&Progress {
             format_version: FORMAT_VERSION,
             version: chain.version,
             asset_ids: chain.asset_ids,
         });
+        // The genesis identifies the chain of the rejections, which are synced.
+        let mode = match result.height {
+            0 => PersistMode::SyncData,
+            _ => PersistMode::Buffer,
+        };
         let stripes = self.stripes.par_iter().zip(entries);
         stripes.try_for_each(|(stripe, mut entries)| {
             entries.push(Entry::new(&PROGRESS_KEY, &progress));
-            stripe.write_entries(entries, PersistMode::Buffer)
+            stripe.write_entries(entries, result, mode)
         })
     }
 
     pub(crate) fn import_genesis(
         &self,
         genesis: &GenesisRecords,
-        version: StateVersion,
+        header: &Header,
+        ledger: Ledger,
     ) -> Result<IndexedChain, IndexError> {
-        let result = Mutex::new(Ok(()));
+        let (outcome, result) = (Mutex::new(Ok(())), identify_result(header, ledger));
         let write_records = |records: &[(Key, Value)]| {
             let mut entries = StripeEntries::default();
             for (key, value) in records {
@@ -147,18 +222,22 @@ impl Index {
                 entries[find_stripe(key)].push(entry);
             }
             for (stripe, entries) in self.stripes.iter().zip(entries) {
-                if let Err(error) = stripe.write_entries(entries, PersistMode::Buffer) {
-                    *result.lock() = Err(error);
+                if let Err(error) = stripe.write_entries(entries, result, PersistMode::Buffer) {
+                    *outcome.lock() = Err(error);
                 }
             }
         };
         let partitioning = Partitioning::new(1).expect("1 is a power of two");
         genesis.emit_records(partitioning, 0, &write_records);
-        result.into_inner()?;
-        let asset_ids = genesis.asset_ids().to_vec();
-        let chain = IndexedChain { version, asset_ids };
+        outcome.into_inner()?;
+        let chain = IndexedChain {
+            version: header.version,
+            asset_ids: genesis.asset_ids().to_vec(),
+            ledger,
+        };
         self.write_block(BlockEntries {
             entries: StripeEntries::default(),
+            result,
             chain: chain.clone(),
         })?;
         Ok(chain)
@@ -206,18 +285,9 @@ impl Index {
                 .used_nonces
                 .insert(validity.nonce_key, validity.nonce);
             let receipt = encode_value(&receipt);
-            let entry = Entry::new(&encode_key(Table::Transactions, &id), &receipt);
-            entries[find_stripe(&id)].push(entry);
-            let mut add_to_list = |table, hash: Hash| {
-                let entry = Entry::new(&encode_list_key(table, &hash, position), &receipt);
-                entries[find_stripe(&hash)].push(entry);
-            };
-            envelope.visit_parties(status, |address| {
-                add_to_list(Table::Parties, Hash(*address))
+            visit_receipt_keys(&envelope, &id, status, position, |hash, key| {
+                entries[find_stripe(hash)].push(Entry::new(&key, &receipt));
             });
-            if !envelope.memo().is_empty() {
-                add_to_list(Table::Memos, Hash::digest(envelope.memo()));
-            }
         }
         let result = StoredResult {
             header: changes.header,
@@ -225,7 +295,7 @@ impl Index {
             byte_count: block.as_bytes().len() as u32,
             statuses: changes.receipts.to_vec(),
         };
-        let hash = Hash::digest(&height.to_le_bytes());
+        let hash = hash_height(height);
         entries[find_stripe(&hash)].push(Entry::new(
             &encode_key(Table::Results, &hash),
             &encode_value(&result),
@@ -234,6 +304,7 @@ impl Index {
         self.recent_blocks.lock().push_block(recent);
         BlockEntries {
             entries,
+            result: identify_result(&changes.header, chain.ledger),
             chain: chain.clone(),
         }
     }
@@ -260,24 +331,30 @@ impl Index {
         id: &Hash,
         height: u64,
     ) -> Result<Option<Receipt>, IndexError> {
-        let bytes =
-            self.stripes[find_stripe(id)].read_value(&encode_key(Table::Transactions, id))?;
+        let bytes = self
+            .get_store(id)
+            .read_value(&encode_key(Table::Transactions, id))?;
         let receipt: Option<Receipt> = bytes.map(|it| decode_value(&it)).transpose()?;
         Ok(receipt.filter(|receipt| receipt.position.height <= height))
     }
 
+    fn find_result(&self, height: u64) -> Result<Option<StoredResult>, IndexError> {
+        let hash = hash_height(height);
+        let bytes = self
+            .get_store(&hash)
+            .read_value(&encode_key(Table::Results, &hash))?;
+        bytes.map(|it| decode_value(&it)).transpose()
+    }
+
     /// Returns the result of the block of `height`, which must be indexed.
     pub(crate) fn read_result(&self, height: u64) -> Result<StoredResult, IndexError> {
-        let hash = Hash::digest(&height.to_le_bytes());
-        let bytes =
-            self.stripes[find_stripe(&hash)].read_value(&encode_key(Table::Results, &hash))?;
-        decode_value(&bytes.ok_or(IndexError::InvalidValue)?)
+        self.find_result(height)?.ok_or(IndexError::InvalidValue)
     }
 
     /// Returns the value of the record `key` after the block of `height`.
     pub(crate) fn read_record(&self, key: &Key, height: u64) -> Result<Value, IndexError> {
         let range = encode_record_key(key, height)..=encode_record_key(key, 0);
-        let bytes = self.stripes[find_stripe(key)].read_values(range, 1)?.pop();
+        let bytes = self.get_store(key).read_values(range, 1)?.pop();
         Value::new(bytes.as_deref().unwrap_or_default()).ok_or(IndexError::InvalidValue)
     }
 
@@ -303,7 +380,7 @@ impl Index {
             index: 0,
         };
         let range = encode_list_key(table, &hash, newest)..=encode_list_key(table, &hash, oldest);
-        let values = self.stripes[find_stripe(&hash)].read_values(range, count)?;
+        let values = self.get_store(&hash).read_values(range, count)?;
         values.iter().map(|bytes| decode_value(bytes)).collect()
     }
 

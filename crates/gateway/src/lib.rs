@@ -7,6 +7,7 @@ mod client;
 mod follower;
 mod index;
 mod messages;
+mod replay;
 mod server;
 mod states;
 

@@ -148,7 +148,7 @@ pub struct ChainStatus {
     pub min_fee: u64,
     /// The highest indexed height.
     pub height: u64,
-    /// The version of the rules of the next block, according to the gateway's cluster.toml.
+    /// The version of the rules of the next block.
     pub rules_version: u32,
     /// The chain's authority; null under rules 1.
     #[schema(value_type = Option<String>)]

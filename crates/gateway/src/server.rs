@@ -37,7 +37,7 @@ pub struct GatewayOptions {
     pub index_directory: PathBuf,
     /// The block file to which consensus appends each block before it commits it.
     pub block_path: PathBuf,
-    /// The genesis file, which only a new index reads.
+    /// The genesis file, for an index that is new or below the cluster's base.
     pub genesis_path: PathBuf,
     /// The address of `kiroa_sequencer::serve_mempool`.
     pub mempool_address: SocketAddr,
@@ -54,8 +54,8 @@ pub enum GatewayError {
     /// The index cannot be read or written.
     #[error("cannot use the index: {0}")]
     Index(#[from] IndexError),
-    /// A new index cannot get the state of height 0.
-    #[error("cannot create an index from {path}: {cause}")]
+    /// The state of height 0 is needed, and cannot be read or is of another chain.
+    #[error("cannot build the index from {path}: {cause}")]
     Genesis {
         /// The genesis file.
         path: PathBuf,
@@ -74,7 +74,7 @@ pub enum GatewayError {
     },
     /// The index is of another chain or history.
     #[error(
-        "the index differs from the cluster at height {0}; a new index would follow the cluster"
+        "the index differs from the cluster at height {0}; a new index would follow the cluster. It needs the genesis and every block from height 1, so move this one away instead of deleting it"
     )]
     OtherChain(u64),
     /// The cluster refused a call for good.

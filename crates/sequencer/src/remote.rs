@@ -79,7 +79,10 @@ impl MempoolClient {
     /// Creates a client of the [`serve_mempool`] at `address`. It connects on first use.
     pub fn new(address: SocketAddr) -> Self {
         let builder = reqwest::Client::builder().no_proxy().timeout(CALL_TIMEOUT);
-        let http = builder.build().expect("a client without TLS is valid");
+        let http = builder
+            .tls_certs_only([])
+            .build()
+            .expect("a client without TLS is valid");
         Self { http, address }
     }
 

@@ -148,7 +148,8 @@ impl BodyArguments {
         let (header, records) = client
             .get_records(&ids.map(RecordId::derive_key), None)
             .await?;
-        let rules = &client.cluster().config.rules;
+        // The directory may be a bundle that lacks the coordinator's schedule.
+        let rules = client.get_runtime().await?.rules;
         let decode_records = || {
             let [own, default, nonce] = &records[..] else {
                 return None;

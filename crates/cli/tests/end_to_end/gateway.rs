@@ -1,5 +1,6 @@
 //! `kiroa devnet` and its gateway.
 
+mod commands;
 mod faults;
 mod network;
 mod rebuilds;

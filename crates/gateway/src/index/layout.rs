@@ -1,14 +1,21 @@
 //! The keys and values of the index. Integers in keys are big-endian, so that they sort.
 
-use kiroa_types::{Hash, Header, Key, StateVersion};
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+use kiroa_ledger::Envelope;
+use kiroa_types::{Block, Hash, Header, Key, StateVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::IndexError;
 
-/// Changes with any stored layout.
+/// Changes with the layout of any stored key. A new table needs no change.
 pub(super) const FORMAT_VERSION: u32 = 2;
 /// The key of a stripe's [`Progress`].
 pub(super) const PROGRESS_KEY: [u8; 1] = [0];
+/// The key of a stripe's [`WriteSummary`].
+pub(super) const SUMMARY_KEY: [u8; 1] = [6];
+/// Followed by its number, the key that each write of a stripe adds.
+pub(super) const WRITE_PREFIX: [u8; 1] = [7];
 
 /// The first byte of a key. A hash follows it.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +38,21 @@ pub(super) struct Progress {
     pub(super) format_version: u32,
     pub(super) version: StateVersion,
     pub(super) asset_ids: Vec<u32>,
+}
+
+/// The result to which the entries of a write belong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ResultId {
+    pub(super) height: u64,
+    pub(super) header_hash: Hash,
+}
+
+/// Covers the numbered writes of a stripe. Earlier releases did not number theirs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct WriteSummary {
+    pub(super) write_count: u64,
+    /// Unlike [`Progress`], it stays while lower blocks are indexed again.
+    pub(super) highest_result: ResultId,
 }
 
 /// The position of a transaction in the chain.
@@ -57,6 +79,33 @@ pub(crate) struct StoredResult {
     pub(crate) file_offset: u64,
     pub(crate) byte_count: u32,
     pub(crate) statuses: Vec<u8>,
+}
+
+impl StoredResult {
+    /// Reads the block of this result, and checks its hash.
+    pub(crate) fn read_block(&self, block_file: &File) -> io::Result<Block> {
+        let mut bytes = vec![0; self.byte_count as usize];
+        block_file.read_exact_at(&mut bytes, self.file_offset)?;
+        let block = Block::parse(bytes.into()).ok();
+        (block.filter(|it| it.compute_hash() == self.header.block_hash))
+            .ok_or_else(|| io::Error::other("the block file is damaged"))
+    }
+}
+
+/// Calls `visit` with the hash and the key of each entry that holds the receipt of `envelope`.
+pub(super) fn visit_receipt_keys(
+    envelope: &Envelope<'_>,
+    id: &Hash,
+    status: u8,
+    position: Position,
+    mut visit: impl FnMut(&Hash, Vec<u8>),
+) {
+    visit(id, encode_key(Table::Transactions, id));
+    let mut visit_list = |table, hash| visit(&hash, encode_list_key(table, &hash, position));
+    envelope.visit_parties(status, |address| visit_list(Table::Parties, Hash(*address)));
+    if !envelope.memo().is_empty() {
+        visit_list(Table::Memos, Hash::digest(envelope.memo()));
+    }
 }
 
 pub(super) fn encode_key(table: Table, hash: &Hash) -> Vec<u8> {

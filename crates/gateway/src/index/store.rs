@@ -4,7 +4,13 @@
 //! each of its own reads takes that lock. So every write here keeps a copy of that list, and reads
 //! use the copy (journal/gateway.md). Only undocumented functions of `lsm-tree` allow that.
 
-use std::{ops::RangeInclusive, path::Path, sync::Arc};
+use std::{
+    fs::{self, File},
+    io,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use fjall::{
     AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
@@ -47,8 +53,9 @@ impl Entry {
     }
 }
 
-/// It has a single keyspace, so that a crash leaves a prefix of its writes.
+/// It has a single keyspace, so that a crash leaves a prefix of its writes. Damage may not.
 pub(super) struct Store {
+    pub(super) path: PathBuf,
     /// Has the entries of every write that has returned.
     snapshot: Mutex<Arc<Snapshot>>,
     /// Held while a snapshot is taken and stored, so that an older one never replaces a newer one.
@@ -82,27 +89,105 @@ fn take_snapshot(entries: &Keyspace) -> Arc<Snapshot> {
     })
 }
 
+fn open_database(path: &Path, memtable_bytes: u64) -> fjall::Result<(Database, Keyspace)> {
+    let builder = Database::builder(path).cache_size(CACHE_BYTES);
+    // Of several workers, the first spins for as long as the others compact.
+    let database = builder.worker_threads(1).open()?;
+    let strategy = Leveled::default()
+        .with_l0_threshold(LEVEL_0_TABLE_COUNT)
+        .with_table_target_size(TABLE_BYTES)
+        .with_level_ratio_policy(vec![LEVEL_RATIO]);
+    let options = || {
+        KeyspaceCreateOptions::default()
+            .max_memtable_size(memtable_bytes)
+            .compaction_strategy(Arc::new(strategy))
+    };
+    let entries = database.keyspace("entries", options)?;
+    Ok((database, entries))
+}
+
+fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Replaces whatever is at `path` with an empty database. `fjall` cannot open a database whose
+/// creation or removal was interrupted, so both happen under another name.
+fn create_database(path: &Path, memtable_bytes: u64) -> fjall::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let sync_parent = || File::open(path.with_file_name("."))?.sync_all();
+    ignore_missing(fs::remove_dir_all(&temporary_path))?;
+    if path.try_exists()? {
+        fs::rename(path, &temporary_path)?;
+        sync_parent()?;
+        fs::remove_dir_all(&temporary_path)?;
+    }
+    drop(open_database(&temporary_path, memtable_bytes)?);
+    fs::rename(&temporary_path, path)?;
+    Ok(sync_parent()?)
+}
+
+/// Returns whether the database at `path` has a keyspace besides number 0, which is `fjall`'s own.
+fn has_keyspace(path: &Path) -> io::Result<bool> {
+    match fs::read_dir(path.join("keyspaces")) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => {
+            let entries: Vec<_> = result?.collect::<Result<_, _>>()?;
+            Ok(entries.iter().any(|it| it.file_name() != "0"))
+        }
+    }
+}
+
 impl Store {
     pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
-        let builder = Database::builder(path).cache_size(CACHE_BYTES);
-        // Of several workers, the first spins for as long as the others compact.
-        let database = builder.worker_threads(1).open()?;
-        let strategy = Leveled::default()
-            .with_l0_threshold(LEVEL_0_TABLE_COUNT)
-            .with_table_target_size(TABLE_BYTES)
-            .with_level_ratio_policy(vec![LEVEL_RATIO]);
-        let options = || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(memtable_bytes)
-                .compaction_strategy(Arc::new(strategy))
+        let open = || {
+            if !has_keyspace(path)? {
+                create_database(path, memtable_bytes)?;
+            }
+            open_database(path, memtable_bytes)
         };
-        let entries = database.keyspace("entries", options)?;
+        let (database, entries) = open().map_err(|it| IndexError::from_database(path, it))?;
         Ok(Self {
+            path: path.to_owned(),
             snapshot: Mutex::new(take_snapshot(&entries)),
             refresh_lock: Mutex::default(),
             database,
             entries,
         })
+    }
+
+    /// Returns the store without any entry.
+    pub(super) fn clear(self, memtable_bytes: u64) -> Result<Self, IndexError> {
+        if self
+            .entries
+            .is_empty()
+            .map_err(|it| self.locate_error(it))?
+        {
+            return Ok(self);
+        }
+        let path = self.path.clone();
+        drop(self);
+        create_database(&path, memtable_bytes)
+            .map_err(|it| IndexError::from_database(&path, it))?;
+        Self::open(&path, memtable_bytes)
+    }
+
+    fn locate_error(&self, cause: impl Into<fjall::Error>) -> IndexError {
+        IndexError::from_database(&self.path, cause)
+    }
+
+    #[cfg(test)]
+    pub(super) fn flush_memtable(&self) {
+        self.entries.rotate_memtable_and_wait().unwrap();
+    }
+
+    /// Counts the keys that begin with `prefix`.
+    pub(super) fn count_keys(&self, prefix: &[u8]) -> Result<u64, IndexError> {
+        let mut entries = self.entries.prefix(prefix);
+        let count = entries.try_fold(0, |count, entry| entry.key().map(|_| count + 1));
+        count.map_err(|it| self.locate_error(it))
     }
 
     /// Writes `entries` atomically. They survive the end of the process in any `mode`.
@@ -121,7 +206,7 @@ impl Store {
         for Entry { key, value } in entries {
             batch.insert(&self.entries, key, value);
         }
-        batch.commit()?;
+        batch.commit().map_err(|it| self.locate_error(it))?;
         let _guard = self.refresh_lock.lock();
         let snapshot = take_snapshot(&self.entries);
         let previous = std::mem::replace(&mut *self.snapshot.lock(), snapshot);
@@ -137,13 +222,13 @@ impl Store {
         count: usize,
     ) -> Result<Vec<Slice>, IndexError> {
         let snapshot = self.snapshot.lock().clone();
-        Ok((snapshot.read_range)(range, count).map_err(fjall::Error::from)?)
+        (snapshot.read_range)(range, count).map_err(|it| self.locate_error(it))
     }
 
     /// Returns the value of `key`, or any of them if it was written more than once.
     pub(super) fn read_value(&self, key: &[u8]) -> Result<Option<Slice>, IndexError> {
         let snapshot = self.snapshot.lock().clone();
-        match (snapshot.search_tables)(key).map_err(fjall::Error::from)? {
+        match (snapshot.search_tables)(key).map_err(|it| self.locate_error(it))? {
             Some(value) => Ok(Some(value)),
             None => self.read_latest_value(key),
         }
@@ -175,7 +260,7 @@ mod tests {
     #[test]
     fn reads_have_every_write_across_flushes_compactions_and_restarts() {
         let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(directory.path(), 1 << 20).unwrap();
+        let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
         for byte in 0..4 {
             write_byte(&store, byte);
             assert_eq!(read_bytes(&store), Vec::from_iter(0..=byte));
@@ -185,14 +270,26 @@ mod tests {
         }
         write_byte(&store, 4);
         drop(store);
-        let store = Store::open(directory.path(), 1 << 20).unwrap();
+        let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
         assert_eq!(read_bytes(&store), [0, 1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn store_opens_after_an_interrupted_creation() {
+        for name in ["store", "store.tmp"] {
+            let directory = tempfile::tempdir().unwrap();
+            fs::create_dir_all(directory.path().join(name).join("keyspaces")).unwrap();
+            fs::write(directory.path().join(name).join("0.jnl"), []).unwrap();
+            let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
+            write_byte(&store, 7);
+            assert_eq!(read_bytes(&store), [7]);
+        }
     }
 
     #[test]
     fn read_ends_while_the_database_installs_a_version() {
         let directory = tempfile::tempdir().unwrap();
-        let store = Arc::new(Store::open(directory.path(), 1 << 20).unwrap());
+        let store = Arc::new(Store::open(&directory.path().join("store"), 1 << 20).unwrap());
         write_byte(&store, 7);
         let _guard = store.entries.tree.get_version_history_lock();
         let ((sender, receiver), reader) = (mpsc::channel(), store.clone());

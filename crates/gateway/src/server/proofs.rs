@@ -1,6 +1,6 @@
 //! The routes of commitments and receipt proofs.
 
-use std::{fs::File, io, net::SocketAddr, os::unix::fs::FileExt, sync::Arc};
+use std::{fs::File, net::SocketAddr, sync::Arc};
 
 use axum::{
     Json,
@@ -8,7 +8,7 @@ use axum::{
     http::StatusCode,
 };
 use kiroa_ledger::ReceiptTree;
-use kiroa_types::{Block, Hash};
+use kiroa_types::Hash;
 
 use super::{Gateway, HttpError};
 use crate::{BlockCommitment, TransactionProof, index::IndexError, messages::ErrorBody};
@@ -35,12 +35,7 @@ async fn build_tree(
     let rules = runtime.rules.compute_digest(&runtime.name, height);
     let read_tree = move |gateway: &Gateway| {
         let result = gateway.index.read_result(height)?;
-        let mut bytes = vec![0; result.byte_count as usize];
-        File::open(&gateway.block_path)?.read_exact_at(&mut bytes, result.file_offset)?;
-        let block = Block::parse(bytes.into())
-            .ok()
-            .filter(|it| it.compute_hash() == result.header.block_hash);
-        let block = block.ok_or_else(|| io::Error::other("the block file is damaged"))?;
+        let block = result.read_block(&File::open(&gateway.block_path)?)?;
         Ok(ReceiptTree::new(
             &block,
             &result.statuses,

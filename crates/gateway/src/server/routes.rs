@@ -13,8 +13,8 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use kiroa_ledger::{AssetRecord, ChainConfig, Envelope, RecordId, resolve_authority};
-use kiroa_types::Hash;
+use kiroa_ledger::{AssetRecord, ChainConfig, Envelope, Ledger, RecordId, resolve_authority};
+use kiroa_types::{Hash, Runtime};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -95,7 +95,7 @@ struct MemoQuery {
 async fn get_status(State(gateway): State<Arc<Gateway>>) -> Answer<ChainStatus> {
     let chain = gateway.wait_for_chain(0).await?;
     let height = chain.version.height;
-    let rules_version = gateway.client.get_config().rules.get_version(height + 1);
+    let rules_version = chain.ledger.get_rules().get_version(height + 1);
     let read_status = move |Gateway { index, .. }: &Gateway| {
         let read_value = |id: RecordId<'_>| index.read_record(&id.derive_key(), height);
         let config = read_config(index, height)?;
@@ -266,19 +266,44 @@ fn parse_cursor(text: &str) -> Option<Position> {
     })
 }
 
-fn read_entry(block_file: &File, receipt: &Receipt) -> io::Result<HistoryEntry> {
-    let mut bytes = vec![0; receipt.byte_count as usize];
-    block_file.read_exact_at(&mut bytes, receipt.file_offset)?;
-    let envelope = Envelope::parse(&bytes)
-        .ok_or_else(|| io::Error::other("the block file has changed since it was indexed"))?;
-    Ok(HistoryEntry {
-        id: envelope.compute_id(),
-        height: receipt.position.height,
-        index: receipt.position.index,
-        status: receipt.status,
-        status_name: name_status(receipt.status),
-        transaction: hex::encode(&bytes),
-    })
+/// Reads the transactions of `receipts`, which are indexed up to `height`, from the block file.
+fn read_history(
+    gateway: &Gateway,
+    receipts: &[Receipt],
+    height: u64,
+) -> Result<Vec<HistoryEntry>, HttpError> {
+    let block_file = File::open(&gateway.block_path)?;
+    let report_damage = || HttpError::from(io::Error::other("the block file is damaged"));
+    let (mut entries, mut transactions) = (Vec::new(), Vec::new());
+    for receipt in receipts {
+        let mut bytes = vec![0; receipt.byte_count as usize];
+        block_file.read_exact_at(&mut bytes, receipt.file_offset)?;
+        // The block file has no checksums, but only the right body has an id with this receipt.
+        let id = Envelope::parse(&bytes)
+            .ok_or_else(report_damage)?
+            .compute_id();
+        if gateway.index.find_receipt(&id, height)? != Some(*receipt) {
+            return Err(report_damage());
+        }
+        entries.push(HistoryEntry {
+            id,
+            height: receipt.position.height,
+            index: receipt.position.index,
+            status: receipt.status,
+            status_name: name_status(receipt.status),
+            transaction: hex::encode(&bytes),
+        });
+        transactions.push(bytes);
+    }
+    // An id excludes the signatures, which were valid because the transaction used its nonce.
+    let transactions = Vec::from_iter(transactions.iter().map(Vec::as_slice));
+    match Ledger::VERSION_2
+        .verify_transactions(&transactions)
+        .contains(&false)
+    {
+        true => Err(report_damage()),
+        false => Ok(entries),
+    }
 }
 
 async fn read_page(
@@ -304,19 +329,9 @@ async fn read_page(
     gateway.limiter.admit_transactions(peer.ip(), limit)?;
     let read_entries = move |gateway: &Gateway| {
         let receipts = gateway.index.list_receipts(&list, newest, limit + 1)?;
-        let block_file = File::open(&gateway.block_path)?;
-        let read_verified = |receipt: &Receipt| {
-            let entry = read_entry(&block_file, receipt)?;
-            // The block file has no checksums, but only the right bytes have an id with this receipt.
-            match gateway.index.find_receipt(&entry.id, height)? == Some(*receipt) {
-                true => Ok(entry),
-                false => Err(io::Error::other("the block file is damaged").into()),
-            }
-        };
-        let entries = receipts.iter().take(limit).map(read_verified);
         let next = receipts.get(limit).map(|receipt| receipt.position);
         Ok(Json(HistoryPage {
-            transactions: entries.collect::<Result<_, HttpError>>()?,
+            transactions: read_history(gateway, &receipts[..receipts.len().min(limit)], height)?,
             next_cursor: next.map(|it| format!("{}-{}", it.height, it.index)),
         }))
     };

@@ -1,12 +1,13 @@
-//! Networks that are rebuilt from their block file.
+//! Networks that are rebuilt from their block file, or restored from a backup.
 
 use std::fs;
 
+use kiroa_config::Cluster;
 use kiroa_gateway::TransactionReport;
 use kiroa_ledger::TransactionBody;
 
 use super::network::{Devnet, Wallets};
-use crate::fixture::assert_refused;
+use crate::fixture::{THREAD_FLAGS, assert_refused, run_successfully};
 
 /// Removes everything from the directory of the stopped `devnet`, except `kept_names`.
 fn remove_files_except(devnet: &Devnet, kept_names: &[&str]) {
@@ -68,4 +69,67 @@ async fn rebuild_refuses_a_damaged_signature_and_keeps_the_file() {
         "blocks.bin: its block of height",
     );
     assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
+/// Follows docs/gateway.md, "After a restore", for the stopped `devnet` and the files `kept_names`.
+fn restore_network(devnet: &Devnet, kept_names: &[&str]) {
+    let root = devnet.directory.path();
+    let nodes = Cluster::open(devnet.get_path("")).unwrap().config.nodes;
+    let base_port = nodes.values().map(|it| it.port).min().unwrap();
+    if root.join("old").exists() {
+        fs::remove_dir_all(root.join("old")).unwrap();
+    }
+    fs::rename(root.join("network"), root.join("old")).unwrap();
+    run_successfully(&mut devnet.create_tool(&format!(
+        "restore --from backup --dir network --shards 2 --partitions 2 --base-port {base_port} {THREAD_FLAGS}"
+    )));
+    for name in kept_names {
+        fs::rename(root.join("old").join(name), devnet.get_path(name)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restore_brings_back_the_state_the_blocks_and_the_index() {
+    let (mut devnet, wallets) = (Devnet::start("--rules 1,2@2"), Wallets::new(2));
+    let payments = Vec::from_iter((0..4).map(|nonce| wallets.sign_payment(0, 1, nonce, 5)));
+    let mut reports = vec![devnet.commit_one(&payments[0]).await];
+    devnet.stop();
+    let earlier_index = devnet.directory.path().join("earlier-index");
+    fs::rename(devnet.get_path("gateway"), &earlier_index).unwrap();
+    devnet.restart();
+    reports.push(devnet.commit_one(&payments[1]).await);
+    for arguments in [
+        "credentials --dir network add backup --role backup",
+        "cluster --dir network wait",
+        "backup --dir network/bundles/clients/backup --to backup --once",
+    ] {
+        run_successfully(&mut devnet.create_tool(arguments));
+    }
+    // Only the block file has this payment.
+    reports.push(devnet.commit_one(&payments[2]).await);
+    let proof = devnet.client.get_proof(&reports[0].id).await.unwrap().proof;
+    let cases: [(&[&str], bool); 3] = [
+        (&["blocks.bin", "blocks.bin.checksums", "gateway"], false),
+        (&["blocks.bin", "blocks.bin.checksums"], true),
+        (&["blocks.bin"], false),
+    ];
+    for (kept_names, has_earlier_index) in cases {
+        devnet.stop();
+        restore_network(&devnet, kept_names);
+        if has_earlier_index {
+            fs::rename(&earlier_index, devnet.get_path("gateway")).unwrap();
+        }
+        devnet.restart();
+        assert_reports(&devnet, &payments, &reports).await;
+        let restored_proof = devnet.client.get_proof(&reports[0].id).await.unwrap();
+        assert_eq!(restored_proof.proof, proof);
+    }
+    assert_eq!(devnet.commit_one(&payments[3]).await.status, Some(0));
+    let mut history = devnet.read_history(wallets.get_address(1), 10).await;
+    history.reverse();
+    assert_eq!(history, payments);
+    devnet.stop();
+    restore_network(&devnet, &[]);
+    assert_refused(&mut devnet.create_command(), "blocks.bin");
+    assert!(!devnet.get_path("blocks.bin").exists());
 }

@@ -1,0 +1,104 @@
+//! What an index must prove before it answers: that it has the cluster's results, and all of them.
+
+use std::{collections::BTreeSet, fs::File, ops::RangeInclusive, path::Path};
+
+use kiroa_ledger::{Envelope, Status};
+use kiroa_types::{Hash, Header};
+use rayon::prelude::*;
+
+use super::{
+    Index, IndexError, Position, STRIPE_COUNT, find_stripe, hash_height,
+    layout::{encode_record_key, visit_receipt_keys},
+};
+use crate::GatewayError;
+
+impl Index {
+    /// Lists the heights at which a stripe ends. A stripe may be ahead of the others, and a recovery
+    /// may have given up its last blocks.
+    pub(crate) fn list_end_heights(&self) -> Result<BTreeSet<u64>, IndexError> {
+        let mut heights = BTreeSet::new();
+        for stripe in &self.stripes {
+            heights.extend(stripe.read_progress()?.map(|it| it.version.height));
+            heights.extend(stripe.get_highest_result().map(|it| it.height));
+        }
+        Ok(heights)
+    }
+
+    /// Returns whether all that the index has about the height of `header` agrees with it.
+    pub(crate) fn matches_result(
+        &self,
+        header: &Header,
+        header_hash: Hash,
+    ) -> Result<bool, IndexError> {
+        let height = header.version.height;
+        for stripe in &self.stripes {
+            let version = stripe.read_progress()?.map(|it| it.version);
+            let result = stripe.get_highest_result();
+            if version.is_some_and(|it| it.height == height && it != header.version)
+                || result.is_some_and(|it| it.height == height && it.header_hash != header_hash)
+            {
+                return Ok(false);
+            }
+        }
+        let stored = self.find_result(height)?;
+        Ok(stored.is_none_or(|it| it.header == *header))
+    }
+
+    /// Returns the heights up to `indexed_height` that a release without numbered writes indexed.
+    fn find_unnumbered_heights(&self, indexed_height: u64) -> RangeInclusive<u64> {
+        let results = self.stripes.iter().map(|it| it.get_highest_result());
+        let heights = results.map(|result| result.map_or(0, |it| it.height));
+        heights.min().unwrap_or(0) + 1..=indexed_height
+    }
+
+    /// Looks for gaps in the writes that have no number, by comparing them with the block file.
+    pub(crate) fn check_unnumbered_writes(
+        &self,
+        indexed_height: u64,
+        block_path: &Path,
+    ) -> Result<(), GatewayError> {
+        let heights = self.find_unnumbered_heights(indexed_height);
+        if !heights.is_empty() {
+            tracing::info!(?heights, "checking the index of an earlier release");
+        }
+        (heights.into_par_iter()).try_for_each(|height| self.check_block(height, block_path))
+    }
+
+    /// A stripe's write of a block is atomic, so one of its keys proves all the others.
+    fn check_block(&self, height: u64, block_path: &Path) -> Result<(), GatewayError> {
+        let report_gap =
+            |index: usize| IndexError::Incomplete(self.stripes[index].store.path.clone());
+        let result = self.find_result(height)?;
+        let result = result.ok_or_else(|| report_gap(find_stripe(&hash_height(height))))?;
+        let block = File::open(block_path).and_then(|file| result.read_block(&file));
+        let block = block.map_err(|cause| GatewayError::BlockFile {
+            path: block_path.to_owned(),
+            height,
+            cause: cause.to_string(),
+        })?;
+        let mut keys = [const { None }; STRIPE_COUNT];
+        for (index, (bytes, &status)) in (0..).zip(block.iter_transactions().zip(&result.statuses))
+        {
+            let Some(envelope) = Envelope::parse(bytes).filter(|_| Status::is_nonce_used(status))
+            else {
+                continue;
+            };
+            let mut add_key = |hash: &Hash, key| keys[find_stripe(hash)] = Some(key);
+            let nonce_key = envelope.derive_validity().nonce_key;
+            add_key(&nonce_key, encode_record_key(&nonce_key, height));
+            let (id, position) = (envelope.compute_id(), Position { height, index });
+            visit_receipt_keys(&envelope, &id, status, position, add_key);
+            if keys.iter().all(Option::is_some) {
+                break;
+            }
+        }
+        for (index, key) in keys.iter().enumerate() {
+            if let Some(key) = key
+                && self.stripes[index].store.read_value(key)?.is_none()
+            {
+                return Err(report_gap(index).into());
+            }
+        }
+        Ok(())
+    }
+}
